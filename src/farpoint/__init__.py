@@ -1,0 +1,1 @@
+"""Ordinary PyTorch on scans that never leave their hospital."""

@@ -1,0 +1,1 @@
+"""What runs in a researcher's process: sessions, pointers, the device and plans."""

@@ -1,0 +1,204 @@
+"""What a client asks of a site, in stream order. Batches and plans share these instructions.
+
+A bare integer frees the object with that id. In a plan, ids are slot numbers.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from farpoint.wire.layout import Count, Layout
+from farpoint.wire.replies import Failure
+
+Name = Annotated[str, msgspec.Meta(max_length=256)]
+
+
+class Input(msgspec.Struct, frozen=True, gc=False):
+    """In a plan: the replay's value with this index, as a scalar or added to a byte offset."""
+
+    index: Count
+    plus: int = 0
+
+
+class _Instruction(msgspec.Struct, array_like=True, gc=False):
+    pass
+
+
+class Define(_Instruction, tag=0):
+    """Give an encoded `Signature` a number."""
+
+    number: Count
+    signature: bytes
+
+
+class Forget(_Instruction, tag=1):
+    """Empty the table of signatures. Registered plans keep theirs."""
+
+
+class Call(_Instruction, tag=2):
+    """Run an operation, with one result id for each layout among its signature's results."""
+
+    definition: Count
+    operands: list[int]
+    offsets: list[int | Input]
+    scalars: list[int | float | Input]
+    results: list[int]
+
+
+class Measure(_Instruction, tag=3):
+    """Run a call whose shapes depend on values, and answer with its results' layouts."""
+
+    request: Count
+    call: Call
+
+
+class Upload(_Instruction, tag=4):
+    """Create a storage from the client's bytes. A large one comes in pieces, in order."""
+
+    result: int
+    layout: Layout
+    data: bytes
+    start: Count = 0
+
+
+class Fetch(_Instruction, tag=5):
+    request: Count
+    operand: int
+    offset: Count
+    layout: Layout
+
+
+class Send(_Instruction, tag=6):
+    """Pass a value to the researcher's stream at another site."""
+
+    operand: int
+    offset: int | Input
+    layout: Layout
+    site: Name
+    stream: Name
+    ticket: Count
+    """Pairs a send with its receive. In a plan it counts from the replay's first ticket."""
+
+
+class Receive(_Instruction, tag=7):
+    """Expect a value. Only reading it waits. Tickets rise along a stream."""
+
+    result: int
+    layout: Layout
+    source: Name
+    """The sending stream."""
+    ticket: Count
+
+
+class Seed(_Instruction, tag=8):
+    """Seed the generator, or with None poison it, as it is after a restart."""
+
+    seed: int | None
+
+
+class Mark(_Instruction, tag=9):
+    """Answer once all earlier work is complete, receives included. It blocks nothing."""
+
+    request: Count
+
+
+PlanInstruction = Call | Upload | Send | Receive
+
+
+class Register(_Instruction, tag=10):
+    """Store a plan, as an object with the id `result`.
+
+    Slots count from 0: first the `held` ones, then the `passed` ones, then one for each of
+    `uploads`. Higher slots are intermediates. A held or passed slot that the plan creates is an
+    output; if its id exists already, the old value is replaced.
+    """
+
+    result: int
+    held: Count
+    passed: Count
+    uploads: list[Layout]
+    instructions: list[PlanInstruction]
+
+
+class Replay(_Instruction, tag=11):
+    """Run a plan. All its ids differ from each other."""
+
+    plan: int
+    held: tuple[int, ...] | None
+    """The ids that seldom change. None repeats those of the plan's last replay."""
+    passed: list[int]
+    uploads: list[bytes]
+    values: list[int | float]
+    first_ticket: Count
+
+
+class Field(msgspec.Struct, array_like=True):
+    operand: int
+    offset: Count
+    layout: Layout
+
+
+class Save(_Instruction, tag=12):
+    request: Count
+    name: Name
+    fields: dict[Name, Field]
+    overwrite: bool
+
+
+class Open(_Instruction, tag=13):
+    """Map a dataset. Its fields take the ids from `first_result` on."""
+
+    request: Count
+    name: Name
+    first_result: int
+
+
+class Catalogue(_Instruction, tag=14):
+    """List the datasets and grants that the researcher has, and the session's usage."""
+
+    request: Count
+
+
+class Delete(_Instruction, tag=15):
+    request: Count
+    name: Name
+
+
+class Share(_Instruction, tag=16):
+    request: Count
+    field: Field
+    to: Name | None
+    lifetime_s: float
+
+
+class Adopt(_Instruction, tag=17):
+    request: Count
+    token: Name
+    result: int
+
+
+Request = Measure | Fetch | Mark | Save | Open | Catalogue | Delete | Share | Adopt
+Instruction = int | Define | Forget | Seed | Register | Replay | PlanInstruction | Request
+
+
+class Batch(msgspec.Struct, array_like=True, tag=0):
+    """Each instruction takes the next position in the stream; the first has position 1."""
+
+    instructions: list[Instruction]
+
+
+class Cancel(msgspec.Struct, array_like=True, tag=1):
+    """Fail the receive with this ticket, or with None all from `source`, ahead of the stream."""
+
+    source: Name
+    ticket: int | None
+    failure: Failure
+
+
+class FreeAhead(msgspec.Struct, array_like=True, tag=2):
+    """Frees that go round a stalled stream: (position of the last use, id) pairs."""
+
+    frees: list[tuple[int, int]]
+
+
+Command = Batch | Cancel | FreeAhead

@@ -1,0 +1,80 @@
+"""How a tensor lies in its storage.
+
+An id names a storage, never a view. A tensor is a storage id, a byte offset and a `Layout`, so
+view operations stay on the client, and poison and labels cover every alias by construction.
+"""
+
+import math
+from typing import Annotated
+
+import msgspec
+
+DIMENSIONS_MAX = 64
+ITEM_BYTES = {
+    "bool": 1,
+    "uint8": 1,
+    "int8": 1,
+    "int16": 2,
+    "uint16": 2,
+    "int32": 4,
+    "uint32": 4,
+    "int64": 8,
+    "uint64": 8,
+    "float16": 2,
+    "bfloat16": 2,
+    "float32": 4,
+    "float64": 8,
+    "complex32": 4,
+    "complex64": 8,
+    "complex128": 16,
+}
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+Extents = Annotated[tuple[Count, ...], msgspec.Meta(max_length=DIMENSIONS_MAX)]
+
+
+class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, gc=False):
+    """Element type, shape and strides (in elements), with PyTorch's lazy sign bits."""
+
+    dtype: str
+    shape: Extents
+    stride: Extents
+    conjugated: bool = False
+    negated: bool = False
+
+    def __post_init__(self) -> None:
+        if self.dtype not in ITEM_BYTES:
+            raise TypeError(f"sites do not hold tensors of type {self.dtype}")
+        if len(self.shape) != len(self.stride):
+            raise ValueError("shape and stride differ in length")
+
+    @classmethod
+    def contiguous(cls, dtype: str, shape: tuple[int, ...]) -> "Layout":
+        sizes = [max(size, 1) for size in shape]
+        return cls(dtype, shape, tuple(math.prod(sizes[axis + 1 :]) for axis in range(len(shape))))
+
+    @property
+    def item_bytes(self) -> int:
+        return ITEM_BYTES[self.dtype]
+
+    @property
+    def elements(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def span_bytes(self) -> int:
+        """Bytes from the first element to the end of the last: the least storage that holds it."""
+        if 0 in self.shape:
+            return 0
+        last = sum((size - 1) * step for size, step in zip(self.shape, self.stride, strict=True))
+        return (last + 1) * self.item_bytes
+
+    @property
+    def is_dense(self) -> bool:
+        """Whether the elements fill their span with no gap or overlap, in any axis order."""
+        expected = 1
+        for step, size in sorted(zip(self.stride, self.shape, strict=True)):
+            if size > 1 and step != expected:
+                return 0 in self.shape
+            expected *= size
+        return True

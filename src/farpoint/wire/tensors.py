@@ -1,0 +1,69 @@
+"""Conversions between CPU tensors and their wire form: a layout and raw bytes."""
+
+import functools
+
+import numpy as np
+import torch
+
+from farpoint.wire.layout import ITEM_BYTES, Layout
+
+DTYPES: dict[str, torch.dtype] = {name: getattr(torch, name) for name in ITEM_BYTES}
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def interned(layout: Layout) -> Layout:
+    """One object for equal layouts, so that hot paths compare them by identity."""
+    return layout
+
+
+def dtype_name(dtype: torch.dtype) -> str:
+    return str(dtype).removeprefix("torch.")
+
+
+def layout_of(tensor: torch.Tensor) -> Layout:
+    shape, stride = tuple(tensor.shape), tensor.stride()
+    return interned(
+        Layout(dtype_name(tensor.dtype), shape, stride, tensor.is_conj(), tensor.is_neg())
+    )
+
+
+def view(base: torch.Tensor, layout: Layout, offset_bytes: int = 0) -> torch.Tensor:
+    """A view of the storage behind `base`. PyTorch refuses one that passes the storage's end."""
+    dtype = DTYPES[layout.dtype]
+    if base.dtype != dtype or base.is_conj() or base.is_neg():
+        base = torch.empty(0, dtype=dtype, device=base.device).set_(base.untyped_storage())
+    tensor = base.as_strided(layout.shape, layout.stride, offset_bytes // layout.item_bytes)
+    if layout.conjugated:
+        tensor = tensor.conj()
+    return torch._neg_view(tensor) if layout.negated else tensor
+
+
+def allocate(layout: Layout) -> torch.Tensor:
+    """Uninitialised memory. PyTorch starts it on the 64-byte boundary that equal bits need."""
+    return torch.empty_strided(layout.shape, layout.stride, dtype=DTYPES[layout.dtype], device="cpu")
+
+
+def packed(layout: Layout) -> Layout:
+    """The layout in which a tensor's value travels: its own if dense, else contiguous."""
+    if layout.is_dense:
+        return interned(Layout(layout.dtype, layout.shape, layout.stride))
+    return interned(Layout.contiguous(layout.dtype, layout.shape))
+
+
+def memory(tensor: torch.Tensor) -> memoryview:
+    """The bytes of a dense CPU tensor, in storage order and without a copy."""
+    flat = tensor.detach().as_strided((tensor.numel(),), (1,))
+    return flat.view(torch.uint8).numpy().data
+
+
+def value_bytes(tensor: torch.Tensor, layout: Layout) -> memoryview:
+    """The value of a tensor that has `layout`, as `packed(layout)`. It may share memory."""
+    target = packed(layout)
+    return memory(tensor if target == layout else allocate(target).copy_(tensor.detach()))
+
+
+def from_bytes(layout: Layout, data: bytes | memoryview) -> torch.Tensor:
+    """A new tensor of a dense layout, holding a copy of `data`."""
+    tensor = allocate(layout)
+    np.asarray(memory(tensor))[:] = np.frombuffer(data, np.uint8).reshape(layout.span_bytes)
+    return tensor
