@@ -1,0 +1,91 @@
+"""What a site sends back on a stream."""
+
+from typing import Literal
+
+import msgspec
+
+from farpoint import errors
+from farpoint.wire.layout import Layout
+
+_ERRORS: dict[str, type[errors.FarpointError]] = {
+    name: value for name, value in vars(errors).items() if isinstance(value, type)
+}
+
+
+class Failure(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An error as a value. It poisons results, and keeps its identity as it spreads."""
+
+    kind: str
+    """The name of a class in `farpoint.errors`."""
+    message: str
+    origin: str = ""
+    """Unique to the first failure, so that the client knows when somebody has seen it."""
+    definition: int | None = None
+    """The signature of the call that failed, from which the client knows the user's line."""
+
+    @classmethod
+    def of(cls, kind: type[errors.FarpointError], message: str, origin: str = "") -> "Failure":
+        return cls(kind.__name__, message, origin)
+
+    def error(self, suffix: str = "") -> errors.FarpointError:
+        return _ERRORS.get(self.kind, errors.FarpointError)(self.message + suffix)
+
+
+class DatasetInfo(msgspec.Struct, frozen=True):
+    """A dataset that a researcher may open, and on what terms."""
+
+    name: str
+    fields: dict[str, Layout]
+    owner: str | None
+    """The researcher who saved it, or None for a steward's import."""
+    release: Literal["aggregates"] | None = None
+    min_records: int | None = None
+    expires: float | None = None
+    """When the grant ends, in seconds since 1970."""
+
+
+class Usage(msgspec.Struct, frozen=True):
+    """What sessions hold. Objects are storages and plans; mapped datasets add no bytes."""
+
+    objects: int = 0
+    bytes: int = 0
+    sessions: int = 0
+
+
+class _Reply(msgspec.Struct, array_like=True):
+    pass
+
+
+class Answer(_Reply, tag=0):
+    """The outcome of a request, in the fields that the request needs."""
+
+    request: int
+    failure: Failure | None = None
+    data: memoryview | None = None
+    layouts: list[Layout | None] = []
+    names: list[str] = []
+    datasets: list[DatasetInfo] = []
+    usage: Usage | None = None
+
+
+class Failed(_Reply, tag=1):
+    """An instruction failed of itself, not through a poisoned operand."""
+
+    failure: Failure
+
+
+class Done(_Reply, tag=2):
+    """Everything up to this position has been executed."""
+
+    position: int
+
+
+class Undelivered(_Reply, tag=3):
+    """A transfer cannot reach the other site. The client cancels its receive there."""
+
+    stream: str
+    ticket: int
+    failure: Failure
+
+
+Reply = Answer | Failed | Done | Undelivered
