@@ -1,0 +1,213 @@
+"""A researcher's profile and a site's settings, as read from and written to TOML."""
+
+import hashlib
+import os
+import re
+import stat
+import tomllib
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+import psutil
+import tomli_w
+
+from farpoint.errors import SetupError
+
+Role = Literal["site", "researcher"]
+
+UNIX_PATH_BYTES_MAX = 107
+
+# A site's name is checked as a host name, and those ignore case: so lower case only.
+_NAME_RULES: dict[Role, tuple[str, str]] = {
+    "site": (r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?", "lower-case letters, digits and inner '-'"),
+    "researcher": (
+        r"[a-z0-9][a-z0-9._@-]{0,62}",
+        "lower-case letters, digits and, after the first, any of '._@-'",
+    ),
+}
+_ADDRESS = re.compile(r"(?:\[(?P<ipv6>[0-9A-Fa-f:.]+)\]|(?P<host>[\w.-]+)):(?P<port>[0-9]{1,5})")
+
+_Positive = Annotated[int, msgspec.Meta(gt=0)]
+_Settings = TypeVar("_Settings", bound=msgspec.Struct)
+
+
+def check_name(role: Role, name: str) -> None:
+    """Refuse a name that a certificate cannot carry."""
+    pattern, alphabet = _NAME_RULES[role]
+    if not re.fullmatch(pattern, name):
+        raise SetupError(f"{name!r} is not a valid {role} name: use 1 to 63 {alphabet}")
+
+
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+class Address:
+    """A host and a port, written `host:port`. Not a struct, which would be written as a table."""
+
+    __slots__ = ("host", "port")
+
+    def __init__(self, host: str, port: int) -> None:
+        self.host = host
+        self.port = port
+
+    @classmethod
+    def parse(cls, text: str) -> "Address":
+        match = _ADDRESS.fullmatch(text)
+        if match is None or not 0 < int(match["port"]) < 65536:
+            raise SetupError(f"{text!r} is not an address: write host:port, port 1 to 65535")
+        return cls(match["ipv6"] or match["host"], int(match["port"]))
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+    def __repr__(self) -> str:
+        return f"Address({self.host!r}, {self.port})"
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Address) and (self.host, self.port) == (other.host, other.port)
+
+    def __hash__(self) -> int:
+        return hash((self.host, self.port))
+
+
+class Credentials(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """PEM files: the consortium's certificate, and the holder's certificate and private key."""
+
+    authority: Path
+    certificate: Path
+    key: Path
+
+
+class Profile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A researcher's keys and the sites' addresses."""
+
+    credentials: Credentials
+    sites: dict[str, Address]
+
+    def __post_init__(self) -> None:
+        for name in self.sites:
+            check_name("site", name)
+
+
+class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Everything that a site needs to run."""
+
+    name: str
+    listen: Address
+    credentials: Credentials
+    stores: Annotated[list[Path], msgspec.Meta(min_length=1)]
+    """Folders that each hold a full copy of the datasets, best on separate disks."""
+    state: Path
+    """The folder for grants, the audit log and run-time files."""
+    peers: dict[str, Address] = {}
+    """The only sites that this one dials."""
+    memory_bytes: _Positive = msgspec.field(
+        default_factory=lambda: psutil.virtual_memory().total // 2
+    )
+    """What all sessions together may hold."""
+    session_memory_bytes: _Positive = 0
+    """What one session may hold. Left out, it becomes a quarter of `memory_bytes`."""
+    sessions_max: _Positive = 1024
+    executors_max: _Positive = msgspec.field(default_factory=usable_cores)
+    sessions_per_executor: _Positive = 1
+    """Another executor is started once every running one has this many sessions."""
+    threads_max: _Positive = msgspec.field(default_factory=lambda: max(usable_cores(), 8))
+    metrics: Address | None = None
+    device: str = "cpu"
+
+    def __post_init__(self) -> None:
+        for name in (self.name, *self.peers):
+            check_name("site", name)
+        if len({store.resolve() for store in self.stores}) < len(self.stores):
+            raise SetupError("`stores` names a folder twice: give each copy its own")
+        if not self.session_memory_bytes:
+            quarter_bytes = max(self.memory_bytes // 4, 1)
+            msgspec.structs.force_setattr(self, "session_memory_bytes", quarter_bytes)
+
+    @property
+    def run_dir(self) -> Path:
+        """Emptied at each start, and made for the site's user alone (mode 0700)."""
+        return self.state / "run"
+
+    @property
+    def admin_socket(self) -> Path:
+        """The steward's way in to a running site, in a folder that admits only the site's user."""
+        path = self.run_dir.resolve() / "admin.sock"
+        if len(bytes(path)) <= UNIX_PATH_BYTES_MAX:
+            return path
+        return _short_private_folder() / f"{hashlib.sha256(bytes(path)).hexdigest()[:32]}.sock"
+
+
+def _short_private_folder() -> Path:
+    # Not $TMPDIR: it can be as deep as the state folder, and differ between site and steward.
+    folder = Path(f"/tmp/farpoint-{os.geteuid()}")
+    folder.mkdir(mode=0o700, exist_ok=True)
+    found = folder.lstat()
+    if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or found.st_mode & 0o077:
+        raise SetupError(f"{folder} is open to other users: remove it, or use a shorter `state`")
+    return folder
+
+
+def load_profile(path: str | os.PathLike[str]) -> Profile:
+    return _load(Path(path), Profile)
+
+
+def load_site_config(path: str | os.PathLike[str]) -> SiteConfig:
+    return _load(Path(path), SiteConfig)
+
+
+def write_profile(profile: Profile, path: str | os.PathLike[str]) -> None:
+    _write(profile, Path(path))
+
+
+def write_site_config(config: SiteConfig, path: str | os.PathLike[str]) -> None:
+    _write(config, Path(path))
+
+
+def _load(path: Path, kind: type[_Settings]) -> _Settings:
+    folder = path.absolute().parent
+
+    def decode(wanted: type, value: object) -> Address | Path:
+        if not isinstance(value, str):
+            raise TypeError(f"Expected `str`, got `{type(value).__name__}`")
+        if wanted is Address:
+            return Address.parse(value)
+        return folder / os.path.expanduser(value)
+
+    try:
+        # Some editors begin a file with a byte order mark.
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        return msgspec.convert(table, kind, dec_hook=decode)
+    except OSError as error:
+        raise SetupError(f"cannot read {path} ({error.strerror}): check the path") from None
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+        raise SetupError(f"{path} is not TOML in UTF-8 ({error}): correct the file") from None
+    except msgspec.ValidationError as error:
+        cause = " ".join(str(error).replace("`$.", "`").split())
+        settings = ", ".join(kind.__struct_fields__)
+        raise SetupError(f"{path}: {cause}: correct it (the settings are {settings})") from None
+    except SetupError as error:
+        raise SetupError(f"{path}: {error}") from None
+
+
+def _write(settings: msgspec.Struct, path: Path) -> None:
+    """Replace the file in one step. Paths beneath its folder are relative, so that it can move."""
+    folder = path.absolute().parent
+
+    def encode(value: Address | Path) -> str:
+        if isinstance(value, Path):
+            value = value.absolute()
+            if value.is_relative_to(folder):
+                return f"./{value.relative_to(folder)}"
+        return str(value)
+
+    table = msgspec.to_builtins(settings, enc_hook=encode)
+    text = tomli_w.dumps({key: value for key, value in table.items() if value is not None})
+    draft = path.with_name(f".{path.name}.{os.urandom(4).hex()}")
+    try:
+        draft.write_text(text, encoding="utf-8")
+        draft.replace(path)
+    except OSError as error:
+        raise SetupError(f"cannot write {path} ({error.strerror}): check its folder") from None

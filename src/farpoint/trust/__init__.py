@@ -1,0 +1,1 @@
+"""Who is who: the consortium's certificate authority, and mutual TLS."""
