@@ -1,0 +1,130 @@
+"""Turns a signature from a client into a checked call of one PyTorch kernel.
+
+A call normally takes the careful path, which zeroes new memory and compares the results with the
+signature. A kernel that fills its results, and whose first call needed no correction, moves to a
+generated function that does nothing but call it: its layouts depend on the signature alone.
+"""
+
+import functools
+import types
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import msgspec
+import torch
+from torch import Tensor
+
+from farpoint.errors import OperationFailed
+from farpoint.site import argument_checks, kernel_arguments, kernel_internals, kernel_results
+from farpoint.site.kernel_internals import Function, zeroed_allocations
+from farpoint.wire import allow_list
+from farpoint.wire.layout import Layout
+from farpoint.wire.operations import lookup
+from farpoint.wire.signature import Operand, Scalar, Signature
+from farpoint.wire.tensors import interned, layout_of
+
+KERNELS_CACHED_MAX = 16_384
+GENERATED_PLACEHOLDERS_MAX = 64
+
+Run = Callable[[Sequence[Tensor], Sequence[int | float]], Sequence[Tensor | None]]
+
+_decode = msgspec.msgpack.Decoder(Signature).decode
+_NEVER_RESIZE = allow_list.ELEMENTWISE | allow_list.FOREACH | allow_list.OPTIMIZERS
+
+
+@functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
+def prepare(encoded_signature: bytes) -> "Kernel":
+    try:
+        signature = _decode(encoded_signature)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise OperationFailed(f"the signature is malformed: {error}") from None
+    return Kernel(signature)
+
+
+class Kernel:
+    """One operation with all but its operands' and scalars' values fixed."""
+
+    run: Run
+    """Gives one new tensor for each of `results`, or every result if that is None. The tensors
+    must have the layouts in `operands`. Read this attribute at each call, since it changes."""
+
+    def __init__(self, signature: Signature) -> None:
+        self.signature = signature
+        self.operation = operation = lookup(signature.operation)
+        self._bound = kernel_arguments.bind(operation, signature)
+        self.scalar_kinds = kernel_arguments.scalar_kinds(signature)
+        self.operands = tuple(map(interned, signature.operands))
+        self.written = operation.written(signature.arguments)
+        self.results: tuple[Layout, ...] | None = None
+        if signature.results is not None:
+            self.results = tuple(interned(item) for item in signature.results if item is not None)
+        self.result_bytes = sum(layout.span_bytes for layout in self.results or ())
+        has_out = any(parameter.is_out for parameter in operation.parameters)
+        if operation.shapes_depend_on_values(signature.arguments, self.operands) and (
+            has_out or self.results is not None
+        ):
+            raise OperationFailed(
+                f"the shapes that {operation.name} gives depend on values, so they cannot be "
+                "stated in advance or through `out=`"
+            )
+        self._check_values = argument_checks.check_signature(
+            operation, self.arguments(self.operands, self.scalar_kinds)
+        )
+        self.checks_values = self._check_values is not None
+        self._may_resize = bool(self.written) and (has_out or operation.packet not in _NEVER_RESIZE)
+        self._function = kernel_internals.dispatcher_entry(operation)
+        self._calls = 0
+        self.run = self._run_carefully
+
+    def __repr__(self) -> str:
+        return f"<Kernel {self.operation.name}>"
+
+    def arguments(self, tensors: Sequence[object], scalars: Sequence[object]) -> dict[str, Any]:
+        """Every argument of the schema by name, with these objects for the placeholders."""
+
+        def fill(value: object) -> object:
+            if type(value) is Operand:
+                return tensors[value.index]
+            if type(value) is Scalar:
+                return scalars[value.index]
+            return [fill(item) for item in value] if type(value) is list else value
+
+        return {name: fill(value) for name, value in self._bound.items()}
+
+    def _run_carefully(
+        self, tensors: Sequence[Tensor], scalars: Sequence[int | float]
+    ) -> Sequence[Tensor | None]:
+        name = self.operation.name
+        if tuple(map(type, scalars)) != self.scalar_kinds:
+            raise OperationFailed(f"the scalars of {name} differ in type from its signature's")
+        if self._check_values is not None:
+            self._check_values(self.arguments(tensors, scalars))
+        if self._may_resize:
+            self._rehearse(tensors, scalars)
+        returned = self._call_zeroed(tensors, scalars)
+        return kernel_results.settle(name, returned, self.signature.results, tensors)
+
+    def _call_zeroed(
+        self, tensors: Sequence[Tensor], scalars: Sequence[int | float]
+    ) -> list[Tensor | None]:
+        with zeroed_allocations:
+            return kernel_results.flatten(self._function(**self.arguments(tensors, scalars)))
+
+    def _rehearse(self, tensors: Sequence[Tensor], scalars: Sequence[int | float]) -> None:
+        """Shows, once and on copies, that the kernel leaves its operands' layouts alone."""
+        stand_ins = list(tensors)
+        for index in self.written:
+            stand_ins[index] = kernel_results.copy_as(tensors[index], self.operands[index])
+        generator_state = torch.get_rng_state()
+        try:
+            self._call_zeroed(stand_ins, scalars)
+        finally:
+            torch.set_rng_state(generator_state)
+        for index in self.written:
+            after = layout_of(stand_ins[index])
+            if after != self.operands[index]:
+                raise OperationFailed(
+                    f"{self.operation.name} would change an operand from {self.operands[index]} "
+                    f"to {after}. Use the form of the operation that returns a new tensor"
+                )
+        self._may_resize = False
