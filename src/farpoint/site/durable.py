@@ -1,0 +1,29 @@
+"""File operations that survive a power cut."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+
+@contextlib.contextmanager
+def opened(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
+    """A descriptor for `path`. A file that this creates is private to its owner."""
+    descriptor = os.open(path, flags, 0o600)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def sync_directory(path: Path) -> None:
+    with opened(path) as descriptor:
+        os.fsync(descriptor)
+
+
+def make_directory(path: Path) -> None:
+    """Create a private directory and its parents, each synced into the one above it."""
+    if not path.is_dir():
+        make_directory(path.parent)
+        path.mkdir(0o700, exist_ok=True)
+        sync_directory(path.parent)

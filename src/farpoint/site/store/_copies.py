@@ -1,0 +1,234 @@
+"""The copies of one dataset, one in each folder, and the rules that keep them alike.
+
+- The mark (head or deletion) with the highest generation in any folder is the truth. The
+  generation is in the file's name, so even a damaged head keeps older versions from returning,
+  and a deletion is an empty file, which fits on a full disk.
+- A version's data is synced in every folder before its head appears in any.
+- Nothing is answered from a mark, and nothing older is removed, until every folder has synced it.
+
+The head lock guards the marks and is held briefly. The data lock, taken first, is held while
+data is verified or replaced, so listing datasets never waits for a verification.
+"""
+
+import contextlib
+import errno
+import logging
+import os
+import re
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
+from farpoint.site.durable import make_directory, opened, sync_directory
+from farpoint.site.store._chunks import Checksum, checksum_of, read_chunks
+from farpoint.site.store._folder import Folder, Incoming, names_in
+from farpoint.site.store._head import Description, Head, decode, encode, place
+
+_MARK = re.compile(r"([0-9]{20})\.(head|deleted)")
+_log = logging.getLogger(__name__)
+
+
+class Copies:
+    def __init__(self, folders: Sequence[Folder], key: str) -> None:
+        self.key = key
+        self._folders = folders
+        self._directories = [folder.datasets / key for folder in folders]
+
+    def head_lock(self) -> contextlib.AbstractContextManager[None]:
+        return self._lock(1)
+
+    def data_lock(self) -> contextlib.AbstractContextManager[None]:
+        return self._lock(2)
+
+    @contextlib.contextmanager
+    def _lock(self, kind: int) -> Iterator[None]:
+        # In every folder, because any one of them may be swapped for an empty disk.
+        with contextlib.ExitStack() as held:
+            for folder in self._folders:
+                held.enter_context(folder.lock(int(self.key[:15], 16) * 4 + kind))
+            yield
+
+    def newest(self) -> Head | None:
+        """The current head, or None if there is no such dataset. Needs the head lock."""
+        mark = self._newest_mark()
+        if mark is None or mark.endswith(".deleted"):
+            return None
+        for directory in self._directories:
+            if head := self._read_head(directory / mark):
+                return head
+        raise ObjectLost(
+            "every copy of the dataset's description is damaged: "
+            "ask the steward to restore it from a backup or to delete it"
+        )
+
+    def settle(self) -> Head | None:
+        """Like `newest`, after bringing every folder's marks up to date."""
+        head = self.newest()
+        mark = self._newest_mark()
+        if mark is None:
+            self._remove_all_but(set())
+        elif head is None:
+            self._mark_deleted(mark)
+        else:
+            for folder, directory in zip(self._folders, self._directories, strict=True):
+                if self._read_head(directory / mark) != head:
+                    _log.warning("repairing %s", directory / mark)
+                    with _staged(folder, head) as staged:
+                        staged.move_to(directory / mark)
+                    sync_directory(directory)
+            self._remove_all_but({mark, _data_name(head.description)})
+        return head
+
+    def commit(
+        self,
+        description: Description,
+        data: Sequence[Incoming],
+        checksum: str,
+        still_wanted: Callable[[], bool],
+    ) -> None:
+        """Make synced data the current version. Needs both locks."""
+        head = Head(self._next_generation(), description, checksum)
+        mark = f"{head.generation:020}.head"
+        with contextlib.ExitStack() as stack:
+            try:
+                heads = [stack.enter_context(_staged(folder, head)) for folder in self._folders]
+                self._move_all(data, _data_name(description))
+                if not still_wanted():
+                    raise LeaseExpired("the session ended before the save was committed")
+                self._move_all(heads, mark)
+            except BaseException:
+                self._roll_back(mark, _data_name(description))
+                raise
+        # The save is durable. The next look at this dataset removes whatever this could not.
+        with contextlib.suppress(OSError):
+            self._remove_all_but({mark, _data_name(description)})
+
+    def delete(self) -> None:
+        """Needs both locks."""
+        self._mark_deleted(f"{self._next_generation():020}.deleted")
+
+    def data_paths(self, head: Head) -> list[Path]:
+        return [directory / _data_name(head.description) for directory in self._directories]
+
+    def verify_and_repair(self, head: Head) -> None:
+        """Read every copy of the data, and replace each bad one. Needs the data lock."""
+        paths = self.data_paths(head)
+        with ThreadPoolExecutor(len(paths)) as disks:
+            intact = list(disks.map(lambda path: _is_intact(path, head), paths))
+        if not any(intact):
+            raise ObjectLost(
+                f"every copy of dataset {head.description.name!r} is damaged or missing: "
+                "restore it from a backup, or import or save it again"
+            )
+        for folder, path, good in zip(self._folders, paths, intact, strict=True):
+            if not good:
+                _log.warning("repairing %s", path)
+                path.unlink(missing_ok=True)  # The disk may not have room for both.
+                _copy_data(paths[intact.index(True)], folder, path, head)
+        # A writer that was killed between its renames and its syncs left them undone.
+        self._sync()
+
+    def _newest_mark(self) -> str | None:
+        names = (name for directory in self._directories for name in names_in(directory))
+        return max(filter(_MARK.fullmatch, names), default=None)
+
+    def _next_generation(self) -> int:
+        # The clock only breaks ties with a disk that was away and holds a mark unseen here.
+        return max(int((self._newest_mark() or "0")[:20]) + 1, time.time_ns())
+
+    def _read_head(self, path: Path) -> Head | None:
+        try:
+            head = decode(path.read_bytes())
+        except OSError as error:
+            _raise_unless_damage(error)
+            return None
+        return head if head and head.generation == int(path.stem) else None
+
+    def _mark_deleted(self, mark: str) -> None:
+        for directory in self._directories:
+            if not (directory / mark).exists():
+                make_directory(directory)
+                (directory / mark).touch(0o600)
+                sync_directory(directory)
+        self._remove_all_but({mark})
+
+    def _move_all(self, files: Sequence[Incoming], name: str) -> None:
+        for file, directory in zip(files, self._directories, strict=True):
+            file.move_to(directory / name)
+        self._sync()
+
+    def _roll_back(self, mark: str, data_name: str) -> None:
+        """Take back a commit that nobody can have seen, because the locks are still held."""
+        try:
+            for directory in self._directories:
+                if (directory / mark).exists():
+                    (directory / mark).unlink()
+                    sync_directory(directory)
+        except OSError as error:
+            raise OperationFailed(
+                f"a disk failed while the save was being committed ({error.strerror}): "
+                "the dataset is wholly the old version or wholly the new one"
+            ) from error
+        for directory in self._directories:
+            with contextlib.suppress(OSError):
+                (directory / data_name).unlink(missing_ok=True)
+                directory.rmdir()
+
+    def _remove_all_but(self, kept: set[str]) -> None:
+        stale = [
+            directory / name
+            for directory in self._directories
+            for name in names_in(directory)
+            if name not in kept and (_MARK.fullmatch(name) or name.endswith(".data"))
+        ]
+        if stale and kept:
+            self._sync()
+        for path in stale:
+            path.unlink(missing_ok=True)
+
+    def _sync(self) -> None:
+        for directory in self._directories:
+            sync_directory(directory)
+
+
+def _data_name(description: Description) -> str:
+    return f"{description.version}.data"
+
+
+@contextlib.contextmanager
+def _staged(folder: Folder, head: Head) -> Iterator[Incoming]:
+    content = encode(head)
+    with folder.incoming() as file:
+        file.write(0, content)
+        file.finish(len(content))
+        yield file
+
+
+def _raise_unless_damage(error: OSError) -> None:
+    """Running out of descriptors, or a wrong permission, says nothing about the copy."""
+    if error.errno not in (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN):
+        raise error
+
+
+def _is_intact(path: Path, head: Head) -> bool:
+    _, size_bytes = place(head.description.fields)
+    try:
+        with opened(path) as copy:
+            return os.fstat(copy).st_size == size_bytes and checksum_of(copy) == head.data_checksum
+    except OSError as error:
+        _raise_unless_damage(error)
+        return False
+
+
+def _copy_data(source: Path, folder: Folder, target: Path, head: Head) -> None:
+    checksum = Checksum()
+    with opened(source) as good, folder.incoming() as file:
+        for offset, chunk in read_chunks(good):
+            if checksum.add(offset, chunk):
+                file.write(offset, chunk)
+        if checksum.text() != head.data_checksum:
+            raise ObjectLost(f"the last copy of {head.description.name!r} failed while being read")
+        file.finish(os.fstat(good).st_size)
+        file.move_to(target)

@@ -1,0 +1,102 @@
+"""One of a store's folders, usually a disk of its own.
+
+    format-1/lock                                  locked by byte range, one byte a lock
+    format-1/incoming/<random>                     being written, and locked by its writer
+    format-1/datasets/<key>/<version>.data         the fields, end to end
+    format-1/datasets/<key>/<generation>.head      commits a version
+    format-1/datasets/<key>/<generation>.deleted   commits a deletion
+
+The key is a hash of the dataset's name, so a name never acts as a path.
+"""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+from farpoint.errors import SetupError
+from farpoint.site.durable import make_directory, opened
+from farpoint.site.store._chunks import Chunk
+
+FORMAT = "format-1"
+_INCOMING_LOCK = 0
+
+
+class Incoming:
+    """A file being written. Unless it was moved into place, closing it removes it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        fcntl.flock(self._descriptor, fcntl.LOCK_EX)
+
+    def write(self, offset: int, content: Chunk) -> None:
+        view, done = memoryview(content), 0
+        while done < len(view):
+            done += os.pwrite(self._descriptor, view[done:], offset + done)
+
+    def finish(self, size_bytes: int) -> None:
+        os.ftruncate(self._descriptor, size_bytes)
+        os.fsync(self._descriptor)
+
+    def move_to(self, target: Path) -> None:
+        make_directory(target.parent)
+        os.replace(self._path, target)
+
+    def close(self) -> None:
+        try:
+            self._path.unlink(missing_ok=True)
+        finally:
+            os.close(self._descriptor)
+
+
+class Folder:
+    def __init__(self, path: Path) -> None:
+        for other in path.glob("format-*"):
+            if other.name != FORMAT:
+                raise SetupError(
+                    f"the store in {path} is in {other.name}, and this release reads {FORMAT}: "
+                    "upgrade Farpoint"
+                )
+        self.root = path / FORMAT
+        self.datasets = self.root / "datasets"
+        self._incoming = self.root / "incoming"
+
+    @contextlib.contextmanager
+    def lock(self, number: int) -> Iterator[None]:
+        """Exclude other threads and processes. A holder's death releases the lock."""
+        make_directory(self.root)
+        with opened(self.root / "lock", os.O_RDWR | os.O_CREAT) as descriptor:
+            # Linux's struct flock: type, whence, start, length, pid.
+            request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, number, 1, 0)
+            fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, request)
+            try:
+                yield
+            finally:
+                # Closing would not do: a child forked meanwhile shares the open file.
+                release = struct.pack("hhqqi4x", fcntl.F_UNLCK, os.SEEK_SET, number, 1, 0)
+                fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, release)
+
+    def incoming(self) -> contextlib.closing[Incoming]:
+        with self.lock(_INCOMING_LOCK):
+            make_directory(self._incoming)
+            return contextlib.closing(Incoming(self._incoming / secrets.token_hex(16)))
+
+    def sweep_incoming(self) -> None:
+        """Remove what dead writers left. An import may be running while the site starts."""
+        with self.lock(_INCOMING_LOCK):
+            for name in names_in(self._incoming):
+                path = self._incoming / name
+                with contextlib.suppress(BlockingIOError, FileNotFoundError), opened(path) as left:
+                    fcntl.flock(left, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    path.unlink()
+
+
+def names_in(directory: Path) -> list[str]:
+    try:
+        return os.listdir(directory)
+    except FileNotFoundError:
+        return []
