@@ -1,0 +1,39 @@
+import contextlib
+import time
+
+import pytest
+import torch
+
+from farpoint.cluster import LocalCluster
+from farpoint.wire.replies import Usage
+
+RECLAIM_S = 5.0
+
+torch.set_num_threads(1)
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    """Three sites with no delay, shared by the tests that break nothing."""
+    with LocalCluster(sites=3, rtt_ms=0) as shared:
+        yield shared
+
+
+@pytest.fixture
+def session(cluster):
+    """A fresh session. Once it is closed, no site may hold anything."""
+    opened = cluster.connect()
+    yield opened
+    opened.close()
+    deadline = time.monotonic() + RECLAIM_S
+    for site in cluster.site_names:
+        while (usage := cluster.stats(site)) != Usage() and time.monotonic() < deadline:
+            time.sleep(0.01)
+        assert usage == Usage(), f"{site} still holds {usage}"
+
+
+@pytest.fixture
+def make_cluster():
+    """Start a `LocalCluster` of the test's own, which is stopped after it."""
+    with contextlib.ExitStack() as clusters:
+        yield lambda **arguments: clusters.enter_context(LocalCluster(**arguments))
