@@ -70,7 +70,11 @@ def _convert(operation: Operation, parameter: Parameter, kind: str, value: Argum
         return [_convert(operation, parameter, inner, item) for item in value]
     if kind == "Tensor" and isinstance(value, Operand):
         return value
-    if kind == "Tensor" and not parameter.written and kernel_internals.wraps_numbers(operation.packet):
+    if (
+        kind == "Tensor"
+        and not parameter.written
+        and kernel_internals.wraps_numbers(operation.packet)
+    ):
         kind = "number"
     if kind == "number" and isinstance(value, Complex):
         return complex(value.real, value.imaginary)

@@ -1,13 +1,13 @@
 """Turns a signature from a client into a checked call of one PyTorch kernel.
 
 A call normally takes the careful path, which zeroes new memory and compares the results with the
-signature. A kernel that fills its results, and whose first call needed no correction, moves to a
+signature. A kernel that fills its results, and whose results needed no correction, moves to a
 generated function that does nothing but call it: its layouts depend on the signature alone.
 """
 
+import contextlib
 import functools
-import types
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -16,7 +16,8 @@ from torch import Tensor
 
 from farpoint.errors import OperationFailed
 from farpoint.site import argument_checks, kernel_arguments, kernel_internals, kernel_results
-from farpoint.site.kernel_internals import Function, zeroed_allocations
+from farpoint.site.kernel_calls import CallSource, Run
+from farpoint.site.kernel_internals import zeroed_allocations
 from farpoint.wire import allow_list
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
@@ -24,12 +25,12 @@ from farpoint.wire.signature import Operand, Scalar, Signature
 from farpoint.wire.tensors import interned, layout_of
 
 KERNELS_CACHED_MAX = 16_384
-GENERATED_PLACEHOLDERS_MAX = 64
-
-Run = Callable[[Sequence[Tensor], Sequence[int | float]], Sequence[Tensor | None]]
+CALLS_BEFORE_SPECIALISING = 3
+"""Specialising costs as much as some tens of careful calls, and many signatures are used once."""
 
 _decode = msgspec.msgpack.Decoder(Signature).decode
 _NEVER_RESIZE = allow_list.ELEMENTWISE | allow_list.FOREACH | allow_list.OPTIMIZERS
+_LAYOUT_DEPENDS_ON_THREADS = ("convolution", "convolution_backward")
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
@@ -72,7 +73,10 @@ class Kernel:
         )
         self.checks_values = self._check_values is not None
         self._may_resize = bool(self.written) and (has_out or operation.packet not in _NEVER_RESIZE)
-        self._function = kernel_internals.dispatcher_entry(operation)
+        # An empty operand sends many kernels down an early return that writes nothing.
+        self._fills = operation.fills_results and all(item.elements for item in self.operands)
+        self._source = CallSource(operation, signature, self._bound)
+        self._call = self._source.caller(kernel_internals.dispatcher_entry(operation))
         self._calls = 0
         self.run = self._run_carefully
 
@@ -101,14 +105,28 @@ class Kernel:
             self._check_values(self.arguments(tensors, scalars))
         if self._may_resize:
             self._rehearse(tensors, scalars)
-        returned = self._call_zeroed(tensors, scalars)
-        return kernel_results.settle(name, returned, self.signature.results, tensors)
+        with contextlib.nullcontext() if self._fills else zeroed_allocations:
+            returned = self._call(tensors, scalars)
+        raw = kernel_results.flatten(returned)
+        results = kernel_results.settle(name, raw, self.signature.results, tensors)
+        self._calls += 1
+        if self._calls == CALLS_BEFORE_SPECIALISING:
+            untouched = set(map(id, results)) <= set(map(id, raw))
+            self._specialise(tensors, scalars, isinstance(returned, Tensor), untouched)
+        return results
 
-    def _call_zeroed(
-        self, tensors: Sequence[Tensor], scalars: Sequence[int | float]
-    ) -> list[Tensor | None]:
-        with zeroed_allocations:
-            return kernel_results.flatten(self._function(**self.arguments(tensors, scalars)))
+    def _specialise(
+        self, tensors: Sequence[Tensor], scalars: Sequence[object], single: bool, untouched: bool
+    ) -> None:
+        if (
+            untouched
+            and self.results is not None
+            and self._fills
+            and not self.checks_values
+            and self.operation.packet not in _LAYOUT_DEPENDS_ON_THREADS
+        ):
+            function = self._source.fastest_function(tensors, scalars)
+            self.run = self._source.runner(function, self.scalar_kinds, single, self._run_carefully)
 
     def _rehearse(self, tensors: Sequence[Tensor], scalars: Sequence[int | float]) -> None:
         """Shows, once and on copies, that the kernel leaves its operands' layouts alone."""
@@ -117,7 +135,7 @@ class Kernel:
             stand_ins[index] = kernel_results.copy_as(tensors[index], self.operands[index])
         generator_state = torch.get_rng_state()
         try:
-            self._call_zeroed(stand_ins, scalars)
+            self._call(stand_ins, scalars)
         finally:
             torch.set_rng_state(generator_state)
         for index in self.written:

@@ -103,11 +103,13 @@ def _overload_names(packet: str) -> list[str]:
 
 
 def _dense_overload(packet: str, name: str) -> Any:
-    """None for an overload that only TorchScript has, or that decomposes above autograd."""
+    """None for an overload that only compilers use, or that decomposes above autograd."""
     if name not in _overload_names(packet):
         return None
     overload = getattr(getattr(torch.ops.aten, packet), name)
     if not torch._C._dispatch_has_kernel(overload.name()):
+        return None
+    if torch.Tag.generated in overload.tags:
         return None
     if any(str(item.type) not in ("Tensor", "List[Tensor]") for item in overload._schema.returns):
         return None
