@@ -1,1 +1,66 @@
 """Ordinary PyTorch on scans that never leave their hospital."""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+from farpoint.errors import (
+    AccessDenied,
+    FarpointError,
+    LeaseExpired,
+    ObjectLost,
+    OperationFailed,
+    PlanError,
+    QuotaExceeded,
+    ReleaseRefused,
+    SetupError,
+    SiteUnreachable,
+)
+
+if TYPE_CHECKING:
+    from farpoint.client.session import Session, connect, fetch, share
+    from farpoint.client.site import Site
+    from farpoint.cluster import LocalCluster
+
+__all__ = [
+    "AccessDenied",
+    "FarpointError",
+    "LeaseExpired",
+    "LocalCluster",
+    "ObjectLost",
+    "OperationFailed",
+    "PlanError",
+    "QuotaExceeded",
+    "ReleaseRefused",
+    "Session",
+    "SetupError",
+    "Site",
+    "SiteUnreachable",
+    "connect",
+    "fetch",
+    "share",
+]
+
+# Imported on first use, so that a site's door and the command line start without PyTorch.
+_MODULES = {
+    "LocalCluster": "farpoint.cluster",
+    "Session": "farpoint.client.session",
+    "Site": "farpoint.client.site",
+    "Trainer": "farpoint.training",
+    "average": "farpoint.training",
+    "connect": "farpoint.client.session",
+    "fetch": "farpoint.client.session",
+    "plan": "farpoint.client.plans",
+    "replicate": "farpoint.training",
+    "share": "farpoint.client.session",
+}
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> Any:
+        if name not in _MODULES:
+            raise AttributeError(f"module 'farpoint' has no attribute {name!r}")
+        value = globals()[name] = getattr(importlib.import_module(_MODULES[name]), name)
+        return value
+
+    def __dir__() -> list[str]:
+        return sorted({*globals(), *_MODULES})

@@ -3,6 +3,7 @@
 A bare integer frees the object with that id. In a plan, ids are slot numbers.
 """
 
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -91,9 +92,9 @@ class Receive(_Instruction, tag=7):
 
 
 class Seed(_Instruction, tag=8):
-    """Seed the generator, or with None poison it, as it is after a restart."""
+    """Seed the session's generator, which is poisoned until then."""
 
-    seed: int | None
+    seed: int
 
 
 class Mark(_Instruction, tag=9):
@@ -102,7 +103,17 @@ class Mark(_Instruction, tag=9):
     request: Count
 
 
-PlanInstruction = Call | Upload | Send | Receive
+class SaveGenerator(_Instruction, tag=18):
+    """Create a storage that holds the generator's state."""
+
+    result: int
+
+
+class LoadGenerator(_Instruction, tag=19):
+    operand: int
+
+
+PlanInstruction = Call | Upload | Send | Receive | Seed | SaveGenerator | LoadGenerator
 
 
 class Register(_Instruction, tag=10):
@@ -178,13 +189,14 @@ class Adopt(_Instruction, tag=17):
 
 
 Request = Measure | Fetch | Mark | Save | Open | Catalogue | Delete | Share | Adopt
-Instruction = int | Define | Forget | Seed | Register | Replay | PlanInstruction | Request
+Instruction = int | Define | Forget | Register | Replay | PlanInstruction | Request
 
 
 class Batch(msgspec.Struct, array_like=True, tag=0):
     """Each instruction takes the next position in the stream; the first has position 1."""
 
-    instructions: list[Instruction]
+    instructions: msgspec.Raw
+    """An encoded `list[Instruction]`. A backlog stays encoded, which keeps it small."""
 
 
 class Cancel(msgspec.Struct, array_like=True, tag=1):
@@ -202,3 +214,25 @@ class FreeAhead(msgspec.Struct, array_like=True, tag=2):
 
 
 Command = Batch | Cancel | FreeAhead
+
+
+def ids_named(instruction: Instruction) -> Sequence[int]:
+    """The ids that an instruction reads, writes or creates. A replay must have its `held`."""
+    match instruction:
+        case Call():
+            return instruction.operands + instruction.results
+        case Measure():
+            return ids_named(instruction.call)
+        case Replay():
+            assert instruction.held is not None
+            return [instruction.plan, *instruction.held, *instruction.passed]
+        case Fetch() | Send() | LoadGenerator():
+            return [instruction.operand]
+        case Upload() | Receive() | SaveGenerator() | Register() | Adopt():
+            return [instruction.result]
+        case Save():
+            return [field.operand for field in instruction.fields.values()]
+        case Share():
+            return [instruction.field.operand]
+    # A client holds a dataset's ids only once the site has executed its `Open`.
+    return []

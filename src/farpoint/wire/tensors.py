@@ -40,7 +40,9 @@ def view(base: torch.Tensor, layout: Layout, offset_bytes: int = 0) -> torch.Ten
 
 def allocate(layout: Layout) -> torch.Tensor:
     """Uninitialised memory. PyTorch starts it on the 64-byte boundary that equal bits need."""
-    return torch.empty_strided(layout.shape, layout.stride, dtype=DTYPES[layout.dtype], device="cpu")
+    return torch.empty_strided(
+        layout.shape, layout.stride, dtype=DTYPES[layout.dtype], device="cpu"
+    )
 
 
 def packed(layout: Layout) -> Layout:

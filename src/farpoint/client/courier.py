@@ -1,0 +1,249 @@
+"""The hand-over from a session's threads to its loop.
+
+A thread commits work with one `append` or `extend` on a deque. That is atomic against other
+threads, Ctrl-C and finalizers, takes no lock, and fixes the order: a free is queued only after
+every use, since the thread that queues a use still holds the pointer.
+"""
+
+import itertools
+import threading
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterable
+from typing import Protocol
+
+from farpoint import errors
+from farpoint.client.stream import Note, Stream, Waiter
+from farpoint.wire import instructions as ins
+from farpoint.wire.limits import TICK_S
+from farpoint.wire.network import Network
+from farpoint.wire.replies import Answer, Failure, Undelivered
+
+_FLUSH_DELAY_S = 0.004
+_UNSEEN_MAX = 10_000
+_LOSSES_REMEMBERED = 256
+_CLOSED = Failure.of(errors.ObjectLost, "the session is closed")
+
+
+class Loop(Network, Protocol):
+    """The thread that does a session's I/O, or a simulation of it."""
+
+    def post(self, action: Callable[[], None]) -> None:
+        """Run `action` on the loop. Any thread may call this."""
+
+    def later(self, delay_s: float, action: Callable[[], None]) -> None: ...
+
+    def wait(self, waiter: Waiter, timeout_s: float = -1) -> None: ...
+
+    def notify(self, action: Callable[[], None]) -> None:
+        """Run `action`, which may call the user's code, in order and off the loop."""
+
+    def stop(self) -> None: ...
+
+
+class Release(weakref.ref[object]):
+    """Queues itself when its object dies. No Python code runs then, so nothing can interrupt it."""
+
+    __slots__ = ("id", "stream")
+    id: int
+    stream: Stream
+
+
+Entry = tuple[Stream, ins.Instruction, Note]
+
+
+class Courier:
+    def __init__(self, loop: Loop, threads: int) -> None:
+        self.loop = loop
+        self.queue: deque[Entry | Release] = deque()
+        self.streams: dict[str, Stream] = {}
+        """The open ones, by id."""
+        self.ticket_order = threading.RLock()
+        """Held from taking a transfer's ticket to queueing it, so that tickets rise."""
+        self.is_flush_due = False
+        self._end: Failure | None = None
+        self._threads = threads
+        self._ids = itertools.count(1)
+        self._unseen: dict[str, Failure] = {}
+        self._losses: deque[tuple[str, Failure]] = deque(maxlen=_LOSSES_REMEMBERED)
+        self._idle_losses: set[str] = set()
+        self._on_all_ended: Waiter | None = None
+        loop.post(self._tick)
+
+    @property
+    def is_stopped(self) -> bool:
+        return self._end is not None
+
+    def new_id(self) -> int:
+        return next(self._ids)
+
+    def new_ids(self, count: int) -> int:
+        """The first of `count` consecutive ids. No other thread can run inside the C loop."""
+        return deque(itertools.islice(self._ids, count), maxlen=1)[0] - count + 1
+
+    def check_open(self) -> None:
+        if self._end:
+            raise self._end.error()
+
+    def open(self, site: str) -> Stream:
+        self.check_open()
+        stream = Stream(self.loop, site, self._threads, self)
+
+        def start() -> None:
+            self.streams[stream.id] = stream
+            stream.caller.tick()
+            # A transfer may have been queued for this stream before its source was lost.
+            for source, failure in self._losses:
+                stream.cancel(source, None, failure)
+
+        self.loop.post(start)
+        return stream
+
+    def abandon(self, stream: Stream, failure: Failure) -> None:
+        """End a stream, and count its loss as seen."""
+        ended = Waiter()
+
+        def end() -> None:
+            stream.caller.end(failure)
+            self._unseen.pop(stream.id, None)
+            ended.finish(Answer(0))
+
+        self.loop.post(end)
+        self.loop.wait(ended)
+
+    def disown(self, failure: Failure) -> None:
+        """In a forked child: refuse all use, and touch no connection."""
+        self._end = failure
+        for stream in self.streams.values():
+            stream.failure = failure
+
+    def own(self, holder: object, stream: Stream, object_id: int) -> None:
+        """Free the site's object when `holder` dies."""
+        release = Release(holder, self.queue.append)
+        release.stream, release.id = stream, object_id
+        stream.live[object_id] = release
+
+    def reserve(self, stream: Stream, note: Note) -> None:
+        """Wait for credit and take it. Raises if the stream is lost."""
+        while stream.room <= 0 or stream.room_bytes <= 0 or stream.failure:
+            if stream.failure:
+                raise self.error(stream.failure)
+            self._wait_for_credit(stream)
+        stream.room -= note.work
+        stream.room_bytes -= note.size_bytes
+
+    def submit(self, entries: Iterable[Entry]) -> None:
+        """Queue reserved entries, all or none. Give a list or a tuple."""
+        self.queue.extend(entries)
+        if not self.is_flush_due:
+            self.is_flush_due = True
+            self.loop.post(lambda: self.loop.later(_FLUSH_DELAY_S, self._timed_flush))
+
+    def wait(self, waiter: Waiter) -> Answer:
+        """Flush every stream, since what is awaited may hang on another, and wait."""
+        self.loop.post(self.flush)
+        self.loop.wait(waiter)
+        return waiter.answer
+
+    def error(self, failure: Failure) -> errors.FarpointError:
+        """The exception for a failure, which from now on counts as seen."""
+        self._unseen.pop(failure.origin, None)
+        for stream in list(self.streams.values()):
+            if failure.definition and (definition := stream.defined.get(failure.definition)):
+                return failure.error(f" (first issued at {definition.line})")
+        return failure.error()
+
+    def raise_unseen(self, *, idle_losses: bool = True) -> None:
+        """`idle_losses` includes the loss of a stream that had no work outstanding."""
+        for failure in list(self._unseen.values()):
+            if idle_losses or failure.origin not in self._idle_losses:
+                raise self.error(failure)
+
+    def unseen_loss(self) -> Failure | None:
+        """The loss of a stream with work outstanding, if nobody has seen it."""
+        for origin, failure in list(self._losses):
+            if origin in self._unseen and origin not in self._idle_losses:
+                return failure
+        return None
+
+    def close(self, timeout_s: float) -> None:
+        """End every stream. A site that does not answer in time reclaims at the lease's end."""
+        self._end = _CLOSED
+        all_ended, stopped = Waiter(), Waiter()
+
+        def ask() -> None:
+            self._on_all_ended = all_ended
+            for stream in list(self.streams.values()):
+                stream.caller.close()
+            self._check_all_ended()
+
+        def stop() -> None:
+            self.flush()
+            for stream in list(self.streams.values()):
+                stream.caller.end(_CLOSED)
+            stopped.finish(Answer(0))
+
+        try:
+            self.loop.post(ask)
+            self.loop.wait(all_ended, timeout_s)
+        finally:
+            self.loop.post(stop)
+            self.loop.wait(stopped, timeout_s)
+            self.loop.stop()
+
+    def flush(self) -> None:
+        queue = self.queue
+        for _ in range(len(queue)):
+            entry = queue.popleft()
+            if isinstance(entry, Release):
+                entry.stream.free(entry.id)
+            else:
+                entry[0].add(entry[1], entry[2])
+        for stream in self.streams.values():
+            stream.flush()
+
+    def failed(self, failure: Failure) -> None:
+        if len(self._unseen) < _UNSEEN_MAX:
+            self._unseen.setdefault(failure.origin, failure)
+
+    def undelivered(self, source: Stream, report: Undelivered) -> None:
+        if target := self.streams.get(report.stream):
+            self.failed(report.failure)
+            target.cancel(source.id, report.ticket, report.failure)
+
+    def lost(self, stream: Stream, failure: Failure, had_work: bool) -> None:
+        self.streams = {key: other for key, other in self.streams.items() if other is not stream}
+        self._unseen[failure.origin] = failure
+        self._losses.append((stream.id, failure))
+        if not had_work:
+            self._idle_losses.add(failure.origin)
+        for other in self.streams.values():
+            other.cancel(stream.id, None, failure)
+        self._check_all_ended()
+
+    def _check_all_ended(self) -> None:
+        if self._on_all_ended and not self.streams:
+            waiter, self._on_all_ended = self._on_all_ended, None
+            waiter.finish(Answer(0))
+
+    def _wait_for_credit(self, stream: Stream) -> None:
+        waiter = Waiter()
+
+        def enlist() -> None:
+            self.flush()
+            stream.await_credit(waiter)
+
+        self.loop.post(enlist)
+        self.loop.wait(waiter)
+
+    def _timed_flush(self) -> None:
+        self.is_flush_due = False
+        self.flush()
+
+    def _tick(self) -> None:
+        if self.is_stopped and not self.streams:
+            return
+        self.loop.later(TICK_S, self._tick)
+        self._timed_flush()
+        for stream in list(self.streams.values()):
+            stream.tick()

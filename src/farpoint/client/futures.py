@@ -1,0 +1,79 @@
+"""Values and completions that arrive later."""
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TypeVar
+
+import torch
+
+from farpoint.client import issue
+from farpoint.client.courier import Courier
+from farpoint.client.storage import Storage
+from farpoint.client.stream import Waiter
+from farpoint.wire import instructions as ins
+from farpoint.wire import tensors
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import Answer, Failure
+
+T = TypeVar("T")
+
+
+class SiteFuture(Future[T]):
+    """Its work is in a stream already, so it cannot be cancelled."""
+
+    def __init__(self, courier: Courier) -> None:
+        super().__init__()
+        self.set_running_or_notify_cancel()
+        self._courier = courier
+        self._failure: Failure | None = None
+
+    def settle(self, failure: Failure | None, value: Callable[[], T]) -> None:
+        """Called on the loop. The user's callbacks run elsewhere, so they cannot stop renewals."""
+        self._failure = failure
+        if failure:
+            self._courier.loop.notify(lambda: self.set_exception(failure.error()))
+        else:
+            self._courier.loop.notify(lambda: self.set_result(value()))
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        if not self.done():
+            self._courier.loop.post(self._courier.flush)
+        super().exception(timeout)
+        # A new exception each time: a stored one would keep its traceback's pointers alive.
+        return self._courier.error(self._failure) if self._failure else None
+
+    def result(self, timeout: float | None = None) -> T:
+        if self.exception(timeout) and self._failure:
+            raise self._courier.error(self._failure)
+        return super().result()
+
+
+def _request_value(
+    storage: Storage, layout: Layout, offset: int, on_answer: Callable[[Answer], None] | None
+) -> Waiter:
+    return issue.request(
+        storage.place,
+        lambda number: ins.Fetch(number, storage.id, offset, layout),
+        (storage,),
+        issue.carrying(tensors.packed(layout)),
+        on_answer,
+    )
+
+
+def _value(layout: Layout, answer: Answer) -> torch.Tensor:
+    return tensors.from_bytes(tensors.packed(layout), answer.data or b"")
+
+
+def value_now(storage: Storage, layout: Layout, offset: int) -> torch.Tensor:
+    waiter = _request_value(storage, layout, offset, None)
+    return _value(layout, issue.outcome(storage.place, waiter))
+
+
+def value_later(storage: Storage, layout: Layout, offset: int) -> Future[torch.Tensor]:
+    future: SiteFuture[torch.Tensor] = SiteFuture(storage.place.courier)
+
+    def settle(answer: Answer) -> None:
+        future.settle(answer.failure, lambda: _value(layout, answer))
+
+    _request_value(storage, layout, offset, settle)
+    return future

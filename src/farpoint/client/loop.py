@@ -1,0 +1,83 @@
+"""A session's I/O thread."""
+
+import asyncio
+import contextlib
+import os
+import queue
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+import uvloop
+
+from farpoint import errors
+from farpoint.client.stream import Waiter
+from farpoint.config import Profile
+from farpoint.sockets import TlsNetwork
+from farpoint.trust import tls
+
+_POLL_S = 0.25
+
+
+class ThreadLoop(TlsNetwork):
+    def __init__(self, profile: Profile) -> None:
+        super().__init__(tls.client_context(profile.credentials), profile.sites)
+        self._pid = os.getpid()
+        self._crash: BaseException | None = None
+        self._loop = uvloop.new_event_loop()
+        self._loop.set_exception_handler(self._crashed)
+        self._notices: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._run, name="farpoint-io", daemon=True)
+        self._thread.start()
+        threading.Thread(target=self._run_notices, name="farpoint-futures", daemon=True).start()
+
+    def post(self, action: Callable[[], None]) -> None:
+        if os.getpid() == self._pid:
+            # A closed loop drops the action, and `wait` reports that.
+            with contextlib.suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(action)
+
+    def later(self, delay_s: float, action: Callable[[], None]) -> None:
+        self._loop.call_later(delay_s, action)
+
+    def wait(self, waiter: Waiter, timeout_s: float = -1) -> None:
+        if threading.current_thread() is self._thread:
+            raise errors.FarpointError("a finalizer on the session's own thread cannot wait")
+        deadline = time.monotonic() + timeout_s if timeout_s >= 0 else float("inf")
+        while not waiter.latch.acquire(timeout=_POLL_S) and time.monotonic() < deadline:
+            if not self._thread.is_alive() and timeout_s >= 0:
+                return
+            if not self._thread.is_alive():
+                raise errors.ObjectLost("the session is closed") from self._crash
+
+    def notify(self, action: Callable[[], None]) -> None:
+        self._notices.put(action)
+
+    def stop(self) -> None:
+        self.post(self._loop.stop)
+        self._thread.join(_POLL_S)
+
+    def _crashed(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        """After a bug on this thread a stream may have a gap, so nothing more is sent."""
+        if not isinstance(context.get("exception"), OSError):
+            self._crash = context.get("exception")
+            loop.default_exception_handler(context)
+            loop.stop()
+
+    def _run(self) -> None:
+        asyncio.set_event_loop(self._loop)
+        self._loop.run_forever()
+        dials = asyncio.all_tasks(self._loop)
+        for dial in dials:
+            dial.cancel()
+        with contextlib.suppress(RuntimeError):
+            self._loop.run_until_complete(asyncio.gather(*dials, return_exceptions=True))
+        self._loop.close()
+        self._notices.put(None)
+
+    def _run_notices(self) -> None:
+        while action := self._notices.get():
+            action()
+            # The future, and any pointer that its callbacks hold, must not wait for the next one.
+            del action

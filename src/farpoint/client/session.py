@@ -1,0 +1,199 @@
+"""A researcher's session, and the public calls that are not methods of a site or a tensor."""
+
+import atexit
+import contextlib
+import os
+import threading
+from collections.abc import Callable, Iterable, Mapping
+from concurrent.futures import Future
+from pathlib import Path
+from types import MappingProxyType, TracebackType
+
+import torch
+
+from farpoint import errors
+from farpoint.client import backend, futures, issue
+from farpoint.client.collector import Collector
+from farpoint.client.courier import Courier, Loop
+from farpoint.client.loop import ThreadLoop
+from farpoint.client.pointer import Pointer, location_of, point_at
+from farpoint.client.site import Site, checked_name
+from farpoint.client.storage import Place, Storage
+from farpoint.client.stream import Waiter
+from farpoint.config import load_profile
+from farpoint.wire import instructions as ins
+from farpoint.wire import limits
+from farpoint.wire.replies import Answer, Failure
+from farpoint.wire.tensors import interned
+
+_CLOSE_TIMEOUT_S = 2.0
+_THREADS_MAX = 1024
+
+_open_sessions: dict[int, "Session"] = {}
+_inherited_sessions: list["Session"] = []
+"""A parent's sessions, kept so that a forked child never finalizes their sockets."""
+_collector: Collector | None = None
+_connecting = threading.Lock()
+
+
+class Session:
+    def __init__(self, loop: Loop, site_names: Iterable[str], threads: int = 1) -> None:
+        with _connecting:
+            backend.register(_seed_all)
+        self._courier = Courier(loop, threads)
+        seed = torch.initial_seed()
+        self.sites: Mapping[str, Site] = MappingProxyType(
+            {name: Site(self._courier, name, seed) for name in sorted(site_names)}
+        )
+        _open_sessions[id(self)] = self
+
+    def __enter__(self) -> "Session":
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: object, traceback: TracebackType | None
+    ) -> None:
+        try:
+            if kind is None and id(self) in _open_sessions:
+                self._wait_for_all()
+                self._courier.raise_unseen(idle_losses=False)
+        finally:
+            self.close()
+
+    def mark(self) -> Future[None]:
+        """A future for the completion of all work issued so far, at every site still open.
+
+        It fails if a site is lost first. Failed operations are for `synchronize` to raise.
+        """
+        future: futures.SiteFuture[None] = futures.SiteFuture(self._courier)
+        places = self._places()
+        answers: list[Answer] = []
+
+        def count(answer: Answer) -> None:
+            answers.append(answer)
+            if answer.failure and not any(earlier.failure for earlier in answers[:-1]):
+                future.settle(answer.failure, lambda: None)
+            elif len(answers) == len(places) and not any(each.failure for each in answers):
+                future.settle(None, lambda: None)
+
+        if loss := self._courier.unseen_loss():
+            future.settle(loss, lambda: None)
+        elif places:
+            self._mark(places, count)
+        else:
+            future.set_result(None)
+        return future
+
+    def synchronize(self) -> None:
+        """Wait for all work issued so far, and raise the first failure that nobody has seen."""
+        self._wait_for_all()
+        self._courier.raise_unseen()
+
+    def reopen(self, site: Site | str) -> Site:
+        """Start afresh at a site. Old pointers stay dead, and its generator needs a new seed."""
+        self._courier.check_open()
+        reopened = self.sites[site if isinstance(site, str) else site.name]
+        reopened.start_afresh()
+        return reopened
+
+    def adopt(self, token: str) -> torch.Tensor:
+        """A pointer of this session's own to the value that `fp.share` gave a token for."""
+        site_name, _, secret = checked_name(token).partition("/")
+        if site_name not in self.sites:
+            raise errors.OperationFailed("this is no token from fp.share for a site of the profile")
+        place = self.sites[site_name].place()
+        storage = Storage(place, 0)
+        waiter = issue.request(
+            place, lambda number: ins.Adopt(number, secret, storage.id), [storage]
+        )
+        (layout,) = issue.outcome(place, waiter).layouts
+        assert layout
+        storage.size_bytes = layout.span_bytes
+        return point_at(storage, interned(layout))
+
+    def close(self) -> None:
+        """End the session. The sites drop its unfinished work and free all that it holds."""
+        if _open_sessions.pop(id(self), None):
+            self._courier.close(_CLOSE_TIMEOUT_S)
+
+    def _places(self) -> list[Place]:
+        self._courier.check_open()
+        places = (site.current_place() for site in self.sites.values())
+        return [place for place in places if place and not place.stream.failure]
+
+    def _mark(
+        self, places: list[Place], on_answer: Callable[[Answer], None] | None = None
+    ) -> list[Waiter]:
+        return [issue.mark(place, on_answer) for place in places]
+
+    def _wait_for_all(self) -> None:
+        for waiter in self._mark(self._places()):
+            self._courier.wait(waiter)
+
+
+def connect(profile: str | os.PathLike[str], threads: int = 1) -> Session:
+    """A session for the researcher of a profile. `threads` is for each of its kernels."""
+    global _collector
+    if type(threads) is not int or not 1 <= threads <= _THREADS_MAX:
+        raise ValueError(f"threads must be a whole number from 1 to {_THREADS_MAX}")
+    loaded = load_profile(Path(profile))
+    session = Session(ThreadLoop(loaded), loaded.sites, threads)
+    with _connecting:
+        _collector = _collector or Collector(_census)
+    return session
+
+
+def fetch(tensor: torch.Tensor) -> Future[torch.Tensor]:
+    """The value that a tensor has now, on the CPU, without waiting for it."""
+    if isinstance(tensor, Pointer):
+        return futures.value_later(*location_of(tensor))
+    future: Future[torch.Tensor] = Future()
+    future.set_result(tensor.detach().to("cpu", copy=True))
+    return future
+
+
+def share(tensor: torch.Tensor, to: str | None = None, lifetime_s: float = limits.LEASE_S) -> str:
+    """A token for a snapshot, which `to`, by default this researcher, can adopt for a while."""
+    storage, layout, offset = location_of(tensor)
+    if not 0 < lifetime_s <= limits.SHARE_LIFETIME_S_MAX:
+        raise ValueError(f"lifetime_s must be above 0 and {limits.SHARE_LIFETIME_S_MAX} at most")
+    field, to = ins.Field(storage.id, offset, layout), None if to is None else checked_name(to)
+    waiter = issue.request(
+        storage.place, lambda number: ins.Share(number, field, to, float(lifetime_s)), [storage]
+    )
+    return f"{storage.place.stream.site}/{issue.outcome(storage.place, waiter).names[0]}"
+
+
+def _seed_all(seed: int) -> None:
+    for session in list(_open_sessions.values()):
+        for site in session.sites.values():
+            # A lost site must not stop the others from being seeded.
+            with contextlib.suppress(errors.FarpointError):
+                site.manual_seed(seed)
+
+
+def _census() -> tuple[int, int]:
+    couriers = [session._courier for session in list(_open_sessions.values())]
+    streams = [stream for courier in couriers for stream in list(courier.streams.values())]
+    return sum(len(stream.live) for stream in streams), sum(stream.work_done for stream in streams)
+
+
+def _close_all() -> None:
+    for session in list(_open_sessions.values()):
+        session.close()
+
+
+def _disown_after_fork() -> None:
+    global _collector, _connecting
+    _collector, _connecting = None, threading.Lock()
+    failure = Failure.of(
+        errors.ObjectLost, "a session belongs to the process that opened it: connect in this one"
+    )
+    while _open_sessions:
+        session = _open_sessions.popitem()[1]
+        _inherited_sessions.append(session)
+        session._courier.disown(failure)
+
+
+atexit.register(_close_all)
+os.register_at_fork(after_in_child=_disown_after_fork)

@@ -1,0 +1,163 @@
+"""A site as one session sees it."""
+
+import threading
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+import torch
+
+from farpoint import errors
+from farpoint.client import devices, issue
+from farpoint.client.courier import Courier
+from farpoint.client.pointer import location_of, point_at
+from farpoint.client.storage import Place, Storage
+from farpoint.client.stream import Note
+from farpoint.wire import instructions as ins
+from farpoint.wire import limits
+from farpoint.wire.replies import Answer, DatasetInfo, Failure, Usage
+from farpoint.wire.tensors import interned
+
+_FIELD_BYTES = 2048
+
+
+@dataclass(frozen=True)
+class SiteStatus:
+    round_trip_s: float
+    datasets: list[DatasetInfo]
+    usage: Usage
+    """What this researcher's session holds there."""
+
+
+class Site:
+    def __init__(self, courier: Courier, name: str, seed: int) -> None:
+        self.name = name
+        self._courier = courier
+        self._seed: int | None = seed
+        self._device: torch.device | None = None
+        self._places: list[Place] = []
+        self._is_open = False
+        self._lock = threading.RLock()
+
+    def __repr__(self) -> str:
+        return f"Site({self.name!r})"
+
+    @property
+    def device(self) -> torch.device:
+        with self._lock:
+            if self._device is None:
+                self._device = devices.claim(self)
+            return self._device
+
+    def dataset(self, name: str) -> dict[str, torch.Tensor]:
+        """A dataset's fields as read-only pointers. Axis 0 is the records."""
+        place, name = self.place(), checked_name(name)
+        first_id = self._courier.new_ids(limits.FIELDS_MAX)
+        storages: list[Storage] = []
+
+        # On the loop, so that the objects get handles even if Ctrl-C ends the wait.
+        def take(answer: Answer) -> None:
+            for object_id, layout in enumerate(answer.layouts, first_id):
+                storages.append(Storage(place, layout.span_bytes if layout else 0, object_id))
+
+        waiter = issue.request(
+            place, lambda number: ins.Open(number, name, first_id), on_answer=take
+        )
+        answer = issue.outcome(place, waiter)
+        return {
+            field: point_at(storage, interned(layout))
+            for field, storage, layout in zip(answer.names, storages, answer.layouts, strict=True)
+            if layout
+        }
+
+    def datasets(self) -> dict[str, DatasetInfo]:
+        """The datasets that this researcher may open, by name, with their shapes and types."""
+        return {info.name: info for info in self._ask(ins.Catalogue).datasets}
+
+    def save(self, name: str, fields: Mapping[str, torch.Tensor], overwrite: bool = False) -> None:
+        """Store tensors as a dataset of this researcher's. Returns once they are on disk."""
+        name = checked_name(name)
+        if not 0 < len(fields) <= limits.FIELDS_MAX:
+            raise errors.OperationFailed(f"a dataset has 1 to {limits.FIELDS_MAX} fields")
+        place, storages, described = self.place(), [], {}
+        for field, tensor in fields.items():
+            storage, layout, offset = location_of(tensor.detach().to(place.device))
+            if storage.place is not place:
+                raise self._courier.error(storage.place.stream.failure or _REOPENED)
+            storages.append(storage)
+            described[checked_name(field)] = ins.Field(storage.id, offset, layout)
+        note = Note(size_bytes=_FIELD_BYTES * len(fields))
+        waiter = issue.request(
+            place, lambda number: ins.Save(number, name, described, bool(overwrite)), storages, note
+        )
+        issue.outcome(place, waiter)
+
+    def delete(self, name: str) -> None:
+        """Delete a dataset that this researcher saved. Open pointers to it stay valid."""
+        name = checked_name(name)
+        self._ask(lambda number: ins.Delete(number, name))
+
+    def manual_seed(self, seed: int) -> None:
+        """Seed this site's generator, as `torch.manual_seed` would seed a GPU's."""
+        seed = torch.Generator().manual_seed(int(seed)).initial_seed()
+        with self._lock:
+            self._seed = seed
+            place = self.current_place()
+        if place:
+            issue.issue(place, ins.Seed(seed), issue.PLAIN, ())
+
+    def status(self) -> SiteStatus:
+        answer = self._ask(ins.Catalogue)
+        began_s = time.perf_counter()
+        self._ask(ins.Mark)
+        return SiteStatus(time.perf_counter() - began_s, answer.datasets, answer.usage or Usage())
+
+    def place(self) -> Place:
+        """The current stream, dialled on first use."""
+        if not self._is_open:
+            with self._lock:
+                if not self._is_open:
+                    self._open()
+        return self._places[-1]
+
+    def current_place(self) -> Place | None:
+        return self._places[-1] if self._is_open else None
+
+    def start_afresh(self) -> None:
+        """Abandon the stream. The next starts with a poisoned generator, as after a restart."""
+        with self._lock:
+            if place := self.current_place():
+                self._is_open, self._seed = False, None
+                self._courier.abandon(place.stream, _REOPENED)
+                self._places = [old for old in self._places if _has_pointers(old)]
+
+    def is_vacated(self) -> bool:
+        return self._courier.is_stopped and not any(map(_has_pointers, self._places))
+
+    def _open(self) -> None:
+        place = Place(self._courier, self._courier.open(self.name), self.device)
+        if self._seed is not None:
+            self._courier.submit(((place.stream, ins.Seed(self._seed), issue.PLAIN),))
+        self._places.append(place)
+        self._is_open = True
+
+    def _ask(self, make: Callable[[int], ins.Request]) -> Answer:
+        place = self.place()
+        return issue.outcome(place, issue.request(place, make))
+
+
+_REOPENED = Failure.of(errors.ObjectLost, "the pointer is from before the site was reopened")
+
+
+def _has_pointers(place: Place) -> bool:
+    return any(release() is not None for release in list(place.stream.live.values()))
+
+
+def checked_name(name: str) -> str:
+    if not isinstance(name, str):
+        raise TypeError(f"a name must be a str, not {type(name).__name__}")
+    if not 0 < len(name) <= limits.NAME_CHARACTERS_MAX or not name.isprintable():
+        raise errors.OperationFailed(
+            f"{name[:40]!r} is no name: use 1 to {limits.NAME_CHARACTERS_MAX} printable characters"
+        )
+    return str(name)

@@ -1,0 +1,29 @@
+"""The client's handle on a storage at a site. Every view of it shares the one handle."""
+
+from typing import NamedTuple
+
+import torch
+
+from farpoint.client.courier import Courier
+from farpoint.client.stream import Stream
+
+
+class Place(NamedTuple):
+    """One stream at one site. A pointer keeps its place, so it stays dead after a `reopen`."""
+
+    courier: Courier
+    stream: Stream
+    device: torch.device
+
+
+class Storage:
+    """When the last reference to this goes, the site frees the storage."""
+
+    __slots__ = ("__weakref__", "id", "place", "size_bytes")
+
+    def __init__(self, place: Place, size_bytes: int, object_id: int | None = None) -> None:
+        courier = place.courier
+        self.place = place
+        self.size_bytes = size_bytes
+        self.id = courier.new_id() if object_id is None else object_id
+        courier.own(self, place.stream, self.id)

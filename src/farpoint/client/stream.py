@@ -1,0 +1,272 @@
+"""One ordered stream from a session to a site: batching, credit, answers and overdue frees.
+
+Only the loop's thread changes a stream. Other threads read `failure`, and count `room` and
+`room_bytes` down. The loop sets both afresh from its own books, so an interrupted thread cannot
+leak credit.
+"""
+
+import threading
+import weakref
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from farpoint.wire import frames, limits
+from farpoint.wire import instructions as ins
+from farpoint.wire.caller import Caller
+from farpoint.wire.network import Network
+from farpoint.wire.replies import Answer, Done, Failed, Failure, Reply, Undelivered
+
+WORK_MIN = 4096
+"""Calls that may be unexecuted, however slow the site."""
+_WORK_MAX = 1 << 20
+_BACKLOG_S = 1.0
+"""Above `WORK_MIN`, the backlog is held to what the site executed in this much time."""
+_BATCH_BYTES = limits.MIB
+_BATCH_INSTRUCTIONS = 16_384
+_FREES_A_FRAME = 8192
+
+_decode_replies: frames.Decoder[list[Reply]] = frames.Decoder(list[Reply])
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Definition:
+    """An encoded signature, with its number in this process."""
+
+    number: int
+    signature: bytes
+    line: str
+    """Where the user's code first issued it."""
+
+
+class Waiter:
+    """One outcome, passed from the loop to another thread.
+
+    It is a bare lock: Ctrl-C can leave a `Condition` held, which would stop the loop.
+    """
+
+    def __init__(self, on_answer: Callable[[Answer], None] | None = None) -> None:
+        self.answer = Answer(0)
+        self.latch = threading.Lock()
+        self.latch.acquire()
+        self._on_answer = on_answer
+
+    def finish(self, answer: Answer) -> None:
+        self.answer = answer
+        if self._on_answer:
+            self._on_answer(answer)
+            self._on_answer = None
+        self.latch.release()
+
+
+@dataclass(frozen=True, slots=True)
+class Note:
+    """What a stream must know about an instruction, beyond what is sent."""
+
+    definitions: Sequence[Definition] = ()
+    work: int = 1
+    """Its weight in the backlog, in calls."""
+    size_bytes: int = 64
+    """An upper estimate of the bytes that it moves, in either direction."""
+    waiter: Waiter | None = None
+    """For a request."""
+
+
+class Watcher(Protocol):
+    def failed(self, failure: Failure) -> None: ...
+
+    def undelivered(self, source: "Stream", report: Undelivered) -> None: ...
+
+    def lost(self, stream: "Stream", failure: Failure, had_work: bool) -> None: ...
+
+
+@dataclass(slots=True)
+class _Batch:
+    instructions: list[ins.Instruction] = field(default_factory=list)
+    work: int = 0
+    size_bytes: int = 0
+    first_position: int = 0
+    sent_at: float = 0.0
+
+
+class Stream:
+    def __init__(self, network: Network, site: str, threads: int, watcher: Watcher) -> None:
+        self.site = site
+        self.failure: Failure | None = None
+        self.room = WORK_MIN
+        self.room_bytes = limits.CREDIT_BYTES
+        self.live: dict[int, weakref.ref[object]] = {}
+        """A weak reference for each id that is still to be freed."""
+        self.defined: dict[int, Definition] = {}
+        self.work_done = 0
+        self.caller = Caller(network, site, self, threads)
+        self.id = self.caller.id
+        self._network = network
+        self._watcher = watcher
+        self._next = _Batch()
+        self._outgoing: list[ins.Instruction] = []
+        self._position = 0
+        self._unexecuted: deque[_Batch] = deque()
+        self._unexecuted_work = self._unexecuted_bytes = 0
+        self._executed_lately: deque[tuple[float, int]] = deque()
+        self._work_lately = 0
+        self._held: dict[int, tuple[int, ...] | None] = {}
+        self._requests: dict[int, Waiter] = {}
+        self._credit_waiters: list[Waiter] = []
+        self._scanned_position = 0
+        self._last_use: dict[int, int] = {}
+
+    def add(self, instruction: ins.Instruction, note: Note) -> None:
+        if self.failure:
+            if note.waiter:
+                note.waiter.finish(Answer(0, self.failure))
+            return
+        for definition in note.definitions:
+            if definition.number not in self.defined:
+                self._define(note.definitions)
+                break
+        if note.waiter:
+            assert isinstance(instruction, ins.Request)
+            self._requests[instruction.request] = note.waiter
+        batch = self._next
+        batch.instructions.append(instruction)
+        if type(instruction) is ins.Replay:
+            if self._held.get(instruction.plan) is instruction.held:
+                instruction = replace(instruction, held=None)
+            else:
+                self._held[instruction.plan] = instruction.held
+        self._outgoing.append(instruction)
+        batch.work += note.work
+        batch.size_bytes += note.size_bytes
+        if batch.size_bytes >= _BATCH_BYTES:
+            self.flush()
+
+    def free(self, object_id: int) -> None:
+        self.live.pop(object_id, None)
+        self._held.pop(object_id, None)
+        if not self.failure:
+            self._append(object_id)
+
+    def flush(self) -> None:
+        batch = self._next
+        if batch.instructions:
+            batch.first_position, batch.sent_at = self._position + 1, self._network.now()
+            self._position += len(batch.instructions)
+            self._unexecuted.append(batch)
+            self._unexecuted_work += batch.work
+            self._unexecuted_bytes += batch.size_bytes
+            outgoing, self._outgoing, self._next = self._outgoing, [], _Batch()
+            self.caller.send(frames.encode(ins.Batch(frames.raw(outgoing))))
+        self._grant_credit()
+
+    def await_credit(self, waiter: Waiter) -> None:
+        self._credit_waiters.append(waiter)
+        self._grant_credit()
+
+    def cancel(self, source: str, ticket: int | None, failure: Failure) -> None:
+        if not self.failure:
+            self.caller.send(frames.encode(ins.Cancel(source, ticket, failure)))
+
+    def tick(self) -> None:
+        self.caller.tick()
+        self._send_overdue_frees()
+
+    def connected(self) -> None:
+        self._scanned_position = 0
+
+    def delivered(self) -> None:
+        """Credit returns on execution, not on delivery."""
+
+    def message(self, data: bytes | memoryview) -> None:
+        for reply in _decode_replies(data):
+            match reply:
+                case Done():
+                    self._executed(reply.position)
+                case Answer():
+                    if waiter := self._requests.pop(reply.request, None):
+                        waiter.finish(reply)
+                case Failed():
+                    self._watcher.failed(reply.failure)
+                case Undelivered():
+                    self._watcher.undelivered(self, reply)
+
+    def ended(self, failure: Failure) -> None:
+        failure = replace(failure, origin=self.id)
+        had_work = self._unexecuted_work + self._next.work > 0
+        self._unexecuted.clear()
+        self._next, self._outgoing = _Batch(), []
+        # Reported first, so that a thread which skips a failed stream finds its loss on record.
+        self._watcher.lost(self, failure, had_work)
+        self.failure = failure
+        self._grant_credit()
+        while self._requests:
+            self._requests.popitem()[1].finish(Answer(0, failure))
+
+    def _append(self, instruction: ins.Instruction) -> None:
+        self._next.instructions.append(instruction)
+        self._outgoing.append(instruction)
+        if len(self._outgoing) >= _BATCH_INSTRUCTIONS or self._next.size_bytes >= _BATCH_BYTES:
+            self.flush()
+
+    def _define(self, definitions: Sequence[Definition]) -> None:
+        if len(self.defined) + len(definitions) > limits.DEFINITIONS_MAX:
+            self.defined = {}
+            self._append(ins.Forget())
+        for definition in definitions:
+            if definition.number not in self.defined:
+                self.defined[definition.number] = definition
+                self._next.size_bytes += len(definition.signature)
+                self._append(ins.Define(definition.number, definition.signature))
+
+    def _executed(self, position: int) -> None:
+        work = 0
+        while self._unexecuted:
+            batch = self._unexecuted[0]
+            if batch.first_position + len(batch.instructions) - 1 > position:
+                break
+            self._unexecuted.popleft()
+            self._unexecuted_bytes -= batch.size_bytes
+            work += batch.work
+        self._unexecuted_work -= work
+        self.work_done += work
+        self._work_lately += work
+        self._executed_lately.append((self._network.now(), work))
+        self._grant_credit()
+
+    def _grant_credit(self) -> None:
+        horizon = self._network.now() - _BACKLOG_S
+        while self._executed_lately and self._executed_lately[0][0] < horizon:
+            self._work_lately -= self._executed_lately.popleft()[1]
+        window = min(max(self._work_lately, WORK_MIN), _WORK_MAX)
+        self.room_bytes = limits.CREDIT_BYTES - self._unexecuted_bytes
+        has_room = self.room_bytes > 0 and not self.failure
+        self.room = window - self._unexecuted_work if has_room else 0
+        # Waking only when a quarter is free keeps batches large at full load.
+        if self.failure or self.room >= window // 4:
+            while self._credit_waiters:
+                self._credit_waiters.pop().finish(Answer(0))
+
+    def _send_overdue_frees(self) -> None:
+        """Name the last use of each free that is stuck, so that the site can apply it early."""
+        horizon = self._network.now() - limits.OVERDUE_S
+        if not self._unexecuted or self._unexecuted[0].sent_at > horizon:
+            self._last_use.clear()
+            return
+        frees = []
+        for batch in self._unexecuted:
+            if batch.sent_at > horizon:
+                break
+            if batch.first_position <= self._scanned_position:
+                continue
+            for position, instruction in enumerate(batch.instructions, batch.first_position):
+                if isinstance(instruction, int):
+                    frees.append((self._last_use.pop(instruction, 0), instruction))
+                else:
+                    self._last_use.update(dict.fromkeys(ins.ids_named(instruction), position))
+                self._scanned_position = position
+        for start in range(0, len(frees), _FREES_A_FRAME):
+            piece = ins.FreeAhead(frees[start : start + _FREES_A_FRAME])
+            self.caller.send_urgent(frames.encode(piece))

@@ -1,0 +1,197 @@
+"""The dialling end of a leased stream: a client's to a site, or a site's to a peer.
+
+It renews the lease, and dials afresh whenever the connection breaks or goes quiet. It ends, for
+good, on a refusal or after a whole lease of silence.
+"""
+
+import secrets
+from typing import Protocol
+
+from farpoint import errors
+from farpoint.wire import frames
+from farpoint.wire.channel import Channel
+from farpoint.wire.limits import FRAME_BYTES_MAX, LEASE_S, MESSAGE_BYTES_MAX, VERSION
+from farpoint.wire.network import Connection, Network
+from farpoint.wire.replies import Failure
+
+_QUIET_S = 3.0
+_RENEWAL_LAG_S_MAX = 10.0
+"""Renewals this late are stuck in the connection's buffers, or lost on a one-way link."""
+_REDIAL_S = 0.45
+_FIRST_REDIAL_S = 2.0
+"""Slower, since no lease is at stake yet and the site may be facing a stampede."""
+_DIAL_TIMEOUT_S = 10.0
+_HANG_UPS_MAX = 5
+
+
+class Owner(Protocol):
+    def connected(self) -> None:
+        """The site accepted a connection. Urgent messages sent before may have been lost."""
+
+    def message(self, data: bytes | memoryview) -> None: ...
+
+    def delivered(self) -> None:
+        """The site has one more of the sent messages."""
+
+    def ended(self, failure: Failure) -> None: ...
+
+
+class Caller:
+    def __init__(self, network: Network, site: str, owner: Owner, threads: int = 1) -> None:
+        self.id = secrets.token_hex(16)
+        self.round_trip_s: float | None = None
+        self._network = network
+        self._site = site
+        self._owner = owner
+        self._threads = threads
+        self._channel = Channel(MESSAGE_BYTES_MAX, owner.delivered)
+        self._reader = frames.FrameReader(frames.decode_site_frame, FRAME_BYTES_MAX)
+        self._dials: dict[Connection, float] = {}
+        self._connection: Connection | None = None
+        self._is_accepted = False
+        self._is_closing = False
+        self._is_ended = False
+        self._incarnation: str | None = None
+        self._attempt = 0
+        self._hang_ups = 0
+        self._heard_at = network.now()
+        self._opened_at = self._dialled_at = float("-inf")
+        self._is_lagging = False
+
+    def send(self, message: bytes | memoryview) -> None:
+        self._channel.send(message, self._network.now())
+
+    def send_urgent(self, message: bytes) -> None:
+        if self._is_accepted:
+            self._write(frames.Urgent(message))
+
+    def close(self) -> None:
+        """Ask the site to end the stream. The owner hears `ended` when it has."""
+        self._is_closing = True
+        self._channel.detach()
+        if self._attempt == 0:
+            self.end(Failure.of(errors.ObjectLost, f"the session at {self._site} is closed"))
+        else:
+            self._write(frames.Close())
+
+    def end(self, failure: Failure) -> None:
+        if self._is_ended:
+            return
+        self._is_ended = True
+        self._write(frames.Close())
+        self._hang_up()
+        self._cancel_dials()
+        self._channel = Channel(0)
+        self._owner.ended(failure)
+
+    def tick(self) -> None:
+        if self._is_ended:
+            return
+        now = self._network.now()
+        if now - self._heard_at >= LEASE_S:
+            kind = errors.SilentForLease if self._incarnation else errors.SiteUnreachable
+            self.end(
+                Failure.of(kind, f"{self._site} was silent for {LEASE_S:.0f} s, a whole lease")
+            )
+            return
+        for dial in [dial for dial, at in self._dials.items() if now - at > _DIAL_TIMEOUT_S]:
+            del self._dials[dial]
+            dial.close()
+        is_quiet = now - max(self._heard_at, self._opened_at) > _QUIET_S
+        if self._connection is None or is_quiet or self._is_lagging:
+            self._redial(now)
+        else:
+            self._cancel_dials()
+
+    def opened(self, connection: Connection) -> None:
+        del self._dials[connection]
+        self._cancel_dials()
+        self._hang_up()
+        self._connection = connection
+        self._reader = frames.FrameReader(frames.decode_site_frame, FRAME_BYTES_MAX)
+        self._opened_at = self._network.now()
+        self._is_lagging = False
+        self._attempt += 1
+        opening = frames.Opening(
+            self.id, self._attempt, self._incarnation, self._channel.received, self._threads
+        )
+        self._write(frames.Hello(VERSION, frames.raw(opening)))
+        if self._is_closing:
+            self._write(frames.Close())
+
+    def received(self, connection: Connection, data: bytes) -> None:
+        now = self._heard_at = self._network.now()
+        try:
+            for frame in self._reader.feed(data):
+                if connection is self._connection:
+                    self._handle(connection, frame, now)
+        except errors.ProtocolError as error:
+            self.end(Failure.of(errors.ProtocolError, f"{self._site}: {error}"))
+        self._channel.answer()
+
+    def closed(self, connection: Connection, failure: Failure | None) -> None:
+        self._dials.pop(connection, None)
+        was_current = connection is self._connection
+        if was_current:
+            self._hang_up()
+            self._hang_ups += 1
+        if failure is None and self._incarnation is None and self._hang_ups >= _HANG_UPS_MAX:
+            # TLS 1.3 tells a client nothing when the server rejects its certificate.
+            failure = Failure.of(
+                errors.AccessDenied,
+                f"{self._site} hangs up after each handshake: check that the certificate is "
+                "current and comes from the consortium's authority",
+            )
+        if failure:
+            self.end(failure)
+        elif was_current:
+            self._redial(self._network.now())
+
+    def _handle(self, connection: Connection, frame: frames.SiteFrame, now: float) -> None:
+        match frame:
+            case frames.Chunk():
+                message = self._channel.receive(frame, now)
+                if message is not None:
+                    self._owner.message(message)
+            case frames.Ack():
+                self._channel.acknowledge(frame.ack, now)
+            case frames.Beat():
+                self._write(frames.Renew(frame.stamp, self._channel.received))
+                self._beat(connection, frame, now)
+            case frames.Refusal():
+                self.end(frame.failure)
+
+    def _beat(self, connection: Connection, beat: frames.Beat, now: float) -> None:
+        self._is_lagging = (
+            beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S
+        )
+        if self._is_accepted:
+            self._channel.acknowledge(beat.ack, now)
+        elif not self._is_closing:
+            # Chunks wait for this, so that none ever reaches a site that has restarted.
+            self._is_accepted = True
+            self._incarnation = beat.incarnation
+            self.round_trip_s = now - self._opened_at
+            self._channel.attach(connection, beat.ack, now)
+            self._owner.connected()
+
+    def _redial(self, now: float) -> None:
+        is_first = self._incarnation is None and self._dials
+        if now - self._dialled_at >= (_FIRST_REDIAL_S if is_first else _REDIAL_S):
+            self._dialled_at = now
+            self._dials[self._network.dial(self._site, self)] = now
+
+    def _write(self, frame: frames.CallerFrame) -> None:
+        if self._connection:
+            self._connection.write(frames.framed(frame))
+
+    def _hang_up(self) -> None:
+        if self._connection:
+            self._connection.close()
+        self._connection = None
+        self._is_accepted = False
+        self._channel.detach()
+
+    def _cancel_dials(self) -> None:
+        while self._dials:
+            self._dials.popitem()[0].close()

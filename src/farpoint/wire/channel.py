@@ -1,0 +1,119 @@
+"""Messages delivered once and in order, across any number of connections.
+
+Messages travel as numbered chunks, kept until acknowledged. Only about half a second's worth is
+ever on its way, so that a renewal written next waits little, however thin the link.
+"""
+
+from collections import deque
+from collections.abc import Callable
+
+from farpoint.errors import ProtocolError
+from farpoint.wire.frames import Ack, Chunk, framed
+from farpoint.wire.limits import CHUNK_BYTES, KIB, MIB
+from farpoint.wire.network import Connection
+
+_WINDOW_BYTES_MIN = 256 * KIB
+_WINDOW_BYTES_MAX = 32 * MIB
+_WINDOW_S = 0.5
+_ACK_EVERY_BYTES = 32 * KIB
+
+_Piece = tuple[memoryview, bool]
+"""A chunk's payload, and whether it ends its message."""
+
+
+class Channel:
+    def __init__(self, message_bytes_max: int, delivered: Callable[[], None] | None = None) -> None:
+        """`delivered` is called for each sent message, in order, once the other end has it all."""
+        self.received = 0
+        self._message_bytes_max = message_bytes_max
+        self._delivered = delivered
+        self._connection: Connection | None = None
+        self._waiting: deque[_Piece] = deque()
+        self._flying: deque[_Piece] = deque()
+        self._flying_bytes = 0
+        self._acknowledged = 0
+        self._window_bytes = _WINDOW_BYTES_MIN
+        self._period_end = 0.0
+        self._period_bytes = 0
+        self._parts: list[memoryview] = []
+        self._parts_bytes = 0
+        self._unanswered_bytes = 0
+
+    def attach(self, connection: Connection, ack: int, now: float) -> None:
+        """Carry on over a new connection, from the first chunk that the other end lacks."""
+        self._connection = None
+        self.acknowledge(ack, now)
+        self._waiting.extendleft(reversed(self._flying))
+        self._flying.clear()
+        self._flying_bytes = self._period_bytes = 0
+        self._window_bytes = _WINDOW_BYTES_MIN
+        self._connection = connection
+        self._write(now)
+
+    def detach(self) -> None:
+        self._connection = None
+
+    def send(self, message: bytes | memoryview, now: float) -> None:
+        whole = memoryview(message)
+        for start in range(0, len(whole), CHUNK_BYTES):
+            end = start + CHUNK_BYTES
+            self._waiting.append((whole[start:end], end >= len(whole)))
+        self._write(now)
+
+    def acknowledge(self, ack: int, now: float) -> None:
+        if ack > self._acknowledged + len(self._flying):
+            raise ProtocolError("a chunk was acknowledged before it was sent")
+        while self._acknowledged < ack:
+            payload, is_last = self._flying.popleft()
+            self._acknowledged += 1
+            self._flying_bytes -= len(payload)
+            self._period_bytes += len(payload)
+            if is_last and self._delivered:
+                self._delivered()
+        if self._waiting:
+            self._write(now)
+
+    def receive(self, chunk: Chunk, now: float) -> bytes | memoryview | None:
+        """The message that this chunk completes, if any."""
+        if chunk.number != self.received:
+            raise ProtocolError(f"chunk {chunk.number} came when {self.received} was due")
+        self._parts_bytes += len(chunk.payload)
+        if self._parts_bytes > self._message_bytes_max:
+            raise ProtocolError(f"a message passes the limit of {self._message_bytes_max} bytes")
+        if not chunk.is_last and len(chunk.payload) != CHUNK_BYTES:
+            raise ProtocolError("only a message's last chunk may be short")
+        self.received += 1
+        self._unanswered_bytes += len(chunk.payload)
+        self.acknowledge(chunk.ack, now)
+        if not chunk.is_last:
+            self._parts.append(chunk.payload)
+            return None
+        parts, self._parts, self._parts_bytes = self._parts, [], 0
+        return b"".join([*parts, chunk.payload]) if parts else chunk.payload
+
+    def answer(self) -> None:
+        """Acknowledge bulk data now. Small messages wait for the next chunk or beat."""
+        if self._unanswered_bytes >= _ACK_EVERY_BYTES and self._connection:
+            self._unanswered_bytes = 0
+            self._connection.write(framed(Ack(self.received)))
+
+    def _write(self, now: float) -> None:
+        if self._connection is None:
+            return
+        if now >= self._period_end:
+            recent_bytes = self._period_bytes if now < self._period_end + _WINDOW_S else 0
+            self._window_bytes = max(recent_bytes, _WINDOW_BYTES_MIN)
+            self._period_end, self._period_bytes = now + _WINDOW_S, 0
+        window_bytes = min(
+            max(self._window_bytes, _WINDOW_BYTES_MIN + self._period_bytes), _WINDOW_BYTES_MAX
+        )
+        frames = []
+        while self._waiting and self._flying_bytes < window_bytes:
+            payload, is_last = piece = self._waiting.popleft()
+            number = self._acknowledged + len(self._flying)
+            frames.append(framed(Chunk(number, self.received, is_last, payload)))
+            self._flying.append(piece)
+            self._flying_bytes += len(payload)
+        if frames:
+            self._unanswered_bytes = 0
+            self._connection.write(frames[0] if len(frames) == 1 else b"".join(frames))

@@ -1,0 +1,164 @@
+"""Frames: a four-byte length, then one MessagePack value."""
+
+from typing import Annotated, Generic, TypeVar
+
+import msgspec
+
+from farpoint.errors import ProtocolError
+from farpoint.wire.layout import Count, Layout
+from farpoint.wire.replies import Failure
+
+T = TypeVar("T")
+StreamId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
+_HEADER_BYTES = 4
+
+encode = msgspec.msgpack.Encoder().encode
+_encode_into = msgspec.msgpack.Encoder().encode_into
+
+
+class _Frame(msgspec.Struct, array_like=True, gc=False):
+    pass
+
+
+class Hello(_Frame, tag=0):
+    """The caller's first frame. Its form, like a refusal's, is the same in every version."""
+
+    version: int
+    request: msgspec.Raw
+    """An encoded `Opening`."""
+
+
+class Opening(msgspec.Struct, array_like=True):
+    stream: StreamId
+    attempt: Count
+    """Rises with each connection, so that only the newest is served."""
+    incarnation: str | None
+    """None opens a stream. Otherwise it resumes one, at that run of the site only."""
+    ack: Count
+    threads: Count
+
+
+class Refusal(_Frame, tag=1):
+    """The stream is over for good. It also answers `Close`."""
+
+    failure: Failure
+
+
+class Beat(_Frame, tag=2):
+    """From the site, on accepting a connection and then twice a second."""
+
+    stamp: float
+    ack: Count
+    lease_left_s: float
+    incarnation: str
+
+
+class Renew(_Frame, tag=3):
+    """Echoes a beat. The lease runs from the stamp, so a delayed renewal extends nothing."""
+
+    stamp: float
+    ack: Count
+
+
+class Chunk(_Frame, tag=4):
+    """A numbered piece of a message. Every `ack` counts the chunks received the other way."""
+
+    number: Count
+    ack: Count
+    is_last: bool
+    payload: memoryview
+
+
+class Ack(_Frame, tag=5):
+    ack: Count
+
+
+class Urgent(_Frame, tag=6):
+    """A small message that passes waiting chunks, and is lost with its connection."""
+
+    payload: bytes
+
+
+class Close(_Frame, tag=7):
+    pass
+
+
+class Parcel(msgspec.Struct, array_like=True, gc=False):
+    """The message from site to site: one transfer's value, or why there is none."""
+
+    researcher: str
+    stream: str
+    source: str
+    ticket: int
+    layout: Layout
+    data: memoryview | None
+    failure: Failure | None
+
+
+class Decoder(Generic[T]):
+    """Decodes untrusted bytes to a type, or raises `ProtocolError`."""
+
+    def __init__(self, kind: object) -> None:
+        self._decode = msgspec.msgpack.Decoder(kind).decode
+
+    def __call__(self, data: bytes | memoryview | msgspec.Raw) -> T:
+        try:
+            value: T = self._decode(data)
+        except (msgspec.DecodeError, RecursionError, UnicodeDecodeError, OverflowError) as error:
+            raise ProtocolError(f"malformed message: {error}") from None
+        return value
+
+
+CallerFrame = Hello | Renew | Chunk | Ack | Urgent | Close
+SiteFrame = Refusal | Beat | Chunk | Ack
+decode_caller_frame: Decoder[CallerFrame] = Decoder(CallerFrame)
+decode_site_frame: Decoder[SiteFrame] = Decoder(SiteFrame)
+decode_opening: Decoder[Opening] = Decoder(Opening)
+decode_parcel: Decoder[Parcel] = Decoder(Parcel)
+
+
+def raw(value: object) -> msgspec.Raw:
+    return msgspec.Raw(encode(value))
+
+
+def framed(value: object) -> bytearray:
+    frame = bytearray(_HEADER_BYTES)
+    _encode_into(value, frame, _HEADER_BYTES)
+    frame[:_HEADER_BYTES] = (len(frame) - _HEADER_BYTES).to_bytes(_HEADER_BYTES)
+    return frame
+
+
+class FrameReader(Generic[T]):
+    """Turns bytes, split anywhere, into frames. Its cost is linear in the bytes."""
+
+    def __init__(self, decode: Decoder[T], frame_bytes_max: int) -> None:
+        self._decode = decode
+        self._frame_bytes_max = frame_bytes_max
+        self._parts: list[bytes | memoryview] = []
+        self._missing_bytes = 0
+
+    def feed(self, data: bytes) -> list[T]:
+        if self._parts:
+            self._parts.append(data)
+            self._missing_bytes -= len(data)
+            if self._missing_bytes > 0:
+                return []
+            data = b"".join(self._parts)
+            self._parts = []
+        frames = []
+        rest = memoryview(data)
+        while rest:
+            end = _HEADER_BYTES
+            if len(rest) >= _HEADER_BYTES:
+                size = int.from_bytes(rest[:_HEADER_BYTES])
+                if size > self._frame_bytes_max:
+                    raise ProtocolError(
+                        f"a frame of {size} bytes passes the limit of {self._frame_bytes_max}"
+                    )
+                end += size
+            if len(rest) < end:
+                self._parts, self._missing_bytes = [rest], end - len(rest)
+                break
+            frames.append(self._decode(rest[_HEADER_BYTES:end]))
+            rest = rest[end:]
+        return frames

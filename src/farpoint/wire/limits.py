@@ -1,0 +1,37 @@
+"""The protocol's times and limits. Both ends rely on them."""
+
+VERSION = 1
+
+KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
+
+LEASE_S = 28.0
+TICK_S = 0.25
+BEAT_S = 0.5
+STALL_GRACE_S = 1.0
+"""How much later a door that has just stalled expires a lease, so that it reads renewals first."""
+OVERDUE_S = 1.25
+"""A free that has waited this long in the stream goes round it."""
+COLLECT_S = 2.0
+"""How often a client looks for pointers in reference cycles."""
+
+assert LEASE_S + STALL_GRACE_S + 2 * TICK_S < 30, "a dead client's objects go within 30 s"
+assert COLLECT_S + OVERDUE_S + 4 * TICK_S < 5, "dropped pointers go within 5 s"
+
+CHUNK_BYTES = 64 * KIB
+FRAME_BYTES_MAX = 256 * KIB
+UPLOAD_PIECE_BYTES = 4 * MIB
+COMMAND_BYTES_MAX = 64 * MIB
+VALUE_BYTES_MAX = 2 * GIB
+"""The largest tensor that one fetch or transfer carries."""
+CREDIT_BYTES = 64 * MIB
+"""A client waits while more than this is unexecuted; a site, while more is undelivered."""
+BACKLOG_BYTES_MAX = 4 * CREDIT_BYTES
+MESSAGE_BYTES_MAX = VALUE_BYTES_MAX + BACKLOG_BYTES_MAX
+
+DEFINITIONS_MAX = 16_384
+PLAN_INSTRUCTIONS_MAX = 200_000
+FIELDS_MAX = 16_384
+OBJECTS_MAX = 4_000_000
+NAME_CHARACTERS_MAX = 256
+SHARE_LIFETIME_S_MAX = 3600.0
+GENERATOR_STATE_BYTES = 5056
