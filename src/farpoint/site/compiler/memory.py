@@ -1,0 +1,107 @@
+"""Decides where a block's intermediates live, and owns the scratch arena that all runners share.
+
+A native result lies in the arena, at an offset fixed at compile time. It is written in full
+before anything reads it, so nothing that an earlier run left there can be seen. A kernel's result
+is PyTorch's own allocation, dropped at its last use.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import torch
+
+from farpoint.site.block import Block
+from farpoint.site.kernel_results import ALIGNMENT_BYTES
+from farpoint.wire.layout import Layout
+from farpoint.wire.tensors import allocate, view
+
+VIEWS_CACHED_MAX = 65_536
+
+
+@dataclass(slots=True)
+class MemoryPlan:
+    offsets: dict[int, int] = field(default_factory=dict)
+    """Of the slots in the arena."""
+    arena_bytes: int = 0
+    allocated_bytes_max: int = 0
+
+    @property
+    def peak_bytes(self) -> int:
+        return self.arena_bytes + self.allocated_bytes_max
+
+
+def deaths(block: Block) -> list[list[int]]:
+    """For each step, the intermediates that nothing uses after it."""
+    last_use = {
+        slot: index
+        for index, step in enumerate(block.steps)
+        for slot in (*step.operands, *step.results)
+    }
+    lasting = {*block.inputs, *block.outputs}
+    dying: list[list[int]] = [[] for _ in block.steps]
+    for slot, index in last_use.items():
+        if slot not in lasting:
+            dying[index].append(slot)
+    return dying
+
+
+def plan(block: Block, dying: Sequence[Sequence[int]], native: Sequence[bool]) -> MemoryPlan:
+    """Reuses the buffer of the same size that was freed last, which is likely still in cache."""
+    memory = MemoryPlan()
+    outputs = set(block.outputs)
+    sizes: dict[int, int] = {}
+    free: defaultdict[int, list[int]] = defaultdict(list)
+    allocated_bytes = 0
+    for step, is_native, dead in zip(block.steps, native, dying, strict=True):
+        for slot, layout in zip(step.results, step.kernel.results or (), strict=True):
+            if slot in outputs:
+                continue
+            size = sizes[slot] = -(-layout.span_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
+            if not is_native:
+                allocated_bytes += size
+            elif free[size]:
+                memory.offsets[slot] = free[size].pop()
+            else:
+                memory.offsets[slot] = memory.arena_bytes
+                memory.arena_bytes += size
+        memory.allocated_bytes_max = max(memory.allocated_bytes_max, allocated_bytes)
+        for slot in dead:
+            if slot in memory.offsets:
+                free[sizes[slot]].append(memory.offsets[slot])
+            else:
+                allocated_bytes -= sizes[slot]
+    return memory
+
+
+class Arena:
+    def __init__(self) -> None:
+        self.release()
+
+    def release(self) -> None:
+        self._storage = torch.UntypedStorage(0)
+        self._views: dict[tuple[int, int, Layout, int], torch.Tensor] = {}
+        self._size_bytes = self.address = 0
+
+    def reserve(self, size_bytes: int) -> None:
+        if size_bytes > self._size_bytes:
+            self.release()
+            self._storage = allocate(Layout.contiguous("uint8", (size_bytes,))).untyped_storage()
+            self._size_bytes, self.address = size_bytes, self._storage.data_ptr()
+
+    def view(self, key: tuple[int, int, Layout, int]) -> torch.Tensor:
+        """For a slot's start and end, and an operand's layout and offset in that slot.
+
+        Its storage is the slot alone, since some kernels reach all of an operand's storage.
+        """
+        tensor = self._views.get(key)
+        if tensor is None:
+            if len(self._views) >= VIEWS_CACHED_MAX:
+                self._views.clear()
+            start, end, layout, offset = key
+            whole = torch.empty(0, dtype=torch.uint8).set_(self._storage[start:end])
+            tensor = self._views[key] = view(whole, layout, offset)
+        return tensor
+
+
+arena = Arena()

@@ -1,0 +1,269 @@
+"""Guesses the native instructions that do what a kernel does. `proof` decides if they do."""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from farpoint.site.compiler.tape import Instruction, Place, routine
+from farpoint.site.kernels import Kernel
+from farpoint.wire.layout import Layout
+
+# Past these sizes a call's overhead is no longer worth saving, and PyTorch uses several threads.
+SMALL_BYTES_MAX = 1 << 20
+PRODUCT_MULTIPLICATIONS_MAX = 1 << 22
+SUM_ELEMENTS_MAX = 32_767
+
+# For each operation: its opcode, its arguments for a, b and c, and its argument for s.
+_FORMULAS: dict[str, tuple[str, tuple[str, ...], str | None]] = {
+    "add": ("add", ("self", "other"), "alpha"),
+    "sub": ("sub", ("self", "other"), "alpha"),
+    "rsub": ("rsub", ("self", "other"), "alpha"),
+    "mul": ("mul", ("self", "other"), None),
+    "div": ("div", ("self", "other"), None),
+    "neg": ("neg", ("self",), None),
+    "abs": ("abs", ("self",), None),
+    "relu": ("relu", ("self",), None),
+    "threshold_backward": ("threshold_backward", ("grad_output", "self"), "threshold"),
+    "tanh_backward": ("tanh_backward", ("grad_output", "output"), None),
+    "sigmoid_backward": ("sigmoid_backward", ("grad_output", "output"), None),
+    "lerp": ("lerp", ("self", "end"), "weight"),
+    "addcmul": ("addcmul", ("self", "tensor1", "tensor2"), "value"),
+    "addcdiv": ("addcdiv", ("self", "tensor1", "tensor2"), "value"),
+}
+_VML_ROUTINES = {
+    "cos": "vmsCos",
+    "erf": "vmsErf",
+    "exp": "vmsExp",
+    "log": "vmsLn",
+    "sin": "vmsSin",
+    "sqrt": "vmsSqrt",
+    "tanh": "vmsTanh",
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Recipe:
+    """Its places count a call's operands, then its result, its scalars and `literals`."""
+
+    instructions: tuple[Instruction, ...]
+    literals: tuple[float, ...] = ()
+    elements: int = 0
+    """Not zero for one elementwise instruction, which can be part of a chain."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Source:
+    index: int
+    layout: Layout | None
+    """None for a number."""
+
+    @property
+    def place(self) -> Place:
+        return (self.index, 0)
+
+
+class _Call:
+    """A kernel's arguments by name, with a `_Source` for each placeholder."""
+
+    def __init__(self, kernel: Kernel, destination: Layout) -> None:
+        operands = [_Source(index, layout) for index, layout in enumerate(kernel.operands)]
+        scalars = [_Source(len(operands) + 1 + i, None) for i in range(len(kernel.scalar_kinds))]
+        self.packet = kernel.operation.packet.removesuffix("_")
+        self.arguments: dict[str, Any] = kernel.arguments(operands, scalars)
+        self.to: Place = (kernel.written[0] if kernel.written else len(operands), 0)
+        self.destination = destination
+        self.literals: list[float] = []
+        self._first_literal = len(operands) + 1 + len(scalars)
+
+    def source(self, value: Any) -> _Source:
+        if isinstance(value, _Source):
+            return value
+        self.literals.append(value)
+        return _Source(self._first_literal + len(self.literals) - 1, None)
+
+
+def guess(kernel: Kernel) -> Recipe | None:
+    results = kernel.results or ()
+    if len(results) + len(kernel.written) != 1 or kernel.written not in ((), (0,)):
+        return None
+    destination = results[0] if results else kernel.operands[0]
+    layouts = (*kernel.operands, destination)
+    if any(item.conjugated or item.negated or not item.elements for item in layouts):
+        return None
+    if not destination.is_dense or any(item.is_out for item in kernel.operation.parameters):
+        return None
+    call = _Call(kernel, destination)
+    if call.packet in _FORMULAS or call.packet in _VML_ROUTINES:
+        return _elementwise(call) if all(item.dtype == "float32" for item in layouts) else None
+    if call.packet not in _SMALL_RULES or destination.span_bytes > SMALL_BYTES_MAX:
+        return None
+    # Copying a bool may normalise its byte, and a change of type is arithmetic.
+    data = layouts[:1] if call.packet in ("index", "index_select") else layouts
+    if destination.dtype == "bool" or any(item.dtype != destination.dtype for item in data):
+        return None
+    instructions = _SMALL_RULES[call.packet](call)
+    return Recipe(tuple(instructions), tuple(call.literals)) if instructions else None
+
+
+def _same_order(one: Layout, other: Layout) -> bool:
+    if one.shape != other.shape:
+        return False
+    return all(
+        n == 1 or a == b for n, a, b in zip(one.shape, one.stride, other.stride, strict=True)
+    )
+
+
+def _is_contiguous(layout: Layout) -> bool:
+    return _same_order(layout, Layout.contiguous(layout.dtype, layout.shape))
+
+
+def _is_one_element(layout: Layout, broadcast_to: Layout) -> bool:
+    expanded = layout.span_bytes == layout.item_bytes and layout.shape == broadcast_to.shape
+    return expanded or (layout.elements == 1 and len(layout.shape) <= len(broadcast_to.shape))
+
+
+def _elementwise(call: _Call) -> Recipe | None:
+    opcode, names, scalar_name = _FORMULAS.get(call.packet, ("vml", ("self",), None))
+    address = routine(_VML_ROUTINES[call.packet]) if opcode == "vml" else 0
+    if call.arguments.keys() != {*names, scalar_name} - {None} or (opcode == "vml" and not address):
+        return None
+    if any(type(value) not in (_Source, int, float) for value in call.arguments.values()):
+        return None
+
+    def is_full(source: _Source) -> bool:
+        return source.layout is not None and _same_order(source.layout, call.destination)
+
+    sources = [call.source(call.arguments[name]) for name in names]
+    if opcode == "mul" and not is_full(sources[0]):
+        sources.reverse()
+    a, b, c = (*sources, sources[0], sources[0])[:3]
+    s = call.source(call.arguments[scalar_name] if scalar_name else 0)
+    if not (is_full(a) and is_full(c)) or s.layout is not None:
+        return None
+    if not (is_full(b) or b.layout is None or _is_one_element(b.layout, call.destination)):
+        return None
+    elements = call.destination.elements
+    places = (call.to, a.place, b.place, c.place, s.place)
+    instruction = Instruction(opcode, places, (elements, not is_full(b), address, 1))
+    return Recipe((instruction,), tuple(call.literals), elements)
+
+
+def _copy_rows(to: Place, source: _Source, rows: int, size: int, steps: Place) -> Instruction:
+    return Instruction("copy", (to, source.place), (rows, size, *steps))
+
+
+def _copy(call: _Call) -> Sequence[Instruction]:
+    source = call.arguments.get("src", call.arguments["self"])
+    if type(source) is not _Source or source.layout is None:
+        return ()
+    if not _same_order(source.layout, call.destination):
+        return ()
+    return [_copy_rows(call.to, source, 1, call.destination.span_bytes, (0, 0))]
+
+
+def _one(call: _Call) -> Sequence[Instruction]:
+    """The gradient that starts a backward pass."""
+    if call.destination.dtype != "float32" or call.destination.elements != 1:
+        return ()
+    return [_copy_rows(call.to, call.source(1), 1, call.destination.item_bytes, (0, 0))]
+
+
+def _join(call: _Call) -> Sequence[Instruction]:
+    whole, parts = call.destination, call.arguments["tensors"]
+    if not whole.shape or not all(map(_is_contiguous, (whole, *(part.layout for part in parts)))):
+        return ()
+    rows = math.prod(whole.shape[: call.arguments["dim"] % len(whole.shape)])
+    instructions, offset = [], 0
+    for part in parts:
+        size = part.layout.span_bytes // rows
+        steps = (whole.span_bytes // rows, size)
+        instructions.append(_copy_rows((call.to[0], offset), part, rows, size, steps))
+        offset += size
+    return instructions if offset * rows == whole.span_bytes else ()
+
+
+def _gather(call: _Call) -> Sequence[Instruction]:
+    table, indices = call.arguments["self"], call.arguments.get("indices")
+    if call.packet == "index_select" and call.arguments["dim"] == 0:
+        indices = [call.arguments["index"]]
+    if not indices or len(indices) != 1 or indices[0] is None or table.index != 0:
+        return ()
+    rows = indices[0].layout
+    if rows.dtype != "int64" or call.destination.shape != rows.shape + table.layout.shape[1:]:
+        return ()
+    if not all(map(_is_contiguous, (rows, table.layout, call.destination))):
+        return ()
+    parameters = (
+        rows.elements,
+        call.destination.span_bytes // rows.elements,
+        table.layout.shape[0],
+    )
+    return [Instruction("gather", (call.to, table.place, indices[0].place), parameters)]
+
+
+def _sum_rows(call: _Call) -> Sequence[Instruction]:
+    source = call.arguments["self"]
+    layout = source.layout
+    if call.arguments.get("dim") != [0] or layout.dtype != "float32" or len(layout.shape) != 2:
+        return ()
+    rows, columns = layout.shape
+    # PyTorch adds in another order the columns left over from blocks of four vectors or numbers.
+    if (columns % 32 and columns != 4) or rows * columns > SUM_ELEMENTS_MAX:
+        return ()
+    if not _is_contiguous(layout) or call.destination.elements != columns:
+        return ()
+    return [Instruction("sum_rows", (call.to, source.place), (rows, columns))]
+
+
+def _blas_order(matrix: Layout) -> tuple[int, bool] | None:
+    """The leading dimension, and whether BLAS must transpose it, for a row-major product."""
+    (rows, columns), (row_step, column_step) = matrix.shape, matrix.stride
+    if column_step == 1 and row_step >= columns:
+        return row_step, False
+    return (column_step, True) if row_step == 1 and column_step >= rows else None
+
+
+def _product(call: _Call) -> Sequence[Instruction]:
+    arguments, result = call.arguments, call.destination
+    left, right = arguments.get("mat1", arguments["self"]), arguments["mat2"]
+    if any(item.dtype != "float32" or len(item.shape) != 2 for item in (left.layout, right.layout)):
+        return ()
+    (rows, inner), columns = left.layout.shape, right.layout.shape[1]
+    if (right.layout.shape[0], result.shape) != (inner, (rows, columns)) or call.to[0] == 0:
+        return ()
+    left_order, right_order = _blas_order(left.layout), _blas_order(right.layout)
+    if not (left_order and right_order and routine("sgemm_") and _is_contiguous(result)):
+        return ()
+    if rows * inner * columns > PRODUCT_MULTIPLICATIONS_MAX:
+        return ()
+    if max(left.layout.span_bytes, right.layout.span_bytes) > SMALL_BYTES_MAX:
+        return ()
+    instructions = []
+    if call.packet == "addmm":
+        bias, size = arguments["self"], columns * result.item_bytes
+        if bias.layout != Layout.contiguous("float32", (columns,)):
+            return ()
+        if arguments["alpha"] != 1 or arguments["beta"] != 1:
+            return ()
+        instructions.append(_copy_rows(call.to, bias, rows, size, (size, 0)))
+    (lda, transpose_a), (ldb, transpose_b) = right_order, left_order
+    if max(lda, ldb) > SMALL_BYTES_MAX:
+        return ()
+    shape = (columns, rows, inner, lda, ldb, transpose_a, transpose_b)
+    parameters = (routine("sgemm_"), *shape, call.packet == "addmm")
+    return [*instructions, Instruction("gemm", (call.to, right.place, left.place), parameters)]
+
+
+_SMALL_RULES: dict[str, Callable[[_Call], Sequence[Instruction]]] = {
+    "addmm": _product,
+    "cat": _join,
+    "clone": _copy,
+    "copy": _copy,
+    "index": _gather,
+    "index_select": _gather,
+    "mm": _product,
+    "ones_like": _one,
+    "stack": _join,
+    "sum": _sum_rows,
+}

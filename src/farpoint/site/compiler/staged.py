@@ -1,0 +1,142 @@
+"""Lays a block out as stages: native tapes, with kernel calls for the steps in between."""
+
+import math
+from array import array
+from collections.abc import Sequence
+
+from torch import Tensor
+
+from farpoint.site.block import Block, Step
+from farpoint.site.compiler import memory, proof, tape
+from farpoint.site.compiler.memory import MemoryPlan, arena
+from farpoint.site.compiler.recipes import Recipe
+from farpoint.site.compiler.stages import (
+    ARENA,
+    FIRST_TENSOR,
+    Held,
+    Home,
+    KernelStage,
+    NativeStage,
+    Values,
+)
+from farpoint.wire.layout import Layout
+from farpoint.wire.tensors import allocate
+
+# The arena is held for a whole run, so it can raise the peak above that of a plain program.
+# Results over each of these sizes in turn go back to their kernels, until the peak is near it.
+ARENA_RESULT_BYTES_MAX = (math.inf, 1 << 16, 0)
+PEAK_RATIO_MAX = 1.05
+PEAK_SLACK_BYTES = 1 << 20
+
+
+class Runner:
+    """Shared by the sessions of one executor, which runs one block at a time."""
+
+    peak_bytes: int
+    """What a run needs beyond its inputs and outputs."""
+
+    def __init__(self, block: Block, layouts: tuple[Layout, ...], threads: int) -> None:
+        dying = memory.deaths(block)
+        recipes, plan = _fit(block, dying, [_recipe(step, threads) for step in block.steps])
+        self.peak_bytes, self._arena_bytes = plan.peak_bytes, plan.arena_bytes
+        self.native_steps = sum(recipe is not None for recipe in recipes)
+        homes, base_count = _homes(block, layouts, plan)
+        self._literals = array("f")
+        self._stages: list[KernelStage | NativeStage] = []
+        for index, (step, recipe) in enumerate(zip(block.steps, recipes, strict=True)):
+            stage = self._stages[-1] if self._stages else None
+            if recipe is None:
+                self._stages.append(KernelStage(index, step, homes))
+            elif isinstance(stage, NativeStage):
+                stage.add(index, step, recipe)
+            else:
+                self._stages.append(stage := NativeStage(homes, self._literals))
+                stage.add(index, step, recipe)
+            bases = (homes[slot].base for slot in dying[index])
+            self._stages[-1].dying.extend(base for base in bases if base != ARENA)
+        for stage in self._stages:
+            if isinstance(stage, NativeStage):
+                stage.finish(threads)
+        native = {
+            slot
+            for step, recipe in zip(block.steps, recipes, strict=True)
+            for slot in (step.results if recipe else ())
+        }
+        self._prepared = [homes[slot].layout if slot in native else None for slot in block.outputs]
+        first_output = FIRST_TENSOR + len(block.inputs)
+        self._outputs = slice(first_output, first_output + len(block.outputs))
+        self._later_count = base_count - self._outputs.stop
+
+    def run(
+        self, inputs: list[Tensor], outputs: list[Tensor | None], values: Values
+    ) -> list[Tensor]:
+        """One tensor for each of the block's outputs. Those in `outputs` may be overwritten."""
+        arena.reserve(self._arena_bytes)
+        numbers = array("f", values)
+        prepared = [
+            None if layout is None else allocate(layout) if tensor is None else tensor
+            for layout, tensor in zip(self._prepared, outputs, strict=True)
+        ]
+        held: Held = [None, None, None, *inputs, *prepared, *[None] * self._later_count]
+        bases = array(
+            "Q",
+            [
+                arena.address,
+                tape.address(numbers),
+                tape.address(self._literals),
+                *map(Tensor.data_ptr, inputs),
+                *[0 if tensor is None else tensor.data_ptr() for tensor in prepared],
+                *[0] * self._later_count,
+            ],
+        )
+        for stage in self._stages:
+            stage.run(held, bases, values)
+            for base in stage.dying:
+                held[base] = None
+        return held[self._outputs]
+
+
+def _recipe(step: Step, threads: int) -> Recipe | None:
+    recipe = proof.proven(step.kernel, step.offsets, threads)
+    if recipe is None or not step.kernel.written:
+        return recipe
+    # Leave it to the kernel to refuse, or to define, a write that overlaps what it reads.
+    written, start = step.kernel.operands[0], step.offsets[0]
+    operands = list(zip(step.operands, step.kernel.operands, step.offsets, strict=True))
+    for slot, layout, offset in operands[1:]:
+        apart = offset >= start + written.span_bytes or offset + layout.span_bytes <= start
+        same = bool(recipe.elements) and (layout, offset) == (written, start)
+        if slot == step.operands[0] and not (apart or same):
+            return None
+    return recipe
+
+
+def _fit(
+    block: Block, dying: Sequence[Sequence[int]], recipes: list[Recipe | None]
+) -> tuple[list[Recipe | None], MemoryPlan]:
+    plain = memory.plan(block, dying, [False] * len(recipes))
+    for size_max in ARENA_RESULT_BYTES_MAX:
+        recipes = [
+            recipe if step.kernel.result_bytes <= size_max else None
+            for step, recipe in zip(block.steps, recipes, strict=True)
+        ]
+        plan = memory.plan(block, dying, [recipe is not None for recipe in recipes])
+        if plan.peak_bytes <= plain.peak_bytes * PEAK_RATIO_MAX + PEAK_SLACK_BYTES:
+            break
+    return recipes, plan
+
+
+def _homes(
+    block: Block, layouts: tuple[Layout, ...], plan: MemoryPlan
+) -> tuple[dict[int, Home], int]:
+    """Bases count the inputs, then the outputs, then the other slots outside the arena."""
+    layout_of = dict(zip(block.inputs, layouts, strict=True))
+    for step in block.steps:
+        layout_of.update(zip(step.results, step.kernel.results or (), strict=True))
+    homes = {slot: Home(ARENA, offset, layout_of[slot]) for slot, offset in plan.offsets.items()}
+    base = FIRST_TENSOR
+    for slot in (*block.inputs, *block.outputs, *layout_of):
+        if slot not in homes:
+            homes[slot] = Home(base, 0, layout_of[slot])
+            base += 1
+    return homes, base

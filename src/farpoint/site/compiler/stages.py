@@ -1,0 +1,182 @@
+"""The two kinds of stage that a runner alternates between: a kernel call, and a native tape."""
+
+from array import array
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from torch import Tensor
+
+from farpoint.site.block import Step
+from farpoint.site.compiler import tape
+from farpoint.site.compiler.memory import arena
+from farpoint.site.compiler.recipes import Recipe
+from farpoint.site.compiler.runner import StepFailed
+from farpoint.site.compiler.tape import Instruction, Place
+from farpoint.wire.instructions import Input
+from farpoint.wire.layout import Layout
+from farpoint.wire.tensors import memory, view
+
+# The first bases of every run. The tensors that it holds follow.
+ARENA, VALUES, LITERALS, FIRST_TENSOR = range(4)
+FLOAT_BYTES = 4
+
+Values = Sequence[int | float]
+Held = list[Any]
+"""A run's tensors by base, with None for a base that has none."""
+
+
+@dataclass(frozen=True, slots=True)
+class Home:
+    """Where a slot's storage starts, and the layout of the tensor that spans it."""
+
+    base: int
+    offset: int
+    layout: Layout
+
+    def viewer(self, layout: Layout, offset: int) -> Callable[[Held], Tensor]:
+        """The cheapest way to an operand in this slot."""
+        base, own = self.base, self.layout
+        if base == ARENA:
+            key = (self.offset, self.offset + own.span_bytes, layout, offset)
+            return lambda held: arena.view(key)
+        if layout == own and not offset:
+            return lambda held: held[base]
+        signed = own.conjugated or own.negated or layout.conjugated or layout.negated
+        if signed or layout.dtype != own.dtype:
+            return lambda held: view(held[base], layout, offset)
+        shape, stride, start = layout.shape, layout.stride, offset // layout.item_bytes
+        return lambda held: held[base].as_strided(shape, stride, start)
+
+
+class KernelStage:
+    def __init__(self, index: int, step: Step, homes: dict[int, Home]) -> None:
+        self._index = index
+        self._kernel = step.kernel
+        operands = zip(step.operands, step.kernel.operands, step.offsets, strict=True)
+        self._viewers = [homes[slot].viewer(layout, offset) for slot, layout, offset in operands]
+        self._scalars: Any = step.scalars
+        self._has_inputs = any(type(scalar) is Input for scalar in step.scalars)
+        self._results = [homes[slot].base for slot in step.results]
+        self.dying: list[int] = []
+
+    def call(self, held: Held, values: Values) -> Sequence[Any]:
+        scalars = self._scalars
+        if self._has_inputs:
+            scalars = [values[item.index] if type(item) is Input else item for item in scalars]
+        try:
+            return self._kernel.run([viewer(held) for viewer in self._viewers], scalars)
+        except Exception as error:
+            raise StepFailed(self._index) from error
+
+    def run(self, held: Held, bases: "array[int]", values: Values) -> None:
+        for base, result in zip(self._results, self.call(held, values), strict=True):
+            held[base] = result
+            bases[base] = result.data_ptr()
+
+
+class _Chain:
+    """Elementwise steps that can each finish one tile before any starts the next.
+
+    That holds when any two of their tensors are the same memory or share none.
+    """
+
+    def __init__(self, elements: int) -> None:
+        self.elements = elements
+        self._size_bytes = elements * FLOAT_BYTES
+        self._taken: dict[tuple[int, int], tuple[int, bool]] = {}
+
+    def admit(self, instruction: Instruction) -> bool:
+        elements, b_is_scalar, *_ = instruction.parameters
+        if elements != self.elements:
+            return False
+        for position, (base, offset) in enumerate(instruction.places):
+            if base in (VALUES, LITERALS):
+                continue
+            # One element that is read by every tile counts as a tensor that matches no other.
+            use, cell = (offset, position == 2 and bool(b_is_scalar)), offset // self._size_bytes
+            for near in (cell - 1, cell, cell + 1):
+                other = self._taken.get((base, near), use)
+                if other != use and abs(other[0] - offset) < self._size_bytes:
+                    return False
+            self._taken[base, cell] = use
+        return True
+
+
+class NativeStage:
+    """Consecutive steps that have recipes. Add them in order, then call `finish`."""
+
+    def __init__(self, homes: dict[int, Home], literals: "array[float]") -> None:
+        self._homes, self._literals = homes, literals
+        self._instructions: list[Instruction] = []
+        self._steps: dict[int, tuple[int, Step, Recipe]] = {}
+        """By the position of their last instruction, which is the only one that can decline."""
+        self._chain: _Chain | None = None
+        self._chain_start = 0
+        self.dying: list[int] = []
+
+    def add(self, index: int, step: Step, recipe: Recipe) -> None:
+        homes = self._homes
+        operands = zip(step.operands, step.offsets, strict=True)
+        sources = [(homes[slot].base, homes[slot].offset + offset) for slot, offset in operands]
+        result = homes[(step.results or step.operands)[0]]
+        sources.append((result.base, result.offset))
+        sources.extend(map(self._number, (*step.scalars, *recipe.literals)))
+        for opcode, places, parameters in recipe.instructions:
+            resolved = tuple((sources[i][0], sources[i][1] + offset) for i, offset in places)
+            self._instructions.append(Instruction(opcode, resolved, parameters))
+        self._steps[len(self._instructions) - 1] = (index, step, recipe)
+        self._extend_chain(recipe.elements)
+
+    def _number(self, scalar: int | float | Input) -> Place:
+        if isinstance(scalar, Input):
+            return (VALUES, scalar.index * FLOAT_BYTES)
+        self._literals.append(scalar)
+        return (LITERALS, (len(self._literals) - 1) * FLOAT_BYTES)
+
+    def _extend_chain(self, elements: int) -> None:
+        if elements <= tape.TILE_ELEMENTS:
+            self._chain = None
+        elif self._chain is not None and self._chain.admit(self._instructions[-1]):
+            first = self._instructions[self._chain_start]
+            parameters = (*first.parameters[:-1], len(self._instructions) - self._chain_start)
+            self._instructions[self._chain_start] = first._replace(parameters=parameters)
+        else:
+            chain, self._chain_start = _Chain(elements), len(self._instructions) - 1
+            self._chain = chain if chain.admit(self._instructions[-1]) else None
+
+    def finish(self, threads: int) -> None:
+        elements_max = max(recipe.elements for _, _, recipe in self._steps.values())
+        self._tape = tape.Tape(self._instructions, elements_max, threads)
+
+    def run(self, held: Held, bases: "array[int]", values: Values) -> None:
+        table = bases.buffer_info()[0]
+        position = self._tape.run(table)
+        while position >= 0:
+            is_chain = self._steps[position][2].elements
+            length = self._instructions[position].parameters[-1] if is_chain else 1
+            for link in range(length):
+                self._complete(position, link, held, values)
+            position = self._tape.run(table, position + length)
+
+    def _complete(self, position: int, link: int, held: Held, values: Values) -> None:
+        """Runs the kernel of a step that declined, and keeps the tiles that had gone past it."""
+        index, step, recipe = self._steps[position + link]
+        tiles = -(-recipe.elements // tape.TILE_ELEMENTS)
+        done = np.asarray(self._tape.progress)[:tiles] > link
+        if tiles and done.all():
+            return
+        if step.results:
+            layouts = step.kernel.results or ()
+            destination = self._homes[step.results[0]].viewer(layouts[0], 0)(held)
+        else:
+            home = self._homes[step.operands[0]]
+            destination = home.viewer(step.kernel.operands[0], step.offsets[0])(held)
+        data = np.asarray(memory(destination))
+        before = data.copy() if done.any() else None
+        for result in KernelStage(index, step, self._homes).call(held, values):
+            data[:] = memory(result)
+        if before is not None:
+            kept = np.repeat(done, tape.TILE_ELEMENTS * FLOAT_BYTES)[: len(data)]
+            np.copyto(data, before, where=kept)

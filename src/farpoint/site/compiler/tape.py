@@ -1,0 +1,82 @@
+"""The native loop of `_tape.c`, and the routines of PyTorch's own library that it calls."""
+
+import ctypes
+import functools
+import importlib
+import struct
+from array import array
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import torch
+
+PLACES, PARAMETERS = 5, 9
+_FORMAT = struct.Struct(f"={1 + 2 * PLACES + PARAMETERS}q")
+
+try:
+    _native: Any = importlib.import_module("farpoint.site.compiler._tape")
+except ImportError:  # It is optional: with no C compiler at installation, steps use their kernels.
+    _native = None
+
+BUILT = _native is not None
+assert not BUILT or _FORMAT.size == _native.INSTRUCTION_BYTES, "rebuild the extension"
+TILE_ELEMENTS: int = _native.TILE_ELEMENTS if BUILT else 1
+_OPCODES = {name: code for code, name in enumerate(_native.OPCODE_NAMES.split())} if BUILT else {}
+
+Place = tuple[int, int]
+"""An index into a table of addresses, and a byte offset from that address."""
+
+
+class Instruction(NamedTuple):
+    opcode: str
+    places: tuple[Place, ...]
+    """The destination, then the sources."""
+    parameters: tuple[int, ...]
+    """The members of this opcode's part of the union in `_tape.c`."""
+
+
+@functools.cache
+def routine(name: str) -> int:
+    """The address of a function that PyTorch's CPU library holds or links to, or 0."""
+    for path in (Path(torch.__file__).parent / "lib").glob("libtorch_cpu.*"):
+        function = getattr(ctypes.CDLL(str(path)), name, None)
+        return ctypes.cast(function, ctypes.c_void_p).value or 0 if function else 0
+    return 0
+
+
+def supports(threads: int) -> bool:
+    """Several threads are borrowed from PyTorch's OpenMP pool, so that no others compete."""
+    return BUILT and (threads == 1 or routine("GOMP_parallel") != 0)
+
+
+def address(numbers: "array[Any]") -> int:
+    return numbers.buffer_info()[0]
+
+
+class Tape:
+    """Instructions that are ready to run. The caller vouches for every address."""
+
+    def __init__(
+        self, instructions: Sequence[Instruction], elements_max: int, threads: int
+    ) -> None:
+        self._code = b"".join(map(_encode, instructions))
+        self.progress = array("i", [0]) * (elements_max // TILE_ELEMENTS + 1)
+        """After a chain declines: for each tile, how many of the chain's instructions are done."""
+        self._machine = (address(self.progress), routine("GOMP_parallel"), threads)
+
+    def run(self, bases: int, start: int = 0, keeps_nan: bool = False) -> int:
+        """Runs over the table of addresses at `bases`. Gives the position that declined, or -1."""
+        position: int = _native.run(self._code, start, bases, *self._machine, keeps_nan)
+        return position
+
+
+def _encode(instruction: Instruction) -> bytes:
+    opcode, places, parameters = instruction
+    return _FORMAT.pack(
+        _OPCODES[opcode],
+        *sum(places, ()),
+        *(0, 0) * (PLACES - len(places)),
+        *parameters,
+        *(0,) * (PARAMETERS - len(parameters)),
+    )
