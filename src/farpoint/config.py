@@ -174,6 +174,8 @@ def _load(path: Path, kind: type[_Settings]) -> _Settings:
             raise TypeError(f"Expected `str`, got `{type(value).__name__}`")
         if wanted is Address:
             return Address.parse(value)
+        if not value or "\0" in value:
+            raise ValueError("Expected a path, neither empty nor with a null character")
         return folder / os.path.expanduser(value)
 
     try:
