@@ -13,6 +13,8 @@ from farpoint.cluster.emulator.link import Link
 from farpoint.cluster.emulator.loop import READ, Loop
 from farpoint.cluster.emulator.pacing import Wires
 
+NICENESS = -10
+
 
 class Switchboard:
     """This process's links, and the cuts and dead sites that govern them."""
@@ -73,6 +75,9 @@ class Switchboard:
 
 
 def main() -> None:
+    # A network does not queue for a processor. Without the right, a saturated machine adds delay.
+    with contextlib.suppress(PermissionError):
+        os.nice(NICENESS)
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     control = Connection(int(sys.argv[1]))

@@ -17,6 +17,8 @@ IN_FLIGHT_BYTES_MAX = 8 * 1024 * 1024
 RESET_GRACE_S = 0.002
 
 _LINGER_NOT = struct.pack("ii", 1, 0)
+_TIMESPEC = struct.Struct("ll")
+_STAMP_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 _scratch = memoryview(bytearray(CHUNK_BYTES_MAX))
 
 
@@ -35,6 +37,8 @@ class Flow:
         self.blocked = False
         self.finished = False
         self.last_due = 0.0
+        self.admitted_at = opens_at
+        """Bytes that came while the flow took no input count as sent when it took it again."""
         self._connection = connection
         self._loop = connection.loop
         self._delay_s = connection.delay_s
@@ -54,16 +58,22 @@ class Flow:
 
     def read(self) -> None:
         try:
-            size = self.source.recv_into(self._buffer)
+            size, stamps, _, _ = self.source.recvmsg_into([self._buffer], _STAMP_BYTES)
         except BlockingIOError:
             return
         except OSError:
             self._ended = True
             self._connection.fail()
             return
-        passed = now = time.monotonic()
+        # The delay runs from the kernel's stamp of the last byte, however late we come to read it.
+        age_s = 0.0
+        if stamps:
+            seconds, nanoseconds = _TIMESPEC.unpack(stamps[0][2])
+            age_s = max(time.time() - seconds - nanoseconds * 1e-9, 0.0)
+        now = time.monotonic()
+        passed = max(now - age_s, self.admitted_at)
         if self._pacer is not None:
-            passed = self._pacer.book(size, now)
+            passed = self._pacer.book(size, passed)
             if passed > now + LOOKAHEAD_S:
                 self._resting = True
                 self._loop.call_at(passed - LOOKAHEAD_S, self._wake)
@@ -230,6 +240,8 @@ class _End:
         events *= self._connection.passing
         if events == self._events:
             return
+        if events & ~self._events & READ:
+            self._incoming.admitted_at = time.monotonic()
         self._events = events
         if events:
             self._connection.loop.watch(self._fd, events, self._ready)

@@ -9,6 +9,7 @@ from farpoint.cluster.emulator.pacing import CHUNK_BYTES_MAX, Wires
 from farpoint.cluster.ports import HOST, reserve_port
 
 DIALS_WAITING_MAX = 4096
+SO_TIMESTAMPNS = 35  # Linux's number, which the socket module lacks.
 
 
 class Link:
@@ -58,6 +59,7 @@ class Link:
     def _prepare(self, end: socket.socket) -> socket.socket:
         """Set the options, which accepted sockets inherit from their listener."""
         end.setblocking(False)
+        end.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self._wires is not None:
             # Left to grow, this buffer would swallow minutes of a thin link's bytes.
