@@ -148,3 +148,7 @@ def bits(tensors):
         )
         for tensor in tensors
     ]
+
+
+def filled(layout, byte):
+    return view(torch.full((layout.span_bytes,), byte, dtype=torch.uint8), layout)

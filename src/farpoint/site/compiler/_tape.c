@@ -20,7 +20,7 @@
 #endif
 
 enum { TILE_ELEMENTS = 2048, TILES_PER_CLAIM = 4, PARALLEL_ELEMENTS_MIN = 32768 };
-enum { SUM_COLUMNS = 32, SUM_RUN = 16 };
+enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
 
 /* Beyond this a number may have been rounded twice, or be one that PyTorch refuses. */
 #define SCALAR_MAX 0x1p53f
@@ -45,9 +45,9 @@ enum { SUM_COLUMNS = 32, SUM_RUN = 16 };
     X(addcdiv, a + s * b / c)
 
 #define AS_OPCODE(name, formula) OP_##name,
-enum { FORMULAS(AS_OPCODE) OP_vml, OP_copy, OP_gather, OP_sum_rows, OP_gemm };
+enum { FORMULAS(AS_OPCODE) OP_vml, OP_copy, OP_gather, OP_sum_rows, OP_nll, OP_nll_backward, OP_gemm };
 #define AS_NAME(name, formula) #name " "
-static const char OPCODE_NAMES[] = FORMULAS(AS_NAME) "vml copy gather sum_rows gemm";
+static const char OPCODE_NAMES[] = FORMULAS(AS_NAME) "vml copy gather sum_rows nll nll_backward gemm";
 
 typedef struct {
     int64_t opcode;
@@ -56,7 +56,7 @@ typedef struct {
         struct { int64_t elements, b_is_scalar, routine, chain_length; } map;
         struct { int64_t rows, row_bytes, to_step, from_step; } copy;
         struct { int64_t rows, row_bytes, source_rows; } gather;
-        struct { int64_t rows, columns; } sum;
+        struct { int64_t rows, columns; } matrix;
         struct { int64_t routine, m, n, k, lda, ldb, transpose_a, transpose_b, beta; } gemm;
     };
 } Instruction;
@@ -173,14 +173,15 @@ static int gather(const Instruction *in, char *to, const char *from, const int64
 
 /* PyTorch's cascade: each run of 16 rows is added up first, then each 16 of those runs. */
 VECTORISED static int sum_rows(const Instruction *in, float *out, const float *from, int keeps_nan) {
-    const int64_t rows = in->sum.rows, columns = in->sum.columns;
+    const int64_t rows = in->matrix.rows, columns = in->matrix.columns;
     int nan = 0;
     for (int64_t first = 0; first < columns; first += SUM_COLUMNS) {
         const int count = columns - first < SUM_COLUMNS ? columns - first : SUM_COLUMNS;
-        float levels[4][SUM_COLUMNS] = {{0}};
+        float levels[SUM_LEVELS][SUM_COLUMNS] = {{0}};
         for (int64_t row = 0; row < rows; row++) {
             for (int i = 0; i < count; i++) levels[0][i] += from[row * columns + first + i];
-            for (int64_t level = 1, done = row + 1; level < 4 && done % SUM_RUN == 0; level++) {
+            int64_t done = row + 1;
+            for (int level = 1; level < SUM_LEVELS && done % SUM_RUN == 0; level++) {
                 for (int i = 0; i < SUM_COLUMNS; i++) {
                     levels[level][i] += levels[level - 1][i];
                     levels[level - 1][i] = 0;
@@ -195,6 +196,38 @@ VECTORISED static int sum_rows(const Instruction *in, float *out, const float *f
         }
     }
     return keeps_nan || !nan;
+}
+
+/* The mean, with no class weights. This cascade carries after a run's first row, not its last. */
+static int nll(const Instruction *in, float *out, const float *from, const int64_t *targets,
+               int keeps_nan) {
+    const int64_t rows = in->matrix.rows, columns = in->matrix.columns;
+    float levels[NLL_LEVELS] = {0}, total = 0;
+    for (int64_t row = 0; row < rows; row++) {
+        if (targets[row] < 0 || targets[row] >= columns) return 0;
+        levels[0] -= from[row * columns + targets[row]];
+        int64_t done = row;
+        for (int level = 1; level < NLL_LEVELS && done % SUM_RUN == 0; level++) {
+            levels[level] += levels[level - 1];
+            levels[level - 1] = 0;
+            done /= SUM_RUN;
+        }
+    }
+    for (int level = 0; level < NLL_LEVELS; level++) total += levels[level];
+    *out = total / rows;
+    return keeps_nan || total == total;
+}
+
+static int nll_backward(const Instruction *in, float *out, const float *gradient,
+                        const int64_t *targets, const float *total_weight, int keeps_nan) {
+    const int64_t rows = in->matrix.rows, columns = in->matrix.columns;
+    const float share = -(*gradient / *total_weight);
+    memset(out, 0, rows * columns * sizeof(float));
+    for (int64_t row = 0; row < rows; row++) {
+        if (targets[row] < 0 || targets[row] >= columns) return 0;
+        out[row * columns + targets[row]] = share;
+    }
+    return keeps_nan || share == share;
 }
 
 static int gemm(const Instruction *in, float *c, const float *a, const float *b) {
@@ -212,6 +245,9 @@ static int execute(const Machine *machine, const Instruction *in) {
     case OP_copy: return copy(in, to, a);
     case OP_gather: return gather(in, to, a, b);
     case OP_sum_rows: return sum_rows(in, to, a, machine->keeps_nan);
+    case OP_nll: return nll(in, to, a, b, machine->keeps_nan);
+    case OP_nll_backward:
+        return nll_backward(in, to, a, b, place(machine, in, 3), machine->keeps_nan);
     default: return gemm(in, to, a, b);
     }
 }

@@ -11,7 +11,8 @@ from dataclasses import dataclass, field
 
 import torch
 
-from farpoint.site.block import Block
+from farpoint.site.block import Block, Step
+from farpoint.site.compiler.recipes import Recipe
 from farpoint.site.kernel_results import ALIGNMENT_BYTES
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, view
@@ -46,19 +47,32 @@ def deaths(block: Block) -> list[list[int]]:
     return dying
 
 
-def plan(block: Block, dying: Sequence[Sequence[int]], native: Sequence[bool]) -> MemoryPlan:
-    """Reuses the buffer of the same size that was freed last, which is likely still in cache."""
+def plan(
+    block: Block, dying: Sequence[Sequence[int]], recipes: Sequence[Recipe | None], in_place: bool
+) -> MemoryPlan:
+    """Reuses the buffer of the same size that was freed last, which is likely still in cache.
+
+    With `in_place`, an elementwise result takes over an operand that dies there, which saves a
+    buffer and costs a copy of each tile.
+    """
     memory = MemoryPlan()
     outputs = set(block.outputs)
     sizes: dict[int, int] = {}
     free: defaultdict[int, list[int]] = defaultdict(list)
     allocated_bytes = 0
-    for step, is_native, dead in zip(block.steps, native, dying, strict=True):
+    for step, recipe, dead in zip(block.steps, recipes, dying, strict=True):
+        if in_place and recipe is not None and recipe.elements:
+            early = [
+                slot for slot in dead if slot in memory.offsets and _is_overwritable(step, slot)
+            ]
+            for slot in early:
+                free[sizes[slot]].append(memory.offsets[slot])
+            dead = [slot for slot in dead if slot not in early]
         for slot, layout in zip(step.results, step.kernel.results or (), strict=True):
             if slot in outputs:
                 continue
             size = sizes[slot] = -(-layout.span_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
-            if not is_native:
+            if recipe is None:
                 allocated_bytes += size
             elif free[size]:
                 memory.offsets[slot] = free[size].pop()
@@ -72,6 +86,16 @@ def plan(block: Block, dying: Sequence[Sequence[int]], native: Sequence[bool]) -
             else:
                 allocated_bytes -= sizes[slot]
     return memory
+
+
+def _is_overwritable(step: Step, slot: int) -> bool:
+    """Whether the step reads each element of the slot only to write that same element."""
+    uses = zip(step.operands, step.kernel.operands, step.offsets, strict=True)
+    return all(
+        ((layout,), offset) == (step.kernel.results, 0)
+        for operand, layout, offset in uses
+        if operand == slot
+    )
 
 
 class Arena:

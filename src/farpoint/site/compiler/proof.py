@@ -6,14 +6,16 @@ fuse other multiplications or add in another order, and then its steps simply st
 
 import functools
 from array import array
+from typing import Any
 
 import msgspec
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch import Tensor
 
 from farpoint.site.compiler import recipes, tape
-from farpoint.site.compiler.recipes import Recipe
+from farpoint.site.compiler.recipes import Recipe, destinations
 from farpoint.site.kernel_results import ALIGNMENT_BYTES
 from farpoint.site.kernels import KERNELS_CACHED_MAX, Kernel, prepare
 from farpoint.wire.layout import Layout
@@ -26,7 +28,12 @@ SPLIT_ELEMENTS = 65_536 + TAIL_ELEMENTS
 TABLE_ROWS_MAX = 4
 # Trials repeat until they have compared this many results.
 RESULTS_COMPARED_MIN = 4096
-TRIALS_MIN, TRIALS_MAX = 2, 16
+TRIALS_MIN, TRIALS_MAX = 2, 32
+POOL_VALUES = 8191  # A prime, so that rows differ whatever their length.
+
+# Their third place holds indices, which their last parameter bounds.
+_INDEXED = ("gather", "nll", "nll_backward")
+_NEVER_DECLINE_NAN = ("copy", "gather", "gemm")
 
 _SPECIAL = np.array(
     [
@@ -72,10 +79,6 @@ def _proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | 
         return None
 
 
-def _destination(kernel: Kernel) -> Layout:
-    return (kernel.results or kernel.operands)[0]
-
-
 def _reshaped(kernel: Kernel, operands: list[Layout], result: Layout) -> Kernel:
     results = tuple(item and result for item in kernel.signature.results or ())
     signature = msgspec.structs.replace(kernel.signature, operands=tuple(operands), results=results)
@@ -84,7 +87,7 @@ def _reshaped(kernel: Kernel, operands: list[Layout], result: Layout) -> Kernel:
 
 def _flattened(kernel: Kernel, elements: int) -> Kernel:
     flat, single = Layout.contiguous("float32", (elements,)), Layout.contiguous("float32", ())
-    span_bytes = _destination(kernel).span_bytes
+    span_bytes = destinations(kernel)[0].span_bytes
     operands = [flat if item.span_bytes == span_bytes else single for item in kernel.operands]
     return _reshaped(kernel, operands, flat)
 
@@ -97,7 +100,7 @@ def _affordable(kernel: Kernel, recipe: Recipe) -> Kernel:
         return kernel
     table = kernel.operands[0]
     short = msgspec.structs.replace(table, shape=(TABLE_ROWS_MAX, *table.shape[1:]))
-    return _reshaped(kernel, [short, *kernel.operands[1:]], _destination(kernel))
+    return _reshaped(kernel, [short, *kernel.operands[1:]], destinations(kernel)[0])
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
@@ -105,7 +108,9 @@ def _agrees(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> bool:
     recipe = recipes.guess(kernel)
     if recipe is None:
         return False
-    trials = min(max(RESULTS_COMPARED_MIN // _destination(kernel).elements, TRIALS_MIN), TRIALS_MAX)
+    trials = min(
+        max(RESULTS_COMPARED_MIN // destinations(kernel)[0].elements, TRIALS_MIN), TRIALS_MAX
+    )
     code = tape.Tape(recipe.instructions, recipe.elements, threads)
     with torch.inference_mode():
         return all(_trial(kernel, recipe, code, offsets, number) for number in range(trials))
@@ -114,54 +119,59 @@ def _agrees(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> bool:
 def _trial(
     kernel: Kernel, recipe: Recipe, code: tape.Tape, offsets: tuple[int, ...], number: int
 ) -> bool:
-    opcode = recipe.instructions[-1].opcode
+    last = recipe.instructions[-1]
     tensors = [
-        _sample(layout, offset, number, position, is_index=opcode == "gather" and position == 1)
+        _sample(layout, offset, number, position)
         for position, (layout, offset) in enumerate(zip(kernel.operands, offsets, strict=True))
     ]
+    if last.opcode in _INDEXED:
+        tensors[last.places[2][0]].remainder_(last.parameters[-1])
     scalars = [
         _SCALARS[kind][(number + 3 * position) % len(_SCALARS[kind])]
         for position, kind in enumerate(kernel.scalar_kinds)
     ]
-    ours = _sample(_destination(kernel), offsets[0] if kernel.written else 0, number, 0)
+    start = offsets[0] if kernel.written else 0
+    ours = [_sample(layout, start, number, 0) for layout in destinations(kernel)]
     numbers = array("f", [*scalars, *recipe.literals])
-    bases = array("Q", [tensor.data_ptr() for tensor in (*tensors, ours)])
+    seen = (*ours, *tensors[1:]) if kernel.written else (*tensors, *ours)
+    bases = array("Q", [tensor.data_ptr() for tensor in seen])
     bases.extend(tape.address(numbers) + numbers.itemsize * i for i in range(len(numbers)))
-    if kernel.written:
-        bases[0] = ours.data_ptr()
     # The kernel goes first: it refuses a false signature, whose recipe could write anywhere.
-    theirs = (kernel.run(tensors, scalars) or tensors)[0]
-    if theirs is None or code.run(tape.address(bases), keeps_nan=True) >= 0:
+    theirs = kernel.run(tensors, scalars) or tensors[:1]
+    if code.run(tape.address(bases), keeps_nan=True) >= 0:
         return False
-    if not recipe.elements and opcode != "sum_rows":
-        return bytes(memory(ours)) == bytes(memory(theirs))
-    # These decline whenever they give a NaN, so only its position has to agree.
+    same = _same_bytes if last.opcode in _NEVER_DECLINE_NAN else _same_numbers
+    return all(map(same, ours, theirs))
+
+
+def _same_bytes(ours: Tensor, theirs: Any) -> bool:
+    return bytes(memory(ours)) == bytes(memory(theirs))
+
+
+def _same_numbers(ours: Tensor, theirs: Any) -> bool:
+    """For an instruction that declines whenever it gives a NaN, whose payload cannot matter."""
     one, other = (np.frombuffer(memory(tensor), np.float32) for tensor in (ours, theirs))
     same = one.view(np.uint32) == other.view(np.uint32)
     return bool((same | (np.isnan(one) & np.isnan(other))).all())
 
 
-def _sample(
-    layout: Layout, offset: int, number: int, position: int, is_index: bool = False
-) -> torch.Tensor:
+def _sample(layout: Layout, offset: int, number: int, position: int) -> Tensor:
     """The same values for the same trial and position. Every second trial has special ones."""
     storage = allocate(Layout.contiguous("uint8", (offset + layout.span_bytes,)))
-    count = layout.span_bytes // layout.item_bytes
-    pool = _pool(special=number % 2 == 1 and count > 1)
-    start = (number * 1009 + position * 3571) % len(pool)
-    data: NDArray[np.generic] = np.resize(np.roll(pool, -start), layout.span_bytes // 4 + 2)
-    if is_index:
-        data = data.view(np.uint32)[:count].astype(np.int64) % TABLE_ROWS_MAX
-    storage.numpy()[offset:] = data.view(np.uint8)[: layout.span_bytes]
+    start = (number * 1009 + position * 3571) % POOL_VALUES
+    count = layout.span_bytes // 4 + 1
+    values = _pool(special=number % 2 == 1)[start : start + min(count, POOL_VALUES)]
+    repeated = np.resize(values, count) if count > POOL_VALUES else values
+    storage.numpy()[offset:] = repeated.view(np.uint8)[: layout.span_bytes]
     return view(storage, layout, offset)
 
 
 @functools.cache
 def _pool(special: bool) -> NDArray[np.float32]:
-    """A prime number of values, from a generator that is not the sessions'."""
+    """The values twice over, from a generator that is not the sessions'."""
     generator = np.random.default_rng(0)
-    pool = generator.standard_normal(8191, np.float32)
+    pool = generator.standard_normal(POOL_VALUES, np.float32)
     if special:
-        chosen = generator.random(len(pool)) < 0.5
+        chosen = generator.random(POOL_VALUES) < 0.5
         pool[chosen] = generator.choice(_SPECIAL, chosen.sum())
-    return pool
+    return np.tile(pool, 2)

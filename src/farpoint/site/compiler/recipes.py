@@ -13,6 +13,8 @@ from farpoint.wire.layout import Layout
 SMALL_BYTES_MAX = 1 << 20
 PRODUCT_MULTIPLICATIONS_MAX = 1 << 22
 SUM_ELEMENTS_MAX = 32_767
+MEAN = 1
+"""ATen's number for that reduction of a loss."""
 
 # For each operation: its opcode, its arguments for a, b and c, and its argument for s.
 _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | None]] = {
@@ -44,12 +46,17 @@ _VML_ROUTINES = {
 
 @dataclass(frozen=True, slots=True)
 class Recipe:
-    """Its places count a call's operands, then its result, its scalars and `literals`."""
+    """Its places count a call's operands, then its results, its scalars and `literals`."""
 
     instructions: tuple[Instruction, ...]
     literals: tuple[float, ...] = ()
     elements: int = 0
     """Not zero for one elementwise instruction, which can be part of a chain."""
+
+
+def destinations(kernel: Kernel) -> tuple[Layout, ...]:
+    """What a kernel with a recipe writes: its results, or else its first operand."""
+    return kernel.results or kernel.operands[:1]
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,15 +73,16 @@ class _Source:
 class _Call:
     """A kernel's arguments by name, with a `_Source` for each placeholder."""
 
-    def __init__(self, kernel: Kernel, destination: Layout) -> None:
+    def __init__(self, kernel: Kernel) -> None:
         operands = [_Source(index, layout) for index, layout in enumerate(kernel.operands)]
-        scalars = [_Source(len(operands) + 1 + i, None) for i in range(len(kernel.scalar_kinds))]
+        first = len(operands) + len(kernel.results or ())
+        scalars = [_Source(first + index, None) for index in range(len(kernel.scalar_kinds))]
         self.packet = kernel.operation.packet.removesuffix("_")
         self.arguments: dict[str, Any] = kernel.arguments(operands, scalars)
-        self.to: Place = (kernel.written[0] if kernel.written else len(operands), 0)
-        self.destination = destination
+        self.to: Place = (0 if kernel.written else len(operands), 0)
+        self.destination = destinations(kernel)[0]
         self.literals: list[float] = []
-        self._first_literal = len(operands) + 1 + len(scalars)
+        self._first_literal = first + len(scalars)
 
     def source(self, value: Any) -> _Source:
         if isinstance(value, _Source):
@@ -84,23 +92,23 @@ class _Call:
 
 
 def guess(kernel: Kernel) -> Recipe | None:
-    results = kernel.results or ()
-    if len(results) + len(kernel.written) != 1 or kernel.written not in ((), (0,)):
+    """It may be wrong, or raise, if the kernel would refuse its own signature."""
+    operation, written = kernel.operation, destinations(kernel)
+    count = 2 if operation.packet == "nll_loss_forward" else 1
+    if (len(kernel.results or ()), kernel.written) not in ((count, ()), (0, (0,))):
         return None
-    destination = results[0] if results else kernel.operands[0]
-    layouts = (*kernel.operands, destination)
+    layouts = (*kernel.operands, *written)
     if any(item.conjugated or item.negated or not item.elements for item in layouts):
         return None
-    if not destination.is_dense or any(item.is_out for item in kernel.operation.parameters):
+    if not written[0].is_dense or any(item.is_out for item in operation.parameters):
         return None
-    call = _Call(kernel, destination)
+    call = _Call(kernel)
     if call.packet in _FORMULAS or call.packet in _VML_ROUTINES:
         return _elementwise(call) if all(item.dtype == "float32" for item in layouts) else None
-    if call.packet not in _SMALL_RULES or destination.span_bytes > SMALL_BYTES_MAX:
+    # Copying a bool may normalise its byte.
+    if call.packet not in _SMALL_RULES or written[0].dtype == "bool":
         return None
-    # Copying a bool may normalise its byte, and a change of type is arithmetic.
-    data = layouts[:1] if call.packet in ("index", "index_select") else layouts
-    if destination.dtype == "bool" or any(item.dtype != destination.dtype for item in data):
+    if written[0].span_bytes > SMALL_BYTES_MAX:
         return None
     instructions = _SMALL_RULES[call.packet](call)
     return Recipe(tuple(instructions), tuple(call.literals)) if instructions else None
@@ -157,6 +165,8 @@ def _copy(call: _Call) -> Sequence[Instruction]:
     source = call.arguments.get("src", call.arguments["self"])
     if type(source) is not _Source or source.layout is None:
         return ()
+    if source.layout.dtype != call.destination.dtype:
+        return ()
     if not _same_order(source.layout, call.destination):
         return ()
     return [_copy_rows(call.to, source, 1, call.destination.span_bytes, (0, 0))]
@@ -172,6 +182,8 @@ def _one(call: _Call) -> Sequence[Instruction]:
 def _join(call: _Call) -> Sequence[Instruction]:
     whole, parts = call.destination, call.arguments["tensors"]
     if not whole.shape or not all(map(_is_contiguous, (whole, *(part.layout for part in parts)))):
+        return ()
+    if any(part.layout.dtype != whole.dtype for part in parts):
         return ()
     rows = math.prod(whole.shape[: call.arguments["dim"] % len(whole.shape)])
     instructions, offset = [], 0
@@ -211,9 +223,31 @@ def _sum_rows(call: _Call) -> Sequence[Instruction]:
     # PyTorch adds in another order the columns left over from blocks of four vectors or numbers.
     if (columns % 32 and columns != 4) or rows * columns > SUM_ELEMENTS_MAX:
         return ()
-    if not _is_contiguous(layout) or call.destination.elements != columns:
+    if not _is_contiguous(layout) or call.destination.dtype != "float32":
         return ()
     return [Instruction("sum_rows", (call.to, source.place), (rows, columns))]
+
+
+def _nll(call: _Call) -> Sequence[Instruction]:
+    arguments = call.arguments
+    scores, targets = arguments["self"], arguments["target"]
+    if arguments["weight"] or arguments["reduction"] != MEAN or arguments["ignore_index"] >= 0:
+        return ()
+    shape, dtypes = scores.layout.shape, (scores.layout.dtype, targets.layout.dtype)
+    if dtypes != ("float32", "int64") or len(shape) != 2 or targets.layout.shape != shape[:1]:
+        return ()
+    if not all(map(_is_contiguous, (scores.layout, targets.layout, call.destination))):
+        return ()
+    if scores.layout.span_bytes > SMALL_BYTES_MAX:
+        return ()
+    if call.packet == "nll_loss_backward":
+        sources = (arguments["grad_output"], targets, arguments["total_weight"])
+        return [Instruction("nll_backward", (call.to, *(item.place for item in sources)), shape)]
+    total_weight = (call.to[0] + 1, 0)
+    return [
+        _copy_rows(total_weight, call.source(shape[0]), 1, scores.layout.item_bytes, (0, 0)),
+        Instruction("nll", (call.to, scores.place, targets.place), shape),
+    ]
 
 
 def _blas_order(matrix: Layout) -> tuple[int, bool] | None:
@@ -263,6 +297,8 @@ _SMALL_RULES: dict[str, Callable[[_Call], Sequence[Instruction]]] = {
     "index": _gather,
     "index_select": _gather,
     "mm": _product,
+    "nll_loss_backward": _nll,
+    "nll_loss_forward": _nll,
     "ones_like": _one,
     "stack": _join,
     "sum": _sum_rows,

@@ -11,7 +11,7 @@ from torch import Tensor
 from farpoint.site.block import Step
 from farpoint.site.compiler import tape
 from farpoint.site.compiler.memory import arena
-from farpoint.site.compiler.recipes import Recipe
+from farpoint.site.compiler.recipes import Recipe, destinations
 from farpoint.site.compiler.runner import StepFailed
 from farpoint.site.compiler.tape import Instruction, Place
 from farpoint.wire.instructions import Input
@@ -120,8 +120,7 @@ class NativeStage:
         homes = self._homes
         operands = zip(step.operands, step.offsets, strict=True)
         sources = [(homes[slot].base, homes[slot].offset + offset) for slot, offset in operands]
-        result = homes[(step.results or step.operands)[0]]
-        sources.append((result.base, result.offset))
+        sources.extend((homes[slot].base, homes[slot].offset) for slot in step.results)
         sources.extend(map(self._number, (*step.scalars, *recipe.literals)))
         for opcode, places, parameters in recipe.instructions:
             resolved = tuple((sources[i][0], sources[i][1] + offset) for i, offset in places)
@@ -167,16 +166,18 @@ class NativeStage:
         done = np.asarray(self._tape.progress)[:tiles] > link
         if tiles and done.all():
             return
-        if step.results:
-            layouts = step.kernel.results or ()
-            destination = self._homes[step.results[0]].viewer(layouts[0], 0)(held)
-        else:
-            home = self._homes[step.operands[0]]
-            destination = home.viewer(step.kernel.operands[0], step.offsets[0])(held)
-        data = np.asarray(memory(destination))
-        before = data.copy() if done.any() else None
-        for result in KernelStage(index, step, self._homes).call(held, values):
+        starts = (0,) * len(step.results) or step.offsets
+        targets = zip(
+            step.results or step.operands, destinations(step.kernel), starts, strict=False
+        )
+        written = [
+            np.asarray(memory(self._homes[slot].viewer(layout, start)(held)))
+            for slot, layout, start in targets
+        ]
+        before = written[0].copy() if done.any() else None
+        results = KernelStage(index, step, self._homes).call(held, values)
+        for data, result in zip(written, results, strict=False):
             data[:] = memory(result)
         if before is not None:
-            kept = np.repeat(done, tape.TILE_ELEMENTS * FLOAT_BYTES)[: len(data)]
-            np.copyto(data, before, where=kept)
+            kept = np.repeat(done, tape.TILE_ELEMENTS * FLOAT_BYTES)[: len(before)]
+            np.copyto(written[0], before, where=kept)

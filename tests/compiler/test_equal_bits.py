@@ -1,0 +1,80 @@
+"""A compiled block gives the bits, and the failures, of its calls run one by one."""
+
+import pytest
+import torch
+
+from farpoint.site.compiler import StepFailed, release_scratch
+from farpoint.site.compiler.staged import Runner as compile_block
+from tests.compiler import blocks, workloads
+from tests.compiler.random_blocks import LARGE_SHAPES, SMALL_SHAPES, Program
+
+SEEDS_A_TEST = 10
+
+
+@pytest.fixture(params=[1, 3], ids="{}-threads".format)
+def threads(request):
+    before = torch.get_num_threads()
+    torch.set_num_threads(request.param)
+    yield request.param
+    torch.set_num_threads(before)
+
+
+def outcome(run, inputs):
+    torch.manual_seed(5)
+    try:
+        with torch.inference_mode():
+            outputs = run(inputs)
+    except StepFailed as failure:
+        return failure.index, type(failure.__cause__), str(failure.__cause__)
+    assert all(tensor.data_ptr() % 64 == 0 for tensor in outputs)
+    return blocks.bits([*outputs, *inputs, torch.get_rng_state()])
+
+
+def assert_faithful(runner, block, inputs, values, outputs):
+    expected = outcome(lambda x: blocks.one_by_one(block, x, values), [t.clone() for t in inputs])
+    is_same = outcome(lambda x: runner.run(x, outputs, values), inputs) == expected
+    assert is_same
+
+
+def used_outputs(block):
+    """Tensors to overwrite, holding what a result must never show."""
+    layouts = {
+        slot: layout
+        for step in block.steps
+        for slot, layout in zip(step.results, step.kernel.results, strict=True)
+    }
+    return [blocks.filled(layouts[slot], 0xAB) for slot in block.outputs]
+
+
+def check_program(seed, shapes, threads):
+    program = Program(seed, shapes)
+    traced = program.trace(calls=40)
+    block, nothing = traced.block, [None] * len(traced.block.outputs)
+    runner = compile_block(block, traced.layouts, threads)
+    assert_faithful(runner, block, traced.fresh_inputs(), traced.values, nothing)
+    assert_faithful(runner, block, *program.spoiled(traced), nothing)
+    if seed % 2:
+        release_scratch()
+    assert_faithful(runner, block, traced.fresh_inputs(), traced.values, used_outputs(block))
+
+
+@pytest.mark.parametrize("batch", range(8))
+def test_random_blocks_of_small_tensors(batch):
+    for seed in range(batch * SEEDS_A_TEST, (batch + 1) * SEEDS_A_TEST):
+        check_program(seed, SMALL_SHAPES, threads=1)
+
+
+@pytest.mark.parametrize("batch", range(2))
+def test_random_blocks_that_are_tiled(batch, threads):
+    for seed in range(batch * SEEDS_A_TEST, (batch + 1) * SEEDS_A_TEST):
+        check_program(seed, LARGE_SHAPES, threads)
+
+
+@pytest.mark.parametrize("name", ["reference", "adamw", "cnn", "transformer"])
+def test_training_steps_replayed_on_their_own_results(name, threads):
+    torch.manual_seed(0)
+    traced = blocks.trace(getattr(workloads, name)(), as_input=lambda: True)
+    runner = compile_block(traced.block, traced.layouts, threads)
+    inputs, outputs = traced.fresh_inputs(), used_outputs(traced.block)
+    for _ in range(3):
+        assert_faithful(runner, traced.block, inputs, traced.values, outputs)
