@@ -1,0 +1,58 @@
+"""Reading and verifying the audit log."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from farpoint.cli import shared
+from farpoint.cli.shared import SITE_FILE, ConfigPath, steward_of
+from farpoint.errors import OperationFailed
+
+if TYPE_CHECKING:
+    from farpoint.site.audit import Entry
+
+commands = shared.group()
+
+
+@commands.command()
+def audit(
+    verify: Annotated[bool, typer.Option("--verify", help="Only verify; list nothing.")] = False,
+    head: Annotated[
+        str | None, typer.Option(help="A head hash noted earlier, which the log must still hold.")
+    ] = None,
+    researcher: Annotated[str | None, typer.Option(help="List only this researcher's.")] = None,
+    dataset: Annotated[str | None, typer.Option(help="List only this dataset's.")] = None,
+    as_json: Annotated[
+        bool, typer.Option("--json", help="One JSON entry a line, or the verdict with --verify.")
+    ] = False,
+    config: ConfigPath = SITE_FILE,
+) -> None:
+    """List the audit log, oldest first, and verify all of it. Exits with 1 if it was altered."""
+    log = steward_of(config).audit
+    for entry in () if verify else log.entries():
+        if researcher in (None, entry.researcher) and dataset in (None, *entry.datasets):
+            typer.echo(msgspec.json.encode(entry) if as_json else _line(entry))
+    verdict = log.verify(head)
+    if as_json and verify:
+        shared.print_json(verdict)
+    if verdict.problem:
+        raise OperationFailed(
+            f"the audit log fails verification: {verdict.problem}; compare it with a backup"
+        )
+    if not as_json:
+        typer.echo(f"Verified {verdict.entries} entries. Keep this head elsewhere: {verdict.head}")
+
+
+def _line(entry: "Entry") -> str:
+    parts = [
+        f"{entry.number:>6}",
+        shared.time_text(entry.time),
+        entry.event if entry.count == 1 else f"{entry.event} x{entry.count}",
+        entry.researcher,
+        ", ".join(entry.datasets),
+        f"{entry.size_bytes} bytes" if entry.size_bytes else "",
+        f"to {entry.destination}" if entry.destination else "",
+        entry.detail,
+    ]
+    return shared.printable("  ".join(filter(None, parts)))

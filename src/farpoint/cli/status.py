@@ -1,0 +1,79 @@
+"""A researcher's view of every site in their profile."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from farpoint.cli import shared
+from farpoint.cli.shared import AsJson
+from farpoint.errors import FarpointError
+
+if TYPE_CHECKING:
+    from farpoint.client.site import Site, SiteStatus
+
+
+def status(
+    profile: Annotated[Path, typer.Argument(help="Your profile.")], as_json: AsJson = False
+) -> None:
+    """Show each site's round trip, your datasets, grants and usage. Exits with 1 if one fails."""
+    from farpoint.client.session import connect
+
+    session = connect(profile)
+    pool = ThreadPoolExecutor(max(len(session.sites), 1))
+    try:
+        # All at once, so that silent sites cost one timeout between them.
+        found = dict(zip(session.sites, pool.map(_ask, session.sites.values()), strict=True))
+    finally:
+        session.close()
+        pool.shutdown()
+    if as_json:
+        shared.print_json({name: _json(answer) for name, answer in found.items()})
+    else:
+        _print(found)
+    if any(isinstance(answer, FarpointError) for answer in found.values()):
+        raise typer.Exit(1)
+
+
+def _ask(site: "Site") -> "SiteStatus | FarpointError":
+    try:
+        return site.status()
+    except FarpointError as error:
+        return error
+
+
+def _json(answer: "SiteStatus | FarpointError") -> dict[str, object]:
+    if isinstance(answer, FarpointError):
+        return {"reachable": False, "error": str(answer)}
+    return {
+        "reachable": True,
+        "round_trip_ms": answer.round_trip_s * 1000,
+        "usage": answer.usage,
+        "datasets": [
+            {**msgspec.structs.asdict(each), "fields": shared.fields_json(each.fields)}
+            for each in answer.datasets
+        ],
+    }
+
+
+def _print(found: dict[str, "SiteStatus | FarpointError"]) -> None:
+    sites, datasets = [], []
+    for name, answer in found.items():
+        if isinstance(answer, FarpointError):
+            sites.append([name, "-", f"unreachable: {answer}"])
+            continue
+        usage = answer.usage
+        held = f"{usage.objects} objects, {shared.size_text(usage.bytes)}"
+        sites.append([name, f"{answer.round_trip_s * 1000:.1f} ms", held])
+        for each in answer.datasets:
+            terms = shared.release_text(each.release, each.min_records)
+            if each.owner:
+                terms = f"as its sources allow (saved by {each.owner})"
+            fields = shared.fields_text(each.fields)
+            datasets.append([name, each.name, terms, shared.time_text(each.expires), fields])
+    shared.print_table(["site", "round trip", "your usage"], sites)
+    if datasets:
+        typer.echo()
+        shared.print_table(["site", "dataset", "may leave", "expires", "fields"], datasets)
