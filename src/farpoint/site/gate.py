@@ -1,0 +1,256 @@
+"""The one place that decides what a session may open, and what may leave the site.
+
+Labels say what a value owes to which datasets. The gate holds them against the grants in force
+at that moment, and writes the audit log before anything is handed over.
+"""
+
+import functools
+from collections.abc import Callable, Iterable, Mapping
+from typing import NoReturn
+
+from torch import Tensor
+
+from farpoint.errors import AccessDenied, FarpointError, ReleaseRefused
+from farpoint.site.audit import Audit
+from farpoint.site.grants import Grant, Grants
+from farpoint.site.labels import Kind, Label, Source, encoding
+from farpoint.site.labels.label import FORMS_CACHED_MAX, Form, interned, of_field
+from farpoint.site.store import Description, Store, Stored
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import DatasetInfo
+
+_SHARED = "shared"
+
+
+class Gate:
+    """One for each session. Methods that reach the store block, so call them on a worker thread."""
+
+    def __init__(
+        self,
+        site_name: str,
+        researcher: str,
+        stream_id: str,
+        grants: Grants,
+        audit: Audit,
+        store: Store,
+    ) -> None:
+        self._site_name = site_name
+        self._researcher = researcher
+        self._stream_id = stream_id
+        self._grants = grants
+        self._audit = audit
+        self._store = store
+
+    def release(self, label: Label, size_bytes: int, destination: str) -> None:
+        """Returns only if the value may go to `destination`: "researcher", or a site's name."""
+        if not label.form.sources:
+            return
+        datasets, records = _terms(label.form)
+        for dataset in datasets:
+            grant = self._grants.find(dataset, self._researcher)
+            if not _permits(grant, records):
+                self._check_afresh(label.form, dataset, size_bytes, destination)
+        if self._grants.releases_stopped():
+            error = ReleaseRefused(
+                f"the steward of {self._site_name} has stopped all releases. Ask them why"
+            )
+            self._refuse(error, datasets, size_bytes, destination)
+        self._audit.tally(
+            "release",
+            self._researcher,
+            datasets,
+            size_bytes=size_bytes,
+            destination=destination,
+            stream=self._stream_id,
+        )
+
+    def revoked(self, label: Label) -> AccessDenied | None:
+        """The error for a value whose researcher has lost a grant that it needs."""
+        for dataset in _terms(label.form)[0]:
+            if self._grant(dataset, fresh=False) is None:
+                return self._no_grant(dataset)
+        return None
+
+    def open(self, name: str) -> dict[str, tuple[Tensor, Label]]:
+        try:
+            # Opening may read the whole dataset, so a stranger is turned away before that.
+            self._labels(self._store.describe(name))
+            stored = self._store.open(name)
+            labels = self._labels(stored)
+        except AccessDenied as error:
+            self._refuse(error, [name], 0, "")
+        size_bytes = sum(tensor.nbytes for tensor in stored.fields.values())
+        self._record("open", [name, *_datasets(labels.values())], size_bytes)
+        return {field: (tensor, labels[field]) for field, tensor in stored.fields.items()}
+
+    def save(
+        self,
+        name: str,
+        fields: Mapping[str, tuple[Tensor, Label, int, Layout]],
+        overwrite: bool,
+        still_wanted: Callable[[], bool],
+    ) -> None:
+        """Each field is a view, then its storage's label, its byte offset and its layout."""
+        labels = {
+            field: encoding.of_copy(label, offset, layout, "save")
+            for field, (_, label, offset, layout) in fields.items()
+        }
+        tensors = {field: tensor for field, (tensor, *_) in fields.items()}
+        sources = self._require_grants(labels.values(), "")
+        self._store.save(
+            name,
+            tensors,
+            owner=self._researcher,
+            provenance=encoding.encode(labels),
+            overwrite=overwrite,
+            still_wanted=still_wanted,
+        )
+        self._record("save", [name, *sources], sum(item.nbytes for item in tensors.values()))
+
+    def delete(self, name: str) -> None:
+        try:
+            self._store.delete(name, owner=self._researcher)
+        except AccessDenied as error:
+            self._refuse(error, [name], 0, "")
+        self._record("delete", [name], 0)
+
+    def catalogue(self) -> list[DatasetInfo]:
+        """The researcher's own saves, and the imports on which they have a grant."""
+        found = []
+        for item in self._store.list():
+            if item.owner == self._researcher:
+                found.append(DatasetInfo(item.name, item.fields, item.owner))
+            elif item.owner is None and (grant := self._grant(item.name)):
+                terms = (grant.release, grant.min_records, grant.expires)
+                found.append(DatasetInfo(item.name, item.fields, None, *terms))
+        return found
+
+    def pack(self, label: Label, offset: int, layout: Layout, to: str) -> bytes:
+        """The label of a contiguous copy of a view, for the researcher `to` to adopt."""
+        copy = encoding.of_copy(label, offset, layout, "share")
+        if sources := self._require_grants([copy], to):
+            self._record("share", sources, layout.elements * layout.item_bytes, to)
+        return encoding.encode({_SHARED: copy})
+
+    def unpack(self, packed: bytes) -> Label:
+        """Adoption. From here on the adopter's own grants apply."""
+        label = encoding.decode(packed)[_SHARED]
+        if sources := self._require_grants([label], ""):
+            self._record("adopt", sources, 0)
+        return self._on_own_terms(label)
+
+    def _labels(self, dataset: Description | Stored) -> dict[str, Label]:
+        if dataset.owner == self._researcher:
+            saved = encoding.decode(dataset.provenance)
+            return {field: self._on_own_terms(saved[field]) for field in dataset.fields}
+        grant = self._grant(dataset.name) if dataset.owner is None else None
+        if grant is None:
+            raise Store.unavailable(dataset.name)
+        source = Source(dataset.name, grant.min_records)
+        layouts = (
+            dataset.fields if isinstance(dataset, Description) else Store.layouts(dataset.fields)
+        )
+        return {
+            field: of_field(source, field, item.shape[0], item.span_bytes // item.shape[0])
+            for field, item in layouts.items()
+        }
+
+    def _on_own_terms(self, label: Label) -> Label:
+        sources = set()
+        for dataset in _terms(label.form)[0]:
+            if (grant := self._grant(dataset, fresh=False)) is None:
+                raise self._no_grant(dataset)
+            sources.add(Source(dataset, grant.min_records))
+        return Label(interned(label.form.but(sources=frozenset(sources))), label.rows)
+
+    def _grant(self, dataset: str, fresh: bool = True) -> Grant | None:
+        """A grant on a steward's import. One on a save that once had the same name is not."""
+        grant = self._grants.find(dataset, self._researcher, fresh=fresh)
+        return grant if grant is not None and grant.owner is None else None
+
+    def _require_grants(self, labels: Iterable[Label], destination: str) -> list[str]:
+        datasets = _datasets(labels)
+        for dataset in datasets:
+            if self._grant(dataset) is None:
+                self._refuse(self._no_grant(dataset), datasets, 0, destination)
+        return datasets
+
+    def _no_grant(self, dataset: str) -> AccessDenied:
+        return AccessDenied(
+            f"this value comes from dataset {dataset!r} at {self._site_name}, on which "
+            f"{self._researcher} has no grant, or one that has ended. Ask the site's steward"
+        )
+
+    def _check_afresh(self, form: Form, dataset: str, size_bytes: int, destination: str) -> None:
+        datasets, records = _terms(form)
+        grant = self._grant(dataset)
+        if grant is None:
+            self._refuse(self._no_grant(dataset), datasets, size_bytes, destination)
+        if not _permits(grant, records):
+            error = ReleaseRefused(f"this may not leave {self._site_name}: {_reason(form, grant)}")
+            self._refuse(error, datasets, size_bytes, destination)
+
+    def _refuse(
+        self, error: FarpointError, datasets: Iterable[str], size_bytes: int, destination: str
+    ) -> NoReturn:
+        self._audit.tally(
+            "refusal",
+            self._researcher,
+            tuple(datasets),
+            size_bytes=size_bytes,
+            destination=destination,
+            detail=str(error),
+            stream=self._stream_id,
+        )
+        raise error from None
+
+    def _record(self, event: str, datasets: list[str], size_bytes: int, to: str = "") -> None:
+        names = list(dict.fromkeys(datasets))
+        self._audit.record(event, self._researcher, names, size_bytes=size_bytes, destination=to)
+
+
+@functools.lru_cache(maxsize=FORMS_CACHED_MAX)
+def _terms(form: Form) -> tuple[tuple[str, ...], int]:
+    """The datasets behind a value, and the records that it is an aggregate of: 0 if it is none."""
+    datasets = tuple(sorted({source.dataset for source in form.sources}))
+    if form.kind is Kind.AGGREGATE:
+        return datasets, form.least
+    return datasets, min(form.least, form.support) if form.is_ripe else 0
+
+
+def _datasets(labels: Iterable[Label]) -> list[str]:
+    return sorted({source.dataset for label in labels for source in label.sources})
+
+
+def _permits(grant: Grant | None, records: int) -> bool:
+    return (
+        grant is not None
+        and grant.release == "aggregates"
+        and grant.owner is None
+        and records >= grant.min_records
+    )
+
+
+def _reason(form: Form, grant: Grant) -> str:
+    needed = max(grant.min_records, form.min_records)
+    cure = f"Reduce over at least {needed} distinct records, with a sum or a mean for example"
+    if form.kind is Kind.RECORDS:
+        return f"{form.cause} gives separate values for each record, which never leave. {cure}"
+    if grant.release is None:
+        return (
+            f"your grant on {grant.dataset!r} lets you compute, but lets nothing derived from it "
+            "leave. Ask the steward to allow aggregates"
+        )
+    if form.kind is Kind.SEALED:
+        return f"it is sealed, because {form.cause}"
+    if records := _terms(form)[1]:
+        return (
+            f"it rests on an aggregate of {records} records, and your grant on {grant.dataset!r} "
+            f"now asks for {grant.min_records}. Open the dataset again and recompute it"
+        )
+    if form.support == 0:
+        return form.cause
+    return (
+        f"{form.cause}, so it singles out {form.support} of the {needed} distinct records that it "
+        f"must be spread over. {cure}, or accumulate or train on more of them first"
+    )

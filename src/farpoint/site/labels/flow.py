@@ -1,0 +1,277 @@
+"""The rule that most operations share, given how their axes flow, much as in `einsum`.
+
+Each tensor's leading axes get names. A name that the result has too is parallel: position `i`
+of the result depends on position `i` of the operands. A name that the result lacks is summed
+evenly. An axis named None, or not named, is mixed in any way, and records on it are sealed.
+"""
+
+import math
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass
+
+from farpoint.site.labels import pooling, rows
+from farpoint.site.labels.call import Call, NoRule
+from farpoint.site.labels.geometry import Factor
+from farpoint.site.labels.label import Form, Kind
+from farpoint.site.labels.trace import Value
+from farpoint.site.labels.view import Shape, View, derived, extended, sealed
+
+Axes = Sequence[Hashable]
+Operands = Sequence[tuple[View, Axes]]
+
+_MOVES = frozenset({"clone", "copy", "_to_copy", "index", "index_select", "flip", "sum", "mean"})
+"""These leave a recipe as it is, if each record keeps its size and type."""
+_KEEP_RAW_BLANKS = _MOVES | {"mul", "mm", "bmm", "mv", "cat", "stack"}
+_KEEP_GRADIENT_BLANKS = _KEEP_RAW_BLANKS | {
+    *("add", "sub", "neg", "div", "where", "masked_fill", "cumsum", "constant_pad_nd"),
+    *("scatter", "scatter_add", "index_put", "_index_put_impl", "index_add", "gather"),
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Manner:
+    layer: bool = False
+    """It applies weights, as a model's layer does."""
+    picks: bool = False
+    """Its reduction returns one of the elements."""
+    scans: Hashable = None
+    """Along this axis each position depends on the others too, but stays its record's."""
+    reason: str = "mixes records along their axis"
+
+
+PLAIN = Manner()
+LAYER = Manner(layer=True)
+
+
+def broadcast(view: View, axes: Axes, shape: Shape) -> tuple[View, Axes]:
+    """An operand that is aligned with the last of these axes, which have this shape."""
+    skipped = len(axes) - len(view.shape)
+    if skipped < 0:
+        raise NoRule
+    sizes = zip(axes[skipped:], view.shape, shape[skipped:], strict=True)
+    return view, [axis if own == size else None for axis, own, size in sizes]
+
+
+def flow(call: Call, operands: Operands, axes: Axes, shape: Shape, manner: Manner = PLAIN) -> View:
+    """The label of one result, whose leading axes have these names."""
+    if len(axes) > len(shape) or any(len(names) > len(view.shape) for view, names in operands):
+        raise NoRule
+    views = [view for view, _ in operands]
+    if any(view.kind is Kind.SEALED for view in views):
+        return sealed(views, shape, "")
+    if (total := pooling.raw_sum(call, views, shape)) is not None:
+        return total
+    operands = [(_prepared(call, view, views), names) for view, names in operands]
+    if any(view.factor for view, _ in operands):
+        result = _with_records(call, operands, axes, shape, manner)
+        if result.kind is not Kind.SEALED or any(v.factor and v.form.support > 1 for v in views):
+            return (
+                result if manner.picks and not result.factor else _with_recipe(call, views, result)
+            )
+        operands = [(_single(call, view), names) for view, names in operands]
+    result = pooling.combine(call, [view for view, _ in operands], shape, manner.layer)
+    if result.kind is Kind.SEALED:
+        return result
+    return _with_recipe(call, views, result.but(even=_even(operands, axes, shape, manner)))
+
+
+def _single(call: Call, view: View) -> View:
+    return view.without_axis(f"{call.name} was given one record") if view.factor else view
+
+
+def _prepared(call: Call, view: View, views: Sequence[View]) -> View:
+    """One record among blank rows keeps its axis only while it meets other rows."""
+    if view.factor and view.form.support <= 1 and sum(v.factor is not None for v in views) < 2:
+        return view if call.family in _MOVES - {"sum", "mean"} else _single(call, view)
+    return pooling.ripened(view)
+
+
+def _name(view: View, names: Axes) -> Hashable:
+    assert view.factor is not None
+    return names[view.factor.axis] if view.factor.axis < len(names) else None
+
+
+def _is_even(operands: Operands, name: Hashable, size: int, inner: int, length: int) -> bool:
+    """Whether no operand without records favours any position of this factor."""
+    return all(
+        view.shape[axis] == size
+        and (view.factor is not None or view.is_even_along(Factor(axis, inner, length)))
+        for view, names in operands
+        for axis, own in enumerate(names)
+        if own == name
+    )
+
+
+def _even(operands: Operands, axes: Axes, shape: Shape, manner: Manner) -> tuple[Factor, ...]:
+    found: list[Factor] = []
+    for axis, name in enumerate(axes):
+        if name is None or name == manner.scans or shape[axis] < 2:
+            continue
+        candidates = [Factor(axis, 1, shape[axis])] + [
+            factor._replace(axis=axis)
+            for view, names in operands
+            for factor in view.even
+            if factor.axis < len(names) and names[factor.axis] == name
+        ]
+        for factor in candidates:
+            known = any(factor.within(other) for other in found)
+            if not known and _is_even(operands, name, shape[axis], factor.inner, factor.length):
+                found.append(factor)
+    return tuple(found)
+
+
+def _with_recipe(call: Call, views: Sequence[View], result: View) -> View:
+    recipes = [view.form.recipe for view in views]
+    if result.rows is None or result.form.modelled or result.form.shuffled or None in recipes:
+        return result
+    sizes = [view.elements_per_row for view in views] + [result.elements_per_row]
+    dtype = call.arguments.get("dtype") or (call.target and call.target.dtype)
+    recipe = recipes[0]
+    if len(views) > 1 or call.family not in _MOVES or sizes[0] != sizes[1] or dtype:
+        settings = call.settings()
+        others = [step for other in recipes[1:] for step in other or ()]
+        step = f"{call.family} {sizes} {dtype} {settings}"
+        recipe = None if settings is None else extended(recipe, *others, step)
+    return result.but(form=result.form.but(recipe=recipe))
+
+
+def _with_records(call: Call, operands: Operands, axes: Axes, shape: Shape, manner: Manner) -> View:
+    views = [view for view, _ in operands]
+    records = [(view, names) for view, names in operands if view.factor]
+    lead = records[0][0]
+    assert lead.factor is not None
+    name, size = _name(*records[0]), lead.shape[lead.factor.axis]
+    if any(_name(*operand) is None for operand in records):
+        return sealed(views, shape, f"{call.name} {manner.reason}")
+    if any(
+        _name(view, names) != name or (view.factor and view.factor[1:] != lead.factor[1:])
+        for view, names in records
+    ):
+        return sealed(views, shape, f"{call.name} pairs each record with other records")
+    value = _aligned(call, [view for view, _ in records])
+    if value.rows is None:
+        cause = f"{call.name} combines different records row by row. Index each by the same rows"
+        return sealed(views, shape, cause)
+    if (foreign := _with_foreign_partial(call, views, value, shape)) is not None:
+        return foreign
+    summed = name not in axes
+    if not _is_even(operands, name, size, lead.factor.inner, lead.factor.length) or (
+        not summed and shape[axes.index(name)] != size
+    ):
+        cause = (
+            f"{call.name} weighs records by values that the researcher chose and that vary along "
+            "the record axis. Keep such values in the dataset, or draw them at the site"
+        )
+        return sealed(views, shape, cause)
+    form = _records_form(call, operands, value.form, name, manner, summed)
+    if form.kind is Kind.SEALED:
+        return View(form, shape)
+    if summed:
+        return _reduced(call, View(form, shape, value.rows), manner)
+    return View(form, shape, value.rows, lead.factor._replace(axis=axes.index(name)))
+
+
+def _aligned(call: Call, records: Sequence[View]) -> Value:
+    """The rows that the operands have in common. None if they hold different records."""
+    trace, value = call.trace, Value(records[0].form, records[0].rows)
+    for view in records[1:]:
+        form = value.form.but(shuffled=value.form.shuffled or view.form.shuffled)
+        relation = rows.same_but_for_order if form.shuffled else rows.same_order
+        if trace.holds(relation, value.rows, view.rows):
+            value = Value(form, value.rows)
+        elif form.shuffled:
+            return Value(form)
+        elif call.family not in pooling.UPDATES:
+            value = trace.rows(form, rows.overlap, value.rows, view.rows)
+        elif (form.blanks or view.form.blanks) and form.modelled and view.form.modelled:
+            value = trace.rows(form, rows.overlay, value.rows, view.rows)
+        else:
+            return Value(form)
+        if value.rows is None:
+            break
+    return value
+
+
+def _with_foreign_partial(
+    call: Call, views: Sequence[View], value: Value, shape: Shape
+) -> View | None:
+    """A few records spread over a batch would come out of its mean whole."""
+    foreign = [
+        view
+        for view in views
+        if view.kind is Kind.PARTIAL
+        and not view.form.weights
+        and pooling.ripened(view) is view
+        and not call.trace.holds(rows.same_records, view.rows, value.rows)
+    ]
+    if not foreign:
+        return None
+    if all(view.form.modelled for view in foreign):
+        return pooling.combine(call, [_as_debt(view, foreign) for view in views], shape, False)
+    return sealed(views, shape, f"{call.name} spreads a value of a few records over other records")
+
+
+def _as_debt(view: View, kept: Sequence[View]) -> View:
+    return view if view in kept else View(derived(Kind.AGGREGATE, [view]), view.shape)
+
+
+def _records_form(
+    call: Call, operands: Operands, common: Form, name: Hashable, manner: Manner, summed: bool
+) -> Form:
+    views = [view for view, _ in operands]
+    records = [view for view in views if view.factor]
+    others = [view for view in views if not view.factor]
+    modelled = any(view.form.modelled for view in records)
+    if any(view.form.blanks for view in records) and not _keeps_blanks(call, records, modelled):
+        cause = f"{call.name} was given records among rows of zeros, which would act as a mask"
+        return sealed(views, (), cause).form
+    noise = [view for view, names in operands if view.form.noisy and name in names]
+    if noise and summed and manner.layer:
+        return sealed(views, (), f"{call.name} sums records with random weights").form
+    modelled = modelled or (manner.layer and bool(others) and not summed)
+    thinned = call.family != "add" and any(
+        math.prod(view.shape) < math.prod(records[0].shape) for view in noise
+    )
+    return derived(
+        Kind.RECORDS,
+        views,
+        support=common.support,
+        cause=call.name,
+        blanks=common.blanks,
+        shuffled=common.shuffled,
+        positions=common.positions and call.family == "clone",
+        modelled=modelled,
+        uneven=not modelled and (thinned or any(view.form.uneven for view in records)),
+        owing=any(view.form.owing for view in records)
+        or any(view.kind is Kind.PARTIAL and view.form.weights for view in others),
+    )
+
+
+def _keeps_blanks(call: Call, records: Sequence[View], modelled: bool) -> bool:
+    if call.family in ("add", "sub"):
+        return modelled and len(records) == 2
+    if modelled:
+        return call.family in _KEEP_GRADIENT_BLANKS or "_backward" in call.family
+    return call.family in _KEEP_RAW_BLANKS
+
+
+def _reduced(call: Call, view: View, manner: Manner) -> View:
+    form, shape = view.form, view.shape
+    if form.uneven:
+        cause = (
+            f"{call.name} sums records that were each scaled or prepared in their own way. "
+            "Put them in one batch first, and prepare that"
+        )
+        return sealed([view], shape, cause)
+    picked = f"{call.name} returns the value of one record. Use a sum or a mean"
+    if manner.picks and math.prod(shape) > 1:
+        return sealed([view], shape, picked)
+    if form.support < form.min_records:
+        cause = picked if manner.picks else f"{call.name} reduced over too few records"
+        return view.without_axis(cause)
+    if manner.picks:
+        # A batch's maximum may scale or shift that batch, as in a stable softmax, but not leave.
+        limit = derived(Kind.PARTIAL, [view], cause=picked, weights=True)
+        value = call.trace.rows(limit, rows.joined)
+        return View(value.form, shape, value.rows)
+    return View(derived(Kind.AGGREGATE, [view], least=form.support, owing=form.owing), shape)

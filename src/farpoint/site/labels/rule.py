@@ -1,0 +1,227 @@
+"""The memoised entry points: labels for one call, and for a block of calls."""
+
+import functools
+import operator
+from collections.abc import Hashable, Sequence
+
+from torch import Tensor
+
+from farpoint.site.block import Block
+from farpoint.site.kernels import Kernel
+from farpoint.site.labels import arithmetic, indexing, rows, table
+from farpoint.site.labels.flow import flow
+from farpoint.site.labels.label import Form, Label, Tiling, interned
+from farpoint.site.labels.step import Step, Storage
+from farpoint.site.labels.trace import Program, Trace, Value
+from farpoint.site.labels.view import View
+from farpoint.wire.instructions import Input
+from farpoint.wire.layout import Layout
+from farpoint.wire.tensors import layout_of
+
+RULES_CACHED_MAX = 16_384
+KEYS_MAX = 128
+"""Combinations of forms that a rule or block remembers."""
+PROGRAMS_MAX = 24
+"""For each combination: it has one for each number of distinct records, for example."""
+
+Scalars = Sequence[int | float]
+
+_form = operator.attrgetter("form")
+
+
+class _Memo(dict[Hashable, tuple[Program, ...]]):
+    def add(self, key: Hashable, program: Program) -> None:
+        if key not in self and len(self) >= KEYS_MAX:
+            self.clear()
+        self[key] = (program, *self.get(key, ()))[:PROGRAMS_MAX]
+
+
+class Rule:
+    """Gives the labels of the storages that a kernel writes, then of those that it creates."""
+
+    def __init__(self, kernel: Kernel) -> None:
+        self._kernel = kernel
+        self._family = table.family_of(kernel.operation.packet)
+        self._writes_several = len(kernel.written) > 1
+        self._memo = _Memo()
+        self.reads_values = self._family in table.READS_VALUES
+
+    def apply(
+        self,
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Sequence[Label]:
+        """Call this just before the kernel runs. The caller must not change the answer.
+
+        Of the tensors it reads the values only if `reads_values`, and the addresses only if the
+        kernel writes several operands, which may share a storage."""
+        key = (*map(_form, labels), *offsets, *sizes)
+        if self._writes_several:
+            key += _aliases(tensors)
+        for program in self._memo.get(key, ()):
+            result = program(labels, scalars, tensors)
+            if result is not None:
+                return result
+        if self._kernel.results is None:
+            return self._apply_measured(labels, offsets, sizes, scalars, tensors)
+        if (narrow := self._narrowed(labels, offsets, sizes)) is not None:
+            return self.apply(*narrow, scalars, tensors)
+        step = self._step(labels, offsets, sizes, scalars, tensors)
+        created = step.run(self._kernel.signature.results or ())
+        outputs = [step.storages[index].value for index in self._kernel.written] + created
+        self._memo.add(key, step.trace.compile(outputs))
+        return [_label(value) for value in outputs]
+
+    def shape_label(
+        self,
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Label:
+        """What must be released for the client to learn shapes that depend on values."""
+        call = self._step(labels, offsets, sizes, scalars, tensors).call()
+        views = list(call.tensors().values())
+        if table.RULES.get(self._family) is indexing.index:
+            views = [view for view in call.tensors("self").values() if indexing.is_mask(view)]
+        elif self._family not in ("nonzero", "bincount") and "unique" not in self._family:
+            return _whole(flow(call, [(view, ()) for view in views], (), ()))
+        return _whole(arithmetic.count_of(call, views))
+
+    def _step(
+        self,
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Step:
+        trace = Trace()
+        storages = [Storage(trace.label(i, label), sizes[i]) for i, label in enumerate(labels)]
+        if self._writes_several:
+            storages = [storages[first] for first in _aliases(tensors)]
+        return Step(
+            trace,
+            self._kernel,
+            storages,
+            offsets,
+            [trace.scalar(index, value) for index, value in enumerate(scalars)],
+            [trace.tensor(*item) for item in enumerate(tensors)] if self.reads_values else (),
+        )
+
+    def _apply_measured(
+        self,
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Sequence[Label]:
+        step = self._step(labels, offsets, sizes, scalars, tensors)
+        layouts: list[Layout | None] = [Layout("uint8", (), ())]
+        if self.reads_values and any(label.form.tiling for label in labels):
+            # Where the records lie in the result depends on strides that only the kernel knows.
+            try:
+                results = self._kernel.run(tensors, scalars)
+                layouts = [None if result is None else layout_of(result) for result in results]
+            except (RuntimeError, IndexError, ValueError):
+                pass  # The real call fails in the same way.
+        elif self._family == "bincount":
+            return [self.shape_label(labels, offsets, sizes, scalars, tensors)]
+        else:
+            call = step.call()
+            call.shapes = [()]
+            [view] = arithmetic.without_rule(call)
+            assert view is not None
+            return [_whole(view)] * (len(self._kernel.written) + 1)
+        return [_label(value) for value in step.run(layouts)]
+
+    def _narrowed(
+        self, labels: Sequence[Label], offsets: Sequence[int], sizes: Sequence[int]
+    ) -> tuple[list[Label], list[int], list[int]] | None:
+        """A slice of a dataset as a storage of its own, so that all batches share one key."""
+        narrow = None
+        for index, (label, layout) in enumerate(zip(labels, self._kernel.operands, strict=True)):
+            tiling, held = label.form.tiling, label.rows
+            if tiling is None or held is None or type(held.entries) is not range:
+                continue
+            period = tiling.period_bytes
+            first, offset = divmod(offsets[index], period)
+            count = -(-(offset + layout.span_bytes) // period)
+            whole = period * tiling.count == sizes[index] and first + count <= tiling.count
+            if first and count and whole and not self._kernel.written:
+                narrow = narrow or (list(labels), list(offsets), list(sizes))
+                form = _with_count(label.form, period, count)
+                narrow[0][index] = Label(form, rows.Rows(held.entries[first : first + count]))
+                narrow[1][index], narrow[2][index] = offset, count * period
+        return narrow
+
+
+@functools.lru_cache(maxsize=RULES_CACHED_MAX)
+def _with_count(form: Form, period_bytes: int, count: int) -> Form:
+    return interned(form.but(tiling=Tiling(period_bytes, count), support=count))
+
+
+@functools.lru_cache(maxsize=RULES_CACHED_MAX)
+def rule_for(kernel: Kernel) -> Rule:
+    return Rule(kernel)
+
+
+def _aliases(tensors: Sequence[Tensor]) -> tuple[int, ...]:
+    """For each operand, the first one that has the same storage."""
+    firsts: dict[int, int] = {}
+    return tuple(
+        firsts.setdefault(tensor.untyped_storage().data_ptr() or -index - 1, index)
+        for index, tensor in enumerate(tensors)
+    )
+
+
+def _label(value: Value) -> Label:
+    return Label(interned(value.form), value.rows and value.rows.value)
+
+
+def _whole(view: View) -> Label:
+    return _label(Value(view.form, view.rows))
+
+
+class BlockRule:
+    """Gives the labels of a block's written inputs, then of its outputs, as its rules would."""
+
+    def __init__(self, block: Block, sizes: Sequence[int]) -> None:
+        self._block = block
+        self._sizes = tuple(sizes)
+        self._memo = _Memo()
+
+    def apply(self, labels: Sequence[Label], values: Scalars) -> Sequence[Label]:
+        """The caller must not change the answer."""
+        key = tuple(map(_form, labels))
+        for program in self._memo.get(key, ()):
+            result = program(labels, values, ())
+            if result is not None:
+                return result
+        block, trace = self._block, Trace()
+        slots = {
+            slot: Storage(trace.label(index, labels[index]), self._sizes[index])
+            for index, slot in enumerate(block.inputs)
+        }
+        inputs = [trace.scalar(index, value) for index, value in enumerate(values)]
+        for step in block.steps:
+            kernel = step.kernel
+            storages = [slots[slot] for slot in step.operands]
+            scalars = [
+                inputs[item.index] if isinstance(item, Input) else trace.fixed(item)
+                for item in step.scalars
+            ]
+            traced = Step(trace, kernel, storages, step.offsets, scalars, ())
+            created = traced.run(kernel.signature.results or ())
+            for slot, layout, value in zip(
+                step.results, kernel.results or (), created, strict=True
+            ):
+                slots[slot] = Storage(value, layout.span_bytes)
+        outputs = [slots[slot].value for slot in (*block.written, *block.outputs)]
+        self._memo.add(key, trace.compile(outputs))
+        return [_label(value) for value in outputs]

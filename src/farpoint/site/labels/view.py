@@ -1,0 +1,135 @@
+"""A label as one operand or result sees it: in terms of axes instead of bytes."""
+
+import dataclasses
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+from farpoint.site.labels import geometry, rows
+from farpoint.site.labels.geometry import Factor
+from farpoint.site.labels.label import UNLIMITED, Form, Kind
+from farpoint.site.labels.trace import Ref, Trace, Value
+from farpoint.wire.layout import Layout
+
+RECIPE_STEPS_MAX = 12
+
+Shape = tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class View:
+    form: Form
+    """Without `tiling` and `even`, for which the fields below stand."""
+    shape: Shape
+    rows: Ref | None = None
+    factor: Factor | None = None
+    """Where the records lie, if the kind is records."""
+    even: tuple[Factor, ...] = ()
+    dtype: str = ""
+    tensor: Ref | None = None
+    """For rules that read values."""
+
+    @property
+    def kind(self) -> Kind:
+        return self.form.kind
+
+    @property
+    def elements_per_row(self) -> int:
+        return math.prod(self.shape) // (self.factor.length if self.factor else 1)
+
+    def is_even_along(self, factor: Factor) -> bool:
+        return self.form.zero or any(factor.within(even) for even in self.even)
+
+    def but(self, **changes: Any) -> "View":
+        return dataclasses.replace(self, **changes)
+
+    def holding(self, value: Value) -> "View":
+        return self.but(form=value.form, rows=value.rows)
+
+    def without_axis(self, cause: str) -> "View":
+        """Records as the partial that holds them, wherever they lie."""
+        form = self.form.but(
+            kind=Kind.PARTIAL, cause=cause, blanks=False, shuffled=False, positions=False
+        )
+        return self.but(form=form, factor=None)
+
+
+def whole_axes(shape: Shape) -> tuple[Factor, ...]:
+    return tuple(Factor(axis, 1, size) for axis, size in enumerate(shape) if size > 1)
+
+
+def derived(kind: Kind, views: Iterable[View], **fields: Any) -> Form:
+    """A form that owes to all that the views owe to."""
+    forms = [view.form for view in views]
+    sources = frozenset().union(*(form.sources for form in forms))
+    least = min([fields.pop("least", UNLIMITED), *(form.least for form in forms)])
+    return Form(kind, sources, least, **fields)
+
+
+def sealed(views: Iterable[View], shape: Shape, cause: str) -> View:
+    """The first cause is kept, since it is the one that the researcher must remove."""
+    views = list(views)
+    cause = next((view.form.cause for view in views if view.kind is Kind.SEALED), cause)
+    return View(derived(Kind.SEALED, views, cause=cause), shape)
+
+
+def extended(recipe: tuple[str, ...] | None, *steps: str) -> tuple[str, ...] | None:
+    if recipe is None or len(recipe) + len(steps) > RECIPE_STEPS_MAX:
+        return None
+    return recipe + steps
+
+
+def selected(view: View, value: Value, length_before: int, name: str) -> View:
+    """The view with some of its rows. Sorted rows can be told apart only if all are distinct."""
+    if view.form.shuffled and view.form.support < length_before:
+        return sealed([view], view.shape, f"{name} picks among sorted records that repeat")
+    return view.holding(value)
+
+
+def read(
+    trace: Trace, value: Value, size_bytes: int, offset_bytes: int, layout: Layout, name: str
+) -> View:
+    """The view that the operation `name` has of a storage."""
+    form = value.form
+    view = View(form.but(tiling=None, even=()), layout.shape, value.rows, dtype=layout.dtype)
+    if form.kind is Kind.SEALED:
+        return view
+    if layout.elements == 0:
+        return View(Form(Kind.OPEN, zero=True), layout.shape, dtype=layout.dtype)
+    row_bytes, period_bytes = size_bytes, size_bytes
+    if form.tiling is None:
+        even = [factor for factor in whole_axes(layout.shape) if layout.stride[factor.axis] == 0]
+        for tiling in form.even:
+            place = geometry.locate(layout, offset_bytes, tiling)
+            even.extend(place.factors if place else ())
+        view = view.but(even=tuple(even))
+    else:
+        row_bytes, period_bytes = size_bytes // form.tiling.count, form.tiling.period_bytes
+        place = geometry.locate(layout, offset_bytes, form.tiling)
+        view = _read_records(trace, view, place, form.tiling.count, name)
+    taken_bytes = view.elements_per_row * layout.item_bytes
+    if view.form.recipe and (taken_bytes != row_bytes or geometry.overlaps_itself(layout)):
+        step = f"view {offset_bytes % max(period_bytes, 1)} {taken_bytes} {0 in layout.stride}"
+        view = view.but(form=view.form.but(recipe=extended(view.form.recipe, step)))
+    return view
+
+
+def _read_records(
+    trace: Trace, view: View, place: geometry.Placement | None, count: int, name: str
+) -> View:
+    one_record = f"{name} was given one record"
+    if place is not None and len(place.factors) == 1 and place.factors[0].length == count:
+        return view.but(factor=place.factors[0])
+    if view.form.support <= 1:
+        return view.without_axis(one_record)
+    if place is None or len(place.factors) > 1:
+        cause = f"{name} was given a view that cuts across records or spreads them over two axes"
+        return sealed([view], view.shape, cause)
+    factor = place.factors[0] if place.factors else None
+    length, step = (factor.length, place.steps[0]) if factor else (1, 1)
+    value = trace.rows(view.form, rows.sliced, view.rows, place.first, length, step)
+    view = selected(view, value, count, name)
+    if view.kind is Kind.SEALED:
+        return view
+    return view.but(factor=factor) if factor else view.without_axis(one_record)
