@@ -1,0 +1,27 @@
+import pytest
+
+from farpoint.importers.dataset import Sources, gather, import_fields
+from tests.steward.helpers import steward_in
+
+
+@pytest.fixture
+def steward(tmp_path):
+    return steward_in(tmp_path / "site")
+
+
+@pytest.fixture
+def imported(steward):
+    """Import paths, or (field, path) pairs, and give back the stored fields."""
+
+    def run(*paths, **options):
+        pairs = [path if isinstance(path, tuple) else (None, path) for path in paths]
+        import_fields(steward, "d", gather(Sources(pairs, **options)), overwrite=True)
+        return steward.store.open("d").fields
+
+    return run
+
+
+@pytest.fixture
+def scans(tmp_path):
+    (tmp_path / "scans").mkdir()
+    return tmp_path / "scans"
