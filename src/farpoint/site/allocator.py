@@ -1,0 +1,40 @@
+"""Keeps freed memory for reuse while sessions need it, and gives it back when they do not."""
+
+import ctypes
+from collections import deque
+
+from farpoint.wire.limits import GIB, MIB
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_HEAP_BLOCK_BYTES_MAX = 32 * MIB
+"""glibc's limit. Larger blocks are mapped, and unmapped when freed."""
+_SLACK_BYTES = 4 * MIB
+_RECENT_TICKS = 2
+
+_libc = ctypes.CDLL(None)
+
+
+class Allocator:
+    """Without this, glibc returns each freed 4 MB tensor, and the next one faults it all in."""
+
+    def __init__(self) -> None:
+        self._recent_bytes: deque[int] = deque(maxlen=_RECENT_TICKS)
+        self._untrimmed_bytes = 0
+        if hasattr(_libc, "malloc_trim"):
+            _libc.mallopt(_M_MMAP_THRESHOLD, _HEAP_BLOCK_BYTES_MAX)
+            _libc.mallopt(_M_TRIM_THRESHOLD, GIB)
+            # Only the main arena is trimmed in full.
+            _libc.mallopt(_M_ARENA_MAX, 1)
+
+    def tick(self, needed_bytes: int) -> None:
+        """`needed_bytes` is the most that sessions held since the last tick."""
+        self._recent_bytes.append(needed_bytes)
+        self._untrimmed_bytes = max(self._untrimmed_bytes, needed_bytes)
+        recent_bytes = max(self._recent_bytes)
+        if self._untrimmed_bytes - recent_bytes > 3 * _SLACK_BYTES:
+            self.trim()
+            self._untrimmed_bytes = recent_bytes
+
+    def trim(self) -> None:
+        if hasattr(_libc, "malloc_trim"):
+            _libc.malloc_trim(0)

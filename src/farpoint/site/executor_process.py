@@ -1,0 +1,171 @@
+"""An executor as a process: its pipe to the door, its clock and its threads.
+
+The main thread reads orders between turns. When one turn lasts long, a second thread does so in
+its place, so that frees, teardown and the door's death are noticed during any kernel.
+"""
+
+import gc
+import logging
+import os
+import select
+import signal
+import socket
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, NoReturn
+
+import torch
+
+from farpoint.config import SiteConfig
+from farpoint.site import compiler, ledger, monitoring, orders
+from farpoint.site.allocator import Allocator
+from farpoint.site.audit import Audit
+from farpoint.site.executor import Executor
+from farpoint.site.grants import Grants
+from farpoint.site.host import Host
+from farpoint.site.share_folder import ShareFolder
+from farpoint.site.shares import Shares
+from farpoint.site.store import Store
+from farpoint.wire import frames
+from farpoint.wire.limits import KIB, TICK_S
+
+_READ_BYTES = 512 * KIB
+_READS_A_TURN_MAX = 64
+_DISK_THREADS = 64
+_IDLE_S = 1.0
+_AUDIT_FLUSH_S = 3.0
+
+_log = logging.getLogger(__name__)
+
+
+class _Process:
+    def __init__(self, config: SiteConfig, slot: int, pipe: socket.socket) -> None:
+        self._pipe = pipe
+        self._reader = frames.FrameReader(orders.decode_order, orders.PIPE_FRAME_BYTES_MAX)
+        self._buffer = memoryview(bytearray(_READ_BYTES))
+        self._lock = threading.Lock()
+        self._wake = os.eventfd(0, os.EFD_NONBLOCK)
+        self._disk = ThreadPoolExecutor(_DISK_THREADS, "disk")
+        self._allocator = Allocator()
+        self._ticked_at = self._worked_at = time.monotonic()
+        self._is_tidy = True
+        self.host = Host(
+            config=config,
+            now=time.monotonic,
+            report=self.report,
+            offload=self._offload,
+            lock=self._lock,
+            ledger=ledger.Ledger(ledger.open_entries(config.run_dir), slot, config.memory_bytes),
+            grants=Grants(config.state),
+            audit=Audit(config.state),
+            store=Store(config.stores, config.run_dir),
+            shares=Shares(ShareFolder(config.run_dir)),
+        )
+        self._executor = Executor(self.host)
+
+    def run(self) -> NoReturn:
+        for duty in (self._stand_in, self._flush_audit):
+            threading.Thread(target=duty, daemon=True).start()
+        readable = select.poll()
+        readable.register(self._pipe, select.POLLIN)
+        readable.register(self._wake, select.POLLIN)
+        with self._lock, torch.inference_mode():
+            while not self._executor.is_finished:
+                has_run = self._executor.run_turn()
+                if has_run:
+                    self._worked_at, self._is_tidy = time.monotonic(), False
+                for descriptor, _ in readable.poll(0 if has_run else TICK_S * 1000):
+                    if descriptor == self._wake:
+                        os.eventfd_read(self._wake)
+                    else:
+                        self._read_orders()
+                self._tick()
+                self._tidy_when_idle()
+        self._exit()
+
+    def report(self, report: orders.Report) -> None:
+        try:
+            self._pipe.sendall(frames.framed(report))
+        except OSError:
+            self._exit()
+
+    def _offload(self, work: Callable[[], Any]) -> Future[Any]:
+        future = self._disk.submit(work)
+        future.add_done_callback(lambda _: os.eventfd_write(self._wake, 1))
+        return future
+
+    def _read_orders(self) -> None:
+        for _ in range(_READS_A_TURN_MAX):
+            try:
+                size = self._pipe.recv_into(self._buffer, 0, socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                return
+            except OSError:
+                size = 0
+            if size == 0:
+                self._exit()
+            self._is_tidy = False
+            for order in self._reader.feed(bytes(self._buffer[:size])):
+                self._executor.handle(order)
+            if size < _READ_BYTES:
+                return
+
+    def _tick(self) -> None:
+        now = time.monotonic()
+        if now - self._ticked_at >= TICK_S:
+            self._ticked_at = now
+            sessions = self._executor.sessions.values()
+            needed_bytes = sum(session.heap.reserved_bytes for session in sessions)
+            self._executor.tick()
+            self._allocator.tick(needed_bytes)
+
+    def _tidy_when_idle(self) -> None:
+        if not self._is_tidy and time.monotonic() - self._worked_at > _IDLE_S:
+            self._is_tidy = True
+            compiler.release_scratch()
+            gc.collect()
+            self._allocator.trim()
+
+    def _stand_in(self) -> None:
+        while True:
+            time.sleep(TICK_S / 2)
+            if time.monotonic() - self._ticked_at > 1.2 * TICK_S and self._lock.acquire(False):
+                try:
+                    self._read_orders()
+                    self._tick()
+                except BaseException:
+                    _log.exception("executor failed")
+                    self._exit()
+                self._lock.release()
+
+    def _flush_audit(self) -> None:
+        while True:
+            time.sleep(_AUDIT_FLUSH_S)
+            try:
+                self.host.audit.flush()
+            except Exception:
+                _log.exception("the audit log cannot be written")
+
+    def _exit(self) -> NoReturn:
+        try:
+            self.host.audit.flush()
+        finally:
+            os._exit(0)
+
+
+def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> None:
+    # The door decides when executors stop, so that saves finish first.
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.SIG_IGN)
+    monitoring.log_as_json()
+    # The collector would otherwise copy every page of PyTorch's objects out of the fork server.
+    gc.freeze()
+    torch.set_num_threads(1)
+    pipe.setblocking(True)
+    process = _Process(config, slot, pipe)
+    if is_first:
+        process.host.store.recover()
+    process.report(orders.Ready())
+    process.run()

@@ -1,0 +1,37 @@
+"""What a session needs from the executor around it. The simulation gives the same."""
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from farpoint.config import SiteConfig
+from farpoint.site.audit import Audit
+from farpoint.site.grants import Grants
+from farpoint.site.ledger import Ledger
+from farpoint.site.orders import Report
+from farpoint.site.shares import Shares
+from farpoint.site.store import Store
+
+
+class Lock(Protocol):
+    def acquire(self) -> bool: ...
+
+    def release(self) -> None: ...
+
+
+@dataclass(frozen=True)
+class Host:
+    config: SiteConfig
+    now: Callable[[], float]
+    report: Callable[[Report], None]
+    """Sends a message to the door. Its bytes are copied before this returns."""
+    offload: Callable[[Callable[[], Any]], Future[Any]]
+    """Runs disk work on another thread, and wakes the executor when it is done."""
+    lock: Lock
+    """Guards all sessions. It is let go around a kernel, so that frees and teardown go on."""
+    ledger: Ledger
+    grants: Grants
+    audit: Audit
+    store: Store
+    shares: Shares

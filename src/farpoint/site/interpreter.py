@@ -1,0 +1,279 @@
+"""Runs a session's calls and blocks: the one checker of poison, quota and labels.
+
+A failed or skipped call poisons its results, the storages that it would have written, and the
+generator if it would have drawn from it. Nothing else is touched.
+"""
+
+import operator
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, TypeVar
+
+import torch
+
+from farpoint import errors
+from farpoint.site.compiler import StepFailed
+from farpoint.site.definitions import Defined, Refused, Runnable
+from farpoint.site.generator import Generator
+from farpoint.site.heap import Cell, Frame, Heap
+from farpoint.site.host import Host
+from farpoint.site.labels import Label
+from farpoint.site.plans import Fused, compile_for
+from farpoint.wire import instructions as ins
+from farpoint.wire import tensors
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import Failure
+
+T = TypeVar("T")
+_MESSAGE_CHARACTERS_MAX = 2000
+
+_layout = operator.attrgetter("layout")
+_label = operator.attrgetter("label")
+_tensor = operator.attrgetter("tensor")
+_writable = operator.attrgetter("writable")
+
+
+class Awaited(Exception):
+    """An operand has not arrived. Nothing was changed, so the instruction can be tried again."""
+
+    def __init__(self, cell: Cell) -> None:
+        self.cell = cell
+
+
+class Poisoned(Exception):
+    def __init__(self, failure: Failure) -> None:
+        self.failure = failure
+
+
+class SessionEnded(BaseException):
+    """The session was torn down while a kernel ran."""
+
+
+class Interpreter:
+    def __init__(
+        self,
+        host: Host,
+        heap: Heap,
+        threads: int,
+        fail: Callable[[type[errors.FarpointError], str, int | None], Failure],
+    ) -> None:
+        """`fail` reports a new failure to the client, and gives it back as a value."""
+        self.is_ended = False
+        self.generator = Generator(
+            Failure.of(
+                errors.ObjectLost,
+                f"the random generator at {host.config.name} was lost with the earlier session: "
+                "call site.manual_seed",
+                "unseeded",
+            )
+        )
+        self._site_name = host.config.name
+        self._lock = host.lock
+        self._heap = heap
+        self._threads = threads
+        self._fail = fail
+
+    def unlocked(self, work: Callable[..., T], *arguments: Any) -> T:
+        """Do something that may take long, while frees and teardown go on."""
+        self._lock.release()
+        try:
+            return work(*arguments)
+        finally:
+            self._lock.acquire()
+            if self.is_ended:
+                raise SessionEnded
+
+    def ready(self, frame: Frame, keys: Iterable[int]) -> list[Cell]:
+        """The cells for operands. Poison counts before waiting, since it decides the outcome."""
+        cells = []
+        awaited = None
+        for key in keys:
+            cell = frame.get(key)
+            if cell is None or cell.layout is None:
+                if cell is not None and cell.failure:
+                    raise Poisoned(cell.failure)
+                if cell is None or cell.ticket is None:
+                    raise errors.ObjectLost("an operand does not exist")
+                awaited = cell
+            cells.append(cell)
+        if awaited:
+            raise Awaited(awaited)
+        return cells
+
+    def failure_of(
+        self, error: Exception, name: str, labels: Iterable[Label], definition: int | None = None
+    ) -> Failure:
+        """PyTorch's messages quote values, so one is passed on only if no operand is protected."""
+        if isinstance(error, Poisoned):
+            return error.failure
+        if isinstance(error, errors.ProtocolError | Awaited):
+            raise error
+        kind, text = errors.OperationFailed, str(error)[:_MESSAGE_CHARACTERS_MAX]
+        if isinstance(error, errors.FarpointError):
+            return self._fail(type(error), f"{name} at {self._site_name}: {text}", definition)
+        if not all(label.is_open for label in labels):
+            text = (
+                "the message is withheld, since it may quote protected values. "
+                "Run the same code on synthetic data to see it"
+            )
+        message = f"{name} at {self._site_name}: {type(error).__name__}: {text}"
+        return self._fail(kind, message, definition)
+
+    def call(
+        self,
+        frame: Frame,
+        defined: Defined,
+        call: ins.Call,
+        release_shapes: Callable[[Label], None] | None = None,
+    ) -> Failure | None:
+        """Run one call. `release_shapes` is given for one whose shapes depend on values."""
+        cells: list[Cell] = []
+        try:
+            cells = self.ready(frame, call.operands)
+            if isinstance(defined, Refused):
+                raise errors.OperationFailed(defined.reason)
+            self._run(frame, defined, call, cells, release_shapes)
+        except Exception as error:
+            failure = self.failure_of(error, defined.name, map(_label, cells), call.definition)
+            written = call.operands
+            if defined.written is not None:
+                written = [slot for at, slot in enumerate(written) if at in defined.written]
+            self._poison(frame, [*written, *call.results], defined.random, failure)
+            return failure
+        return None
+
+    def block(self, frame: Frame, fused: Fused, values: Sequence[int | float]) -> bool:
+        """Run a block as one call. False, with nothing changed, if it must go one by one."""
+        block, heap = fused.block, self._heap
+        cells = list(map(frame.__getitem__, block.inputs))
+        if list(map(_layout, cells)) != fused.input_layouts and not self._prepare(frame, fused):
+            return False
+        written = list(map(frame.__getitem__, block.written))
+        if fused.compiled is None or not all(map(_writable, written)):
+            return False
+        if fused.random and self.generator.failure:
+            return False
+        runner, rule = fused.compiled.runner, fused.compiled.rule
+        old = list(map(frame.get, block.outputs))
+        reused = [
+            cell.tensor if cell is not None and cell.layout is layout and cell.writable else None
+            for cell, layout in zip(old, fused.output_layouts, strict=True)
+        ]
+        new_sizes = (
+            size for size, kept in zip(fused.output_sizes, reused, strict=True) if kept is None
+        )
+        try:
+            heap.make_room(runner.peak_bytes + sum(new_sizes))
+        except errors.QuotaExceeded:
+            return False
+        labels = list(map(_label, cells))
+        if fused.random:
+            self.generator.install()
+        try:
+            new_labels = rule.apply(labels, values)
+            results = self.unlocked(runner.run, list(map(_tensor, cells)), reused, values)
+        except Exception as error:
+            self._fail_block(frame, fused, error, labels)
+            return True
+        for cell, label in zip(written, new_labels, strict=False):
+            cell.label = label
+        for slot, kept, tensor, layout, label in zip(
+            block.outputs,
+            old,
+            results,
+            fused.output_layouts,
+            new_labels[len(written) :],
+            strict=True,
+        ):
+            if kept is not None and kept.tensor is tensor:
+                kept.label = label
+            else:
+                heap.put(frame, slot, tensor, layout, label)
+        return True
+
+    def _prepare(self, frame: Frame, fused: Fused) -> bool:
+        try:
+            cells = self.ready(frame, fused.block.inputs)
+        except (Poisoned, errors.ObjectLost):
+            return False
+        layouts = list(map(_layout, cells))
+        fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), self._threads)
+        fused.input_layouts = layouts
+        # A dataset's handle is poisoned if its grant was revoked meanwhile.
+        return list(map(_layout, cells)) == layouts
+
+    def _fail_block(
+        self, frame: Frame, fused: Fused, error: Exception, labels: list[Label]
+    ) -> None:
+        """The steps before the failed one may have run, so all that the block writes is lost."""
+        name, definition = "a plan", None
+        if isinstance(error, StepFailed) and isinstance(error.__cause__, Exception):
+            name = fused.block.steps[error.index].kernel.operation.name
+            definition, error = fused.calls[error.index].definition, error.__cause__
+        failure = self.failure_of(error, name, labels, definition)
+        self._poison(frame, fused.block.written + fused.block.outputs, fused.random, failure)
+
+    def _run(
+        self,
+        frame: Frame,
+        defined: Runnable,
+        call: ins.Call,
+        cells: list[Cell],
+        release_shapes: Callable[[Label], None] | None,
+    ) -> None:
+        kernel, heap, offsets, scalars = defined.kernel, self._heap, call.offsets, call.scalars
+        layouts = kernel.results
+        if (
+            not len(cells) == len(offsets) == len(kernel.operands)
+            or tuple(map(type, scalars)) != kernel.scalar_kinds
+            or (layouts is None) != (release_shapes is not None)
+            or (layouts is not None and len(layouts) != len(call.results))
+        ):
+            raise errors.OperationFailed("the call does not match its signature")
+        operands = list(map(Cell.view, cells, kernel.operands, offsets))
+        for index in kernel.written:
+            if not cells[index].writable:
+                raise errors.AccessDenied("a dataset is read-only: clone the tensor first")
+        if defined.random:
+            if self.generator.failure:
+                raise Poisoned(self.generator.failure)
+            self.generator.install()
+        heap.make_room(kernel.result_bytes)
+        labels = list(map(_label, cells))
+        facts: Any = (labels, offsets, [cell.size_bytes for cell in cells], scalars, operands)
+        new_labels = iter(defined.rule.apply(*facts))
+        if release_shapes:
+            release_shapes(defined.rule.shape_label(*facts))
+        results: Any = self.unlocked(kernel.run, operands, scalars)
+        for index in kernel.written:
+            cells[index].label = next(new_labels)
+        if layouts is None:
+            self._put_measured(frame, call.results, results, next(new_labels))
+        else:
+            for key, tensor, layout in zip(call.results, results, layouts, strict=True):
+                heap.put(frame, key, tensor, layout, next(new_labels))
+        if kernel.operation.draws_depend_on_values and not all(each.is_open for each in labels):
+            self.generator.failure = Failure.of(
+                errors.ReleaseRefused,
+                f"{defined.name} made the state of the generator at {self._site_name} depend on "
+                "protected values: call site.manual_seed before the next draw",
+            )
+
+    def _put_measured(
+        self, frame: Frame, keys: list[int], results: Sequence[torch.Tensor | None], label: Label
+    ) -> None:
+        if len(keys) != len(results):
+            raise errors.OperationFailed("the call does not match its signature")
+        made: list[tuple[int, torch.Tensor, Layout]] = [
+            (key, tensor, tensors.layout_of(tensor))
+            for key, tensor in zip(keys, results, strict=True)
+            if tensor is not None
+        ]
+        self._heap.make_room(sum(layout.span_bytes for _, _, layout in made))
+        for key, tensor, layout in made:
+            self._heap.put(frame, key, tensor, layout, label)
+
+    def _poison(self, frame: Frame, keys: Iterable[int], random: bool, failure: Failure) -> None:
+        for key in keys:
+            self._heap.blank(frame, key).failure = failure
+        if random and not self.generator.failure:
+            self.generator.failure = failure

@@ -1,0 +1,87 @@
+"""The messages between a site's door and its executors."""
+
+import msgspec
+
+from farpoint.wire.frames import Decoder
+from farpoint.wire.limits import COMMAND_BYTES_MAX, MESSAGE_BYTES_MAX, MIB
+from farpoint.wire.replies import Failure
+
+PIPE_FRAME_BYTES_MAX = MESSAGE_BYTES_MAX + COMMAND_BYTES_MAX
+DRAINED_EVERY_BYTES = 8 * MIB
+
+
+class _Message(msgspec.Struct, array_like=True, gc=False):
+    pass
+
+
+class Begin(_Message, tag=0):
+    stream: str
+    researcher: str
+    threads: int
+
+
+class Deliver(_Message, tag=1):
+    """An encoded `Command` from the session's client."""
+
+    stream: str
+    command: memoryview
+
+
+class Arrive(_Message, tag=2):
+    """An encoded `Parcel` from another site."""
+
+    stream: str
+    parcel: memoryview
+
+
+class Drained(_Message, tag=3):
+    """This much more of the session's output has left the door."""
+
+    stream: str
+    size_bytes: int
+
+
+class End(_Message, tag=4):
+    stream: str
+
+
+class Stop(_Message, tag=5):
+    """Finish the saves that are under way, and exit."""
+
+
+class Ready(_Message, tag=6):
+    pass
+
+
+class Output(_Message, tag=7):
+    stream: str
+    replies: memoryview | None
+    """An encoded `list[Reply]` for the client."""
+    consumed_bytes: int
+    """The size of all the commands that no longer wait in the executor."""
+    position: int
+    objects: int
+    size_bytes: int
+
+
+class Transfer(_Message, tag=8):
+    """An encoded `Parcel` for the door to carry to another site."""
+
+    stream: str
+    site: str
+    target: str
+    ticket: int
+    parcel: memoryview
+
+
+class Ended(_Message, tag=9):
+    """The session's memory is free. It has a failure if the executor ended it."""
+
+    stream: str
+    failure: Failure | None
+
+
+Order = Begin | Deliver | Arrive | Drained | End | Stop
+Report = Ready | Output | Transfer | Ended
+decode_order: Decoder[Order] = Decoder(Order)
+decode_report: Decoder[Report] = Decoder(Report)

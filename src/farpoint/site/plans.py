@@ -1,0 +1,252 @@
+"""Turns a registered plan into a program: the same instructions, with frees and fused runs."""
+
+import functools
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from farpoint.errors import ProtocolError
+from farpoint.site.block import Block, Step
+from farpoint.site.compiler import Runner, compile_block
+from farpoint.site.definitions import Defined, Runnable
+from farpoint.site.heap import fits
+from farpoint.site.labels import BlockRule
+from farpoint.wire import instructions as ins
+from farpoint.wire.layout import Layout
+from farpoint.wire.limits import MIB, PLAN_INSTRUCTIONS_MAX
+from farpoint.wire.tensors import interned
+
+_BLOCK_STEPS_MIN = 2
+_BLOCK_STEPS_MAX = 4096
+_BLOCK_BYTES_MAX = 256 * MIB
+"""A block cannot be interrupted, so this bounds how long it keeps other sessions waiting."""
+_COMPILED_MAX = 512
+_INSTRUCTION_BYTES = 512
+
+
+@dataclass(frozen=True, slots=True)
+class Compiled:
+    runner: Runner
+    rule: BlockRule
+
+
+@dataclass(slots=True, eq=False)
+class Fused:
+    """A run of calls. Whenever it cannot run as one, its instructions run one by one."""
+
+    block: Block
+    calls: list[ins.Call]
+    one_by_one: list["Item"]
+    freed_inputs: list[int]
+    output_layouts: list[Layout]
+    output_sizes: list[int]
+    random: bool
+    input_layouts: list[Layout | None] | None = None
+    compiled: Compiled | None = None
+    """For inputs with `input_layouts`."""
+
+
+Item = ins.Instruction | Fused
+
+
+@dataclass(slots=True, eq=False)
+class Plan:
+    held_count: int
+    passed_count: int
+    uploads: list[Layout]
+    definitions: dict[int, Defined]
+    program: list[Item]
+    value_kinds: dict[int, type]
+    size_bytes: int
+    held: tuple[int, ...] = ()
+    held_set: frozenset[int] = frozenset()
+
+    def bind(self, replay: ins.Replay) -> None:
+        """Check a replay. Two slots with one storage would let a write dodge the labels."""
+        if replay.held is not None:
+            self.held, self.held_set = replay.held, frozenset(replay.held)
+        passed, values = replay.passed, replay.values
+        if not (
+            len(self.held) == len(self.held_set) == self.held_count
+            and len(passed) == len(set(passed)) == self.passed_count
+            and self.held_set.isdisjoint(passed)
+            and len(replay.uploads) == len(self.uploads)
+            and all(
+                index < len(values) and type(values[index]) is kind
+                for index, kind in self.value_kinds.items()
+            )
+        ):
+            raise ProtocolError("a replay does not match its plan")
+
+
+def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
+    body = register.instructions
+    if len(body) > PLAN_INSTRUCTIONS_MAX:
+        raise ProtocolError(f"a plan passes the limit of {PLAN_INSTRUCTIONS_MAX} instructions")
+    calls = [item for item in body if isinstance(item, ins.Call)]
+    if any(call.definition not in known for call in calls):
+        raise ProtocolError("a plan calls a signature that is not defined")
+    definitions = {call.definition: known[call.definition] for call in calls}
+    bound = register.held + register.passed
+    last_use = _last_uses(body, bound, len(register.uploads))
+    dying: dict[int, list[int]] = {}
+    for slot, index in last_use.items():
+        if slot >= bound:
+            dying.setdefault(index, []).append(slot)
+    program: list[Item] = []
+    for run in _runs(body, definitions):
+        one_by_one: list[Item] = [item for at in run for item in (body[at], *dying.get(at, ()))]
+        if len(run) < _BLOCK_STEPS_MIN:
+            program += one_by_one
+        else:
+            program.append(_fuse(one_by_one, definitions))
+    uploaded_bytes = sum(len(item.data) for item in body if isinstance(item, ins.Upload))
+    return Plan(
+        held_count=register.held,
+        passed_count=register.passed,
+        uploads=[interned(layout) for layout in register.uploads],
+        definitions=definitions,
+        program=program,
+        value_kinds=_value_kinds(body, definitions),
+        size_bytes=_INSTRUCTION_BYTES * (len(body) + 1) + uploaded_bytes,
+    )
+
+
+def _results(item: ins.PlanInstruction) -> Sequence[int]:
+    if isinstance(item, ins.Call):
+        return item.results
+    return [item.result] if isinstance(item, ins.Upload | ins.Receive | ins.SaveGenerator) else []
+
+
+def _last_uses(body: Sequence[ins.PlanInstruction], bound: int, uploads: int) -> dict[int, int]:
+    """The index at which each slot is last named."""
+    last_use = dict.fromkeys(range(bound, bound + uploads), 0)
+    for index, item in enumerate(body):
+        named, results = ins.ids_named(item), _results(item)
+        for slot in named[: len(named) - len(results)]:
+            if slot not in last_use and not 0 <= slot < bound:
+                raise ProtocolError("a plan reads a slot before it is created")
+            last_use[slot] = index
+        for slot in results:
+            if slot in last_use or slot < 0:
+                raise ProtocolError("a plan creates a slot that is already in use")
+            last_use[slot] = index
+    return last_use
+
+
+def _value_kinds(
+    body: Sequence[ins.PlanInstruction], definitions: Mapping[int, Defined]
+) -> dict[int, type]:
+    kinds: dict[int, type] = {}
+    for item in body:
+        uses: list[tuple[object, type]] = []
+        if isinstance(item, ins.Send):
+            uses.append((item.offset, int))
+        elif isinstance(item, ins.Call):
+            uses += [(offset, int) for offset in item.offsets]
+            if isinstance(defined := definitions[item.definition], Runnable):
+                uses += zip(item.scalars, defined.kernel.scalar_kinds, strict=False)
+        for use, kind in uses:
+            if isinstance(use, ins.Input) and kinds.setdefault(use.index, kind) is not kind:
+                raise ProtocolError("a plan uses one value as an integer and as a float")
+    return kinds
+
+
+def _is_fusable(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> bool:
+    if not isinstance(item, ins.Call):
+        return False
+    defined = definitions[item.definition]
+    if not isinstance(defined, Runnable) or defined.rule.reads_values:
+        return False
+    kernel = defined.kernel
+    return (
+        kernel.results is not None
+        and not kernel.operation.draws_depend_on_values
+        and len(item.results) == len(kernel.results)
+        and len(item.operands) == len(item.offsets) == len(kernel.operands)
+        and len(item.scalars) == len(kernel.scalar_kinds)
+        and all(type(offset) is int for offset in item.offsets)
+        and all(
+            type(scalar) is kind or (isinstance(scalar, ins.Input) and scalar.plus == 0)
+            for scalar, kind in zip(item.scalars, kernel.scalar_kinds, strict=True)
+        )
+    )
+
+
+def _runs(
+    body: Sequence[ins.PlanInstruction], definitions: Mapping[int, Defined]
+) -> Iterator[range]:
+    """Splits the body. The first read of an arrival starts a run, so earlier work need not wait."""
+    start = size_bytes = 0
+    unread: set[int] = set()
+    for index, item in enumerate(body):
+        is_fusable = _is_fusable(item, definitions)
+        is_full = size_bytes > _BLOCK_BYTES_MAX or index - start >= _BLOCK_STEPS_MAX
+        if not is_fusable or is_full or not unread.isdisjoint(ins.ids_named(item)):
+            yield range(start, index)
+            start, size_bytes = index, 0
+            unread.difference_update(ins.ids_named(item))
+        if isinstance(item, ins.Receive):
+            unread.add(item.result)
+        if is_fusable:
+            assert isinstance(item, ins.Call)
+            size_bytes += _runnable(item, definitions).kernel.result_bytes
+        else:
+            yield range(index, index + 1)
+            start = index + 1
+    yield range(start, len(body))
+
+
+def _runnable(call: ins.Call, definitions: Mapping[int, Defined]) -> Runnable:
+    defined = definitions[call.definition]
+    assert isinstance(defined, Runnable)
+    return defined
+
+
+def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined]) -> Fused:
+    calls = [item for item in one_by_one if isinstance(item, ins.Call)]
+    freed = {item for item in one_by_one if isinstance(item, int)}
+    steps = []
+    made: dict[int, Layout] = {}
+    inputs: dict[int, bool] = {}
+    for call in calls:
+        kernel = _runnable(call, definitions).kernel
+        offsets = tuple(offset for offset in call.offsets if isinstance(offset, int))
+        steps.append(
+            Step(kernel, tuple(call.operands), offsets, tuple(call.scalars), tuple(call.results))
+        )
+        for index, slot in enumerate(call.operands):
+            if slot not in made:
+                inputs[slot] = inputs.get(slot, False) or index in kernel.written
+        made.update(zip(call.results, kernel.results or (), strict=True))
+    outputs = {slot: layout for slot, layout in made.items() if slot not in freed}
+    written = tuple(slot for slot, is_written in inputs.items() if is_written)
+    return Fused(
+        block=Block(tuple(steps), tuple(inputs), written, tuple(outputs)),
+        calls=calls,
+        one_by_one=one_by_one,
+        freed_inputs=[slot for slot in freed if slot not in made],
+        output_layouts=list(outputs.values()),
+        output_sizes=[layout.span_bytes for layout in outputs.values()],
+        random=any(step.kernel.operation.random for step in steps),
+    )
+
+
+def compile_for(block: Block, layouts: tuple[Layout, ...], threads: int) -> Compiled | None:
+    """None if an operand lies outside its storage, which running one by one will report."""
+    # 0.0 equals -0.0, so the constants' text is part of the key.
+    return _compile(block, layouts, threads, repr([step.scalars for step in block.steps]))
+
+
+@functools.lru_cache(maxsize=_COMPILED_MAX)
+def _compile(block: Block, layouts: tuple[Layout, ...], threads: int, _: str) -> Compiled | None:
+    input_sizes = [layout.span_bytes for layout in layouts]
+    sizes = dict(zip(block.inputs, input_sizes, strict=True))
+    for step in block.steps:
+        for slot, layout, offset in zip(
+            step.operands, step.kernel.operands, step.offsets, strict=True
+        ):
+            if not fits(layout, offset, sizes[slot]):
+                return None
+        results = (layout.span_bytes for layout in step.kernel.results or ())
+        sizes.update(zip(step.results, results, strict=True))
+    return Compiled(compile_block(block, layouts, threads), BlockRule(block, input_sizes))

@@ -1,0 +1,62 @@
+"""What a session has for the door: replies, parcels and its books."""
+
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from farpoint.site import orders
+from farpoint.site.host import Host
+from farpoint.wire import frames
+from farpoint.wire.limits import CREDIT_BYTES
+from farpoint.wire.replies import Done, Reply
+
+_PROGRESS_S = 0.05
+"""How often a busy session with nothing else to say reports its position."""
+
+
+class Replies:
+    def __init__(self, host: Host, stream: str) -> None:
+        self.undrained_bytes = 0
+        """Handed to the door, and not known to have left it."""
+        self._host = host
+        self._stream = stream
+        self._pending: list[msgspec.Raw] = []
+        self._pending_bytes = 0
+        self._books = (0, 0, 0, 0)
+        self._reported_at = 0.0
+
+    def add(self, reply: Reply) -> None:
+        """Encodes it now, so that a fetched value is that of its place in the order."""
+        self._pending.append(frames.raw(reply))
+        self._pending_bytes += len(self._pending[-1])
+
+    def transfer(self, site: str, parcel: frames.Parcel) -> None:
+        encoded = memoryview(frames.encode(parcel))
+        self.undrained_bytes += len(encoded)
+        self._host.report(
+            orders.Transfer(self._stream, site, parcel.stream, parcel.ticket, encoded)
+        )
+
+    def room(self) -> Iterator[Callable[[], bool]]:
+        """Waits while the door holds too much that it could not yet deliver."""
+        while not self._has_room():
+            yield self._has_room
+
+    def flush(
+        self, consumed_bytes: int, position: int, objects: int, size_bytes: int, *, force: bool
+    ) -> None:
+        books, now = (consumed_bytes, position, objects, size_bytes), self._host.now()
+        is_due = force or now - self._reported_at >= _PROGRESS_S
+        if not self._pending and not (is_due and books != self._books):
+            return
+        if position != self._books[1]:
+            # First, so that a client that has its answer also has its credit.
+            self._pending.insert(0, frames.raw(Done(position)))
+        replies = memoryview(frames.encode(self._pending)) if self._pending else None
+        self._pending, self._pending_bytes = [], 0
+        self._books, self._reported_at = books, now
+        self.undrained_bytes += len(replies or b"")
+        self._host.report(orders.Output(self._stream, replies, *books))
+
+    def _has_room(self) -> bool:
+        return self.undrained_bytes + self._pending_bytes <= CREDIT_BYTES

@@ -1,0 +1,367 @@
+"""One session in an executor: its stream of instructions, run in order.
+
+The stream is a generator. It yields when its time is up, or when it must wait for an arrival, the
+disk or the door, so a session that waits gives up its executor.
+"""
+
+import heapq
+from collections import deque
+from collections.abc import Generator, Iterable, Sequence
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from farpoint import errors
+from farpoint.site import orders
+from farpoint.site.arrivals import Arrivals
+from farpoint.site.definitions import Defined, define
+from farpoint.site.gate import Gate
+from farpoint.site.heap import Cell, Frame, Heap
+from farpoint.site.host import Host
+from farpoint.site.interpreter import Awaited, Interpreter, SessionEnded
+from farpoint.site.labels import UPLOADED
+from farpoint.site.plans import Fused, Item, Plan, build_plan
+from farpoint.site.replies import Replies
+from farpoint.site.requests import Requests, StoreRequest, Wait, Waiting
+from farpoint.wire import frames, limits, tensors
+from farpoint.wire import instructions as ins
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import Answer, Failed, Failure
+
+_decode_command: frames.Decoder[ins.Command] = frames.Decoder(ins.Command)
+_decode_instructions: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
+_GENERATOR_LAYOUT = tensors.interned(Layout.contiguous("uint8", (limits.GENERATOR_STATE_BYTES,)))
+
+
+def _now() -> bool:
+    return True
+
+
+@dataclass(slots=True)
+class _Scope:
+    """Where instructions run: in the stream itself, or in one replay of a plan."""
+
+    frame: Frame
+    definitions: dict[int, Defined]
+    values: Sequence[int | float] | None = None
+    first_ticket: int = 0
+
+    def resolve(self, number: int | float | ins.Input) -> int | float:
+        if not isinstance(number, ins.Input):
+            return number
+        if self.values is None or number.index >= len(self.values):
+            raise errors.ProtocolError("an instruction names a value that its replay lacks")
+        value = self.values[number.index]
+        return value + number.plus if number.plus else value
+
+
+class Session:
+    def __init__(self, host: Host, begin: orders.Begin) -> None:
+        self.stream, self.threads = begin.stream, begin.threads
+        self.used_s = 0.0
+        """Executor time so far, by which sessions get fair shares."""
+        self.position = 0
+        """Instructions executed."""
+        self._host = host
+        self._researcher = begin.researcher
+        config = host.config
+        self.heap = Heap(config.name, host.ledger, config.session_memory_bytes)
+        self.arrivals = Arrivals(self.heap)
+        self.replies = Replies(host, begin.stream)
+        self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
+        gate = Gate(
+            config.name, begin.researcher, begin.stream, host.grants, host.audit, host.store
+        )
+        self.requests = Requests(host, begin.researcher, gate, self.heap, self._interpreter)
+        self._scope = _Scope(self.heap.cells, {})
+        self._replay_frame: Frame = {}
+        self._plans: dict[int, Plan] = {}
+        self._batches: deque[tuple[msgspec.Raw, int]] = deque()
+        self._consumed_bytes = 0
+        self._frees_ahead: list[tuple[int, int]] = []
+        self._failures = 0
+        self._slice_end = 0.0
+        self._steps = self._run_stream()
+        self.can_go_on: Wait = self._has_batches
+
+    @property
+    def is_ended(self) -> bool:
+        return self._interpreter.is_ended
+
+    @property
+    def objects(self) -> int:
+        return len(self.heap.cells) + len(self._plans)
+
+    def deliver(self, encoded: memoryview) -> None:
+        command = _decode_command(encoded)
+        if isinstance(command, ins.Batch):
+            self._batches.append((command.instructions.copy(), len(encoded)))
+            return
+        self._consumed_bytes += len(encoded)
+        if isinstance(command, ins.Cancel):
+            self.arrivals.cancel(command)
+        elif len(self._frees_ahead) < limits.OBJECTS_MAX:
+            for free in command.frees:
+                heapq.heappush(self._frees_ahead, free)
+            self._free_ahead()
+
+    def run(self, slice_end: float) -> None:
+        """Execute until that time, or until the stream must wait."""
+        self._slice_end = slice_end
+        try:
+            self.can_go_on = next(self._steps)
+        except SessionEnded:
+            self.end()
+
+    def answer_marks(self) -> None:
+        """An arrival or a cancellation may complete a mark while the stream is idle."""
+        if self.arrivals.has_marks() and not self.can_go_on():
+            self.report()
+
+    def report(self, *, force: bool = False) -> None:
+        for request in self.arrivals.completed_marks():
+            self.replies.add(Answer(request))
+        books = (self._consumed_bytes, self.position, self.objects, self.heap.size_bytes)
+        self.replies.flush(*books, force=force or self.can_go_on == self._has_batches)
+
+    def tick(self, now: float) -> None:
+        self._free_ahead()
+        self.requests.tick(now)
+        self.report(force=True)
+
+    def end(self) -> None:
+        """Free everything. A second call changes nothing."""
+        self._interpreter.is_ended = True
+        self._drop_replay_frame()
+        self.heap.clear()
+        self._plans.clear()
+        self._batches.clear()
+        self.arrivals = Arrivals(self.heap)
+        if not self._steps.gi_running:  # type: ignore[attr-defined]
+            self._steps.close()
+
+    def _has_batches(self) -> bool:
+        return bool(self._batches)
+
+    def _fail(self, kind: type[errors.FarpointError], text: str, definition: int | None) -> Failure:
+        self._failures += 1
+        failure = Failure(kind.__name__, text, f"{self.stream}/{self._failures}", definition)
+        self.replies.add(Failed(failure))
+        return failure
+
+    def _free_ahead(self) -> None:
+        while self._frees_ahead and self._frees_ahead[0][0] <= self.position:
+            self._free(heapq.heappop(self._frees_ahead)[1])
+
+    def _free(self, key: int) -> None:
+        self.heap.free(self.heap.cells, key)
+        if self._plans and (plan := self._plans.pop(key, None)):
+            self.heap.other_bytes -= plan.size_bytes
+
+    def _run_stream(self) -> Generator[Wait, None, None]:
+        while True:
+            while not self._batches:
+                yield self._has_batches
+            yield from self.replies.room()
+            if self.objects + len(self.arrivals) > limits.OBJECTS_MAX:
+                raise errors.QuotaExceeded(f"a session may hold {limits.OBJECTS_MAX} objects")
+            encoded, size_bytes = self._batches.popleft()
+            yield from self._execute(_decode_instructions(encoded), self._scope)
+            self._consumed_bytes += size_bytes
+            del encoded
+
+    def _execute(self, items: Iterable[Item], scope: _Scope) -> Waiting[None]:
+        is_stream, now = scope is self._scope, self._host.now
+        for item in items:
+            if type(item) is int:
+                if is_stream:
+                    self._free(item)
+                    self.position += 1
+                else:
+                    self.heap.free(scope.frame, item)
+                continue
+            if now() > self._slice_end:
+                yield _now
+            while True:
+                try:
+                    if type(item) is ins.Call:
+                        self._call(item, scope)
+                    else:
+                        yield from self._other(item, scope)
+                    break
+                except Awaited as awaited:
+                    cell = awaited.cell
+                yield lambda cell=cell: cell.ticket is None  # type: ignore[misc]
+            self.position += is_stream
+
+    def _call(self, call: ins.Call, scope: _Scope, is_measured: bool = False) -> Failure | None:
+        defined = scope.definitions.get(call.definition)
+        if defined is None:
+            raise errors.ProtocolError("a call names a signature that is not defined")
+        if scope.values:
+            offsets = [int(scope.resolve(offset)) for offset in call.offsets]
+            scalars = map(scope.resolve, call.scalars)
+            call = ins.Call(call.definition, call.operands, [*offsets], [*scalars], call.results)
+        release_shapes = self.requests.release_shapes if is_measured else None
+        return self._interpreter.call(scope.frame, defined, call, release_shapes)
+
+    def _other(self, item: Item, scope: _Scope) -> Waiting[None]:
+        """An instruction that raises `Awaited` has changed nothing, and is tried again."""
+        match item:
+            case Fused():
+                if self._interpreter.block(scope.frame, item, scope.values or ()):
+                    for slot in item.freed_inputs:
+                        self.heap.free(scope.frame, slot)
+                else:
+                    yield from self._execute(item.one_by_one, scope)
+            case ins.Replay():
+                yield from self._replay(item)
+            case ins.Send():
+                yield from self.replies.room()
+                self._send(item, scope)
+            case ins.Receive():
+                layout = tensors.interned(item.layout)
+                cell = self._allot(scope.frame, item.result, layout, "a transfer")
+                self.arrivals.expect(cell, layout, item.source, scope.first_ticket + item.ticket)
+            case ins.Upload():
+                self._upload(scope.frame, item)
+            case ins.Mark():
+                self.arrivals.mark(item.request)
+            case ins.Define():
+                if len(scope.definitions) >= 2 * limits.DEFINITIONS_MAX:
+                    raise errors.ProtocolError("too many signatures are defined")
+                scope.definitions[item.number] = define(item.signature)
+            case ins.Forget():
+                scope.definitions.clear()
+            case ins.Register():
+                self._register(item)
+            case ins.Seed() | ins.SaveGenerator() | ins.LoadGenerator():
+                self._use_generator(item, scope.frame)
+            case ins.Measure():
+                failure = self._call(item.call, scope, is_measured=True)
+                layouts = [scope.frame.get(key, Cell()).layout for key in item.call.results]
+                self.replies.add(Answer(item.request, failure, layouts=layouts))
+            case int() | ins.Call():
+                raise AssertionError("the caller runs these")
+            case _:
+                yield from self._answer(item)
+
+    def _answer(self, request: ins.Fetch | StoreRequest) -> Waiting[None]:
+        yield from self.replies.room()
+        try:
+            if isinstance(request, ins.Fetch):
+                where = (request.operand, request.layout, request.offset)
+                data = self.requests.release(self.heap.cells, *where, "researcher")
+                answer = Answer(request.request, data=data)
+            else:
+                answer = yield from self.requests.answer(request, self.objects)
+        except Exception as error:
+            answer = Answer(
+                request.request, self._failure_of(error, type(request).__name__.lower())
+            )
+        self.replies.add(answer)
+
+    def _failure_of(self, error: Exception, name: str) -> Failure:
+        """For all but calls, whose errors are Farpoint's own and quote no values."""
+        return self._interpreter.failure_of(error, name, ())
+
+    def _send(self, send: ins.Send, scope: _Scope) -> None:
+        ticket, layout = scope.first_ticket + send.ticket, tensors.interned(send.layout)
+        parcel = frames.Parcel(
+            self._researcher, send.stream, self.stream, ticket, tensors.packed(layout), None, None
+        )
+        try:
+            offset = scope.resolve(send.offset)
+            parcel.data = self.requests.release(
+                scope.frame, send.operand, layout, offset, send.site
+            )
+        except Exception as error:
+            parcel.failure = self._failure_of(error, f"the transfer to {send.site}")
+        self.replies.transfer(send.site, parcel)
+
+    def _allot(self, frame: Frame, key: int, layout: Layout, name: str) -> Cell:
+        """A charged cell with no value yet, or a poisoned one if the quota has no room."""
+        cell = self.heap.blank(frame, key)
+        try:
+            self.heap.make_room(layout.span_bytes)
+        except errors.QuotaExceeded as error:
+            cell.failure = self._failure_of(error, name)
+            return cell
+        return self.heap.blank(frame, key, layout.span_bytes)
+
+    def _upload(self, frame: Frame, upload: ins.Upload) -> None:
+        """The cell's size counts the bytes so far. It has no layout until it has them all."""
+        layout, end = tensors.interned(upload.layout), upload.start + len(upload.data)
+        if layout != tensors.packed(layout) or end > layout.span_bytes:
+            raise errors.ProtocolError("an upload does not match its layout")
+        if upload.start == 0:
+            cell = self._allot(frame, upload.result, layout, "an upload")
+            if not cell.failure:
+                cell.tensor = tensors.allocate(layout)
+        cell = frame.get(upload.result) or Cell()
+        if cell.failure:
+            return
+        is_next_piece = cell.layout is None and cell.size_bytes == upload.start
+        if not is_next_piece or (upload.start and tensors.layout_of(cell.tensor) != layout):
+            raise errors.ProtocolError("an upload's pieces are out of order")
+        memory = np.asarray(tensors.memory(cell.tensor))
+        memory[upload.start : end] = np.frombuffer(upload.data, np.uint8)
+        cell.size_bytes = end
+        if end == layout.span_bytes:
+            cell.layout, cell.label = layout, UPLOADED
+
+    def _use_generator(
+        self, item: ins.Seed | ins.SaveGenerator | ins.LoadGenerator, frame: Frame
+    ) -> None:
+        generator = self._interpreter.generator
+        if isinstance(item, ins.SaveGenerator):
+            if generator.failure:
+                self.heap.blank(frame, item.result).failure = generator.failure
+            else:
+                state = generator.install().get_state()
+                self.heap.put(frame, item.result, state, _GENERATOR_LAYOUT, UPLOADED)
+            return
+        try:
+            if isinstance(item, ins.Seed):
+                generator.install().manual_seed(item.seed)
+            else:
+                (cell,) = self._interpreter.ready(frame, [item.operand])
+                if not cell.label.is_open:
+                    raise errors.ReleaseRefused("a generator's state must be an open value")
+                generator.install().set_state(cell.view(_GENERATOR_LAYOUT, 0))
+            generator.failure = None
+        except Exception as error:
+            generator.failure = self._failure_of(error, "seeding")
+
+    def _register(self, register: ins.Register) -> None:
+        self._free(register.result)
+        plan = self._plans[register.result] = build_plan(register, self._scope.definitions)
+        # Charged and not refused, since a refused plan could not poison what it writes.
+        self.heap.other_bytes += plan.size_bytes
+        if self.heap.other_bytes > self.heap.quota_bytes + limits.BACKLOG_BYTES_MAX:
+            raise errors.QuotaExceeded("the session's plans pass its memory quota")
+
+    def _replay(self, replay: ins.Replay) -> Waiting[None]:
+        plan = self._plans.get(replay.plan)
+        if plan is None:
+            raise errors.ProtocolError("a replay names a plan that is not registered")
+        plan.bind(replay)
+        cells, ids = self.heap.cells, (*plan.held, *replay.passed)
+        frame = self._replay_frame = {
+            slot: cells.get(key) or cells.setdefault(key, Cell()) for slot, key in enumerate(ids)
+        }
+        for slot, (layout, data) in enumerate(
+            zip(plan.uploads, replay.uploads, strict=True), len(ids)
+        ):
+            self._upload(frame, ins.Upload(slot, layout, data))
+        yield from self._execute(
+            plan.program, _Scope(frame, plan.definitions, replay.values, replay.first_ticket)
+        )
+        for slot in range(len(ids), len(ids) + len(plan.uploads)):
+            self.heap.free(frame, slot)
+        self._replay_frame = {}
+
+    def _drop_replay_frame(self) -> None:
+        for slot in list(self._replay_frame):
+            self.heap.free(self._replay_frame, slot)
