@@ -29,11 +29,14 @@ class SiteFuture(Future[T]):
 
     def settle(self, failure: Failure | None, value: Callable[[], T]) -> None:
         """Called on the loop. The user's callbacks run elsewhere, so they cannot stop renewals."""
-        self._failure = failure
         if failure:
-            self._courier.loop.notify(lambda: self.set_exception(failure.error()))
+            self._courier.loop.notify(lambda: self.fail(failure))
         else:
             self._courier.loop.notify(lambda: self.set_result(value()))
+
+    def fail(self, failure: Failure) -> None:
+        self._failure = failure
+        self.set_exception(failure.error())
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if not self.done():
@@ -75,5 +78,8 @@ def value_later(storage: Storage, layout: Layout, offset: int) -> Future[torch.T
     def settle(answer: Answer) -> None:
         future.settle(answer.failure, lambda: _value(layout, answer))
 
-    _request_value(storage, layout, offset, settle)
+    if failure := storage.place.stream.failure:
+        future.fail(failure)
+    else:
+        _request_value(storage, layout, offset, settle)
     return future

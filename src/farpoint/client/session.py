@@ -77,7 +77,7 @@ class Session:
                 future.settle(None, lambda: None)
 
         if loss := self._courier.unseen_loss():
-            future.settle(loss, lambda: None)
+            future.fail(loss)
         elif places:
             self._mark(places, count)
         else:

@@ -107,7 +107,9 @@ class _Server:
         self._sweep()
         await self._started
         await listener.start_serving()
-        await asyncio.start_unix_server(self._answer_admin, self._config.admin_socket)
+        admin_listener = await asyncio.start_unix_server(
+            self._answer_admin, self._config.admin_socket
+        )
         _log.info("site ready", extra={"site": self._config.name, "listen": self._config.listen})
         on_ready()
         await stop.wait()
@@ -118,6 +120,7 @@ class _Server:
             await asyncio.sleep(TICK_S)
         # Time for the last answers and refusals to leave.
         await asyncio.sleep(TICK_S)
+        admin_listener.close()
 
     async def _bind(self) -> asyncio.Server:
         config = self._config
