@@ -203,10 +203,10 @@ class LocalCluster:
             for site in self.site_names
         }
         self._configs: dict[str, SiteConfig] = {}
-        self._lifeline = Lifeline()
-        resources.callback(_stop_sites, self._groups, self._configs, self._lifeline)
+        self._lifeline = resources.enter_context(contextlib.closing(Lifeline()))
         network = Network(self.site_names, mbit_s, self._lifeline, self._folder.log("emulator"))
         self._network = resources.enter_context(contextlib.closing(network))
+        resources.callback(_stop_sites, self._groups, self._configs)
         self._open_links((a, b) for a in self.site_names for b in self.site_names if a != b)
         for site, port in self._ports.items():
             peers = {peer: self._links[site, peer] for peer in self.site_names if peer != site}
@@ -278,18 +278,16 @@ def _round_trips(rtt_ms: float | Sequence[float], sites: int) -> list[float]:
     return [float(value) for value in each]
 
 
-def _stop_sites(
-    groups: dict[str, ProcessGroup], configs: dict[str, SiteConfig], lifeline: Lifeline
-) -> None:
+def _stop_sites(groups: dict[str, ProcessGroup], configs: dict[str, SiteConfig]) -> None:
     for group in groups.values():
-        group.resume()
-    lifeline.close()
+        group.terminate()
     deadline = time.monotonic() + STOP_TIMEOUT_S
     for site, group in groups.items():
         group.wait(deadline - time.monotonic())
         group.kill()
-        # It may lie outside the root.
-        configs[site].admin_socket.unlink(missing_ok=True)
+        # A killed site leaves its socket, which may lie outside the root.
+        with contextlib.suppress(OSError):
+            configs[site].admin_socket.unlink()
 
 
 def _release(resources: contextlib.ExitStack, owner_pid: int) -> None:

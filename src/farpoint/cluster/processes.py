@@ -135,6 +135,12 @@ class ProcessGroup:
             os.killpg(self.pid, signal.SIGCONT)
         self._dismiss_undertaker()
 
+    def terminate(self) -> None:
+        """Ask the leader to stop."""
+        self.resume()
+        if not self._reaped:
+            os.kill(self.pid, signal.SIGTERM)
+
     def kill(self) -> None:
         """SIGKILL every member, and return when all are gone."""
         if self._reaped:

@@ -15,7 +15,8 @@ from farpoint.cluster.emulator.pacing import CLOCK_BYTES_PER_SITE
 from farpoint.cluster.processes import Lifeline, ProcessGroup
 from farpoint.errors import SetupError
 
-SITES_PER_PROCESS = 8
+# Fewer, busier processes cost less in all, but at 20 sites each they fall behind at full load.
+SITES_PER_PROCESS = 10
 
 
 class _Shard:
