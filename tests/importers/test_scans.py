@@ -91,6 +91,9 @@ def test_scans_masks_and_labels_line_up_by_name(imported, scans, tmp_path):
     fields = imported(*paths, labels=Labels(tmp_path / "l.csv"), dtypes={"masks": "uint8"})
     assert fields["masks"].dtype == torch.uint8
     assert all(each.reshape(3, -1)[:, 0].tolist() == [1, 10, 9] for each in fields.values())
+    save_nifti(tmp_path / "masks/9.nii", RAS[1:])
+    with pytest.raises(SetupError, match="would not line them up"):
+        imported(*paths, size=(2, 2, 2))
     (tmp_path / "masks/9.nii").rename(tmp_path / "masks/8.nii")
     with pytest.raises(SetupError, match="no partner named '9'"):
         imported(*paths)
@@ -144,7 +147,8 @@ def test_transfer_syntaxes_agree(imported, scans, sample):
 
 
 def test_an_enhanced_file_s_frames_have_their_own_places_and_scales(imported, scans):
-    dataset = pydicom.dcmread(gzip.open(NIFTI / "../../nicom/tests/data/philips_mprage.dcm.gz"))
+    with gzip.open(NIFTI / "../../nicom/tests/data/philips_mprage.dcm.gz") as file:
+        dataset = pydicom.dcmread(file)
     frames = dataset.PerFrameFunctionalGroupsSequence = dataset.PerFrameFunctionalGroupsSequence[:3]
     dataset.NumberOfFrames, dataset.Rows, dataset.Columns = 3, 4, 5
     dataset.PixelData = np.ones((3, 4, 5), np.uint16).tobytes()

@@ -1,5 +1,3 @@
-import time
-
 import pytest
 import torch
 
@@ -81,13 +79,18 @@ def test_overwriting_keeps_grants_and_a_new_dataset_of_the_name_has_none(steward
     assert events == ["import", "grant", "import", "revoke", "delete", "import"]
 
 
-def test_a_grant_on_a_save_does_not_pass_to_an_import_of_its_name(steward):
+def test_a_grant_left_from_a_deleted_dataset_does_not_pass_to_its_namesake(steward):
+    steward.grants.put(Grant("head", "bob"))
+    steward.add_dataset("head", FIELDS)
+    assert steward.grants.find("head", "bob") is None
+
+
+def test_a_researcher_s_save_can_be_deleted_but_not_granted(steward):
     steward.store.save("net", FIELDS, owner="ada")
-    steward.grant("net", "bob")
-    assert steward.grants.find("net", "bob").owner == "ada"
-    steward.store.delete("net", owner="ada")
-    steward.add_dataset("net", FIELDS)
-    assert steward.grants.find("net", "bob") is None
+    with pytest.raises(SetupError, match="ada's own save"):
+        steward.grant("net", "bob")
+    steward.delete_dataset("net")
+    assert [each.name for each in steward.store.list()] == ["chest"]
 
 
 @pytest.mark.parametrize(
@@ -100,7 +103,7 @@ def test_a_grant_on_a_save_does_not_pass_to_an_import_of_its_name(steward):
         {"min_records": 2.5},
         {"expires": 1.0},
         {"expires": float("nan")},
-        {"expires": time.time() * 1000},
+        {"expires": 1.8e12},
     ],
     ids=lambda wrong: next(iter(wrong)),
 )

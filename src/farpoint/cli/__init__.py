@@ -4,12 +4,12 @@ import sys
 
 import typer
 
-from farpoint.cli import audit, cluster, credentials, datasets, grants, site, status
+from farpoint.cli import audit, cluster, credentials, datasets, grants, site, status, top
 from farpoint.cli.shared import group, printable
 from farpoint.errors import FarpointError
 
 _site = group("Set up, run and steward one hospital's site.")
-for _commands in (site.commands, datasets.commands, grants.commands, audit.commands):
+for _commands in (site.commands, top.commands, datasets.commands, grants.commands, audit.commands):
     _site.add_typer(_commands)
 
 app = group("Ordinary PyTorch on scans that never leave their hospital.")

@@ -13,6 +13,9 @@ from farpoint.errors import SetupError
 from farpoint.wire.layout import Layout
 
 if TYPE_CHECKING:
+    from rich.console import Console
+    from rich.table import Table
+
     from farpoint.site.steward import Steward
 
 SITE_FILE = Path("site.toml")
@@ -65,15 +68,24 @@ def print_json(value: object) -> None:
     typer.echo(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 
-def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+def console() -> "Console":
     from rich.console import Console
+
+    return Console(width=None if Console().is_terminal else _UNWRAPPED_COLUMNS, highlight=False)
+
+
+def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    console().print(table(header, rows))
+
+
+def table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> "Table":
     from rich.table import Column, Table
     from rich.text import Text
 
-    table = Table(*(Column(name, overflow="fold") for name in header), box=None, pad_edge=False)
+    built = Table(*(Column(name, overflow="fold") for name in header), box=None, pad_edge=False)
     for row in rows:
-        table.add_row(*(Text(printable(str(cell))) for cell in row))
-    Console(width=None if Console().is_terminal else _UNWRAPPED_COLUMNS).print(table)
+        built.add_row(*(Text(printable(str(cell))) for cell in row))
+    return built
 
 
 def size_text(size_bytes: int) -> str:

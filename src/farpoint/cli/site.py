@@ -1,4 +1,4 @@
-"""Setting a site up, running it and watching it."""
+"""Setting a site up and running it."""
 
 from pathlib import Path
 from typing import Annotated

@@ -89,20 +89,27 @@ def _scan_fields(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[st
     folders = [(name or "scans", path, find_scans(path)) for name, path in sources.paths]
     for _, _, scans in folders:
         for _, other_path, other_scans in folders:
-            _check_partners(scans, other_scans, other_path)
+            _check_partners(scans, other_scans, other_path, size is not None)
     named = [
         (name, stack(scans, size, sources.pad_values.get(name, 0.0))) for name, _, scans in folders
     ]
     return named, [scan.name for scan in folders[0][2]]
 
 
-def _check_partners(scans: Sequence[Scan], others: Sequence[Scan], other_folder: Path) -> None:
-    names = {other.name for other in others}
+def _check_partners(
+    scans: Sequence[Scan], others: Sequence[Scan], other_folder: Path, fitted: bool
+) -> None:
+    partners = {other.name: other for other in others}
     for scan in scans:
-        if scan.name not in names:
+        if scan.name not in partners:
             raise SetupError(
                 f"{scan.path} has no partner named {scan.name!r} in {other_folder}: "
                 "every folder must hold the same names"
+            )
+        if fitted and scan.shape[1:] != partners[scan.name].shape[1:]:
+            raise SetupError(
+                f"{scan.path} and {partners[scan.name].path} differ in shape, so cropping or "
+                "padding would not line them up: resample one onto the other's grid"
             )
 
 

@@ -65,6 +65,7 @@ class Steward:
             try:
                 self.store.describe(name)
             except AccessDenied:
+                # An interrupted deletion may have left grants on this name.
                 self._revoke_all(name)
         size_bytes = sum(layout.elements * layout.item_bytes for layout in layouts.values())
         records = next(iter(layouts.values())).shape[0]
@@ -76,8 +77,9 @@ class Steward:
             owner = self._describe(name).owner
         except ObjectLost:
             owner = None
-        self._revoke_all(name)
+        # The data first: on a full disk, that is what makes room to write the rest.
         self.store.delete(name, owner=owner)
+        self._revoke_all(name)
         self._record("delete", owner or "", [name])
 
     def grant(
@@ -96,14 +98,15 @@ class Steward:
             raise SetupError(f"min_records must be a whole number from 1 up, not {min_records!r}")
         if expires is not None and not time.time() < expires < _LAST_EXPIRY:
             raise SetupError("the grant's expiry must be a time in the future")
-        owner = self._describe(dataset).owner
+        if owner := self._describe(dataset).owner:
+            raise SetupError(f"{dataset!r} is {owner}'s own save: only imports can be granted")
         terms = f"aggregates over at least {min_records} records" if release else "nothing"
         terms += " may leave"
         if expires is not None:
             until = datetime.datetime.fromtimestamp(math.ceil(expires), datetime.UTC)
             terms += f", until {until.isoformat()}"
         self._record("grant", researcher, [dataset], terms)
-        self.grants.put(Grant(dataset, researcher, release, min_records, expires, owner))
+        self.grants.put(Grant(dataset, researcher, release, min_records, expires))
 
     def revoke(self, dataset: str, researcher: str) -> None:
         if not self.grants.revoke(dataset, researcher):

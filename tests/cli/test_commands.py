@@ -1,0 +1,206 @@
+"""The steward's guide, followed from an empty folder."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import socket
+import sqlite3
+import subprocess
+import sys
+import time
+from pathlib import Path
+from shlex import split
+
+import numpy as np
+import pytest
+
+import farpoint as fp
+from farpoint.cli import main
+from farpoint.cli.cluster import spread
+from farpoint.site.audit import Audit
+
+SCANS = np.arange(24 * 4, dtype=np.float32).reshape(24, 4)
+
+
+@pytest.fixture
+def farpoint(tmp_path, monkeypatch, capsys):
+    """Run a command line. Gives what it printed, or its one line of error."""
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("FARPOINT_CONFIG", str(tmp_path / "north/site.toml"))
+
+    def run(line, code=0):
+        with pytest.raises(SystemExit) as ended:
+            main(split(line))
+        out, err = capsys.readouterr()
+        assert ended.value.code == code, err
+        if code and err:
+            assert re.fullmatch("error: .*\n", err)
+        return err if code and err else out
+
+    return run
+
+
+@pytest.fixture
+def north(farpoint):
+    """A stopped site with a dataset, and a researcher with a profile."""
+    # Bound but not listening, this keeps the port from other tests and lets the site take it.
+    with socket.socket() as reserved:
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        farpoint("authority create ca")
+        farpoint(f"site init north --name north --listen {address} --store d1 --store d2")
+        keys = "north/credentials"
+        farpoint(f"authority issue ca {keys}/request.pem --site north --out {keys}")
+        farpoint("credentials request ada")
+        farpoint("authority issue ca ada/request.pem --researcher ada --out ada")
+        farpoint(f"credentials profile ada --site north={address} --out ada.toml")
+        np.save("scans.npy", SCANS)
+        Path("labels.csv").write_text("Diagnosis\n" + "ill\nwell\n" * 12)
+        labels = "--labels labels.csv --label diagnosis --classes well,ill"
+        farpoint(f"site import chest scans.npy {labels}")
+        yield
+
+
+@contextlib.contextmanager
+def running(line):
+    command = [sys.executable, "-m", "farpoint.cli", *split(line)]
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen(command, **options, start_new_session=True) as process:
+        try:
+            yield process
+            process.terminate()
+            assert process.wait(90) == 0
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def line_with(process, text):
+    lines = []
+    for line in process.stdout:
+        if text in line:
+            return line
+        lines.append(line)
+    pytest.fail("".join(lines))
+
+
+def fails_within_5_s(error, fetch):
+    deadline = time.monotonic() + 5
+    with pytest.raises(error):
+        while time.monotonic() < deadline:
+            fetch()
+
+
+def test_a_site_set_up_by_hand_serves_what_its_steward_allows(farpoint, north):
+    with running("site serve") as site:
+        line_with(site, "site ready")
+        assert "already running" in farpoint("site serve", 1)
+        assert "recover a whole scan" in farpoint("site grant chest ada --release aggregates")
+        status = json.loads(farpoint("status ada.toml --json"))["north"]
+        assert status["reachable"] and status["round_trip_ms"] > 0
+        assert status["datasets"][0]["fields"]["scans"] == {"dtype": "float32", "shape": [24, 4]}
+        assert "aggregates over 10 or more records" in farpoint("status ada.toml")
+
+        session = fp.connect("ada.toml")
+        with contextlib.closing(session):
+            data = session.sites["north"].dataset("chest")
+            assert data["scans"].sum(0).tolist() == SCANS.sum(0).tolist()
+            assert data["labels"].sum().item() == 12
+            with pytest.raises(fp.ReleaseRefused):
+                data["scans"][0].cpu()
+            sessions = json.loads(farpoint("site top --json --interval 0.1"))["sessions"]
+            assert {each["researcher"] for each in sessions} == {"ada"}
+            assert "ada" in farpoint("site top --interval 0.1")
+
+            farpoint("site import later scans.npy")
+            farpoint("site grant later ada")
+            assert session.sites["north"].dataset("later")["scans"].shape == (24, 4)
+
+            farpoint("site stop-releases")
+            fails_within_5_s(fp.ReleaseRefused, lambda: data["scans"].sum().item())
+            farpoint("site resume-releases")
+            assert data["scans"].sum().item() == SCANS.sum()
+            farpoint("site revoke chest ada")
+            fails_within_5_s(fp.AccessDenied, lambda: data["scans"].sum().item())
+    entries = map(json.loads, farpoint("site audit --json --researcher ada").splitlines())
+    assert {entry["event"] for entry in entries} == {
+        "grant",
+        "open",
+        "release",
+        "refusal",
+        "revoke",
+    }
+
+
+def test_a_stopped_site_is_reported(farpoint, north):
+    assert "farpoint site serve" in farpoint("site top", 1)
+    assert json.loads(farpoint("status ada.toml --json", 1))["north"]["reachable"] is False
+
+
+def test_datasets_and_grants_on_a_stopped_site(farpoint, north):
+    assert "scans float32[24, 4], labels int64[24]" in farpoint("site datasets")
+    assert "exists already" in farpoint("site import chest scans.npy", 1)
+    assert "May leave: nothing" in farpoint("site grant chest ada --expires 2d")
+    [grant] = json.loads(farpoint("site grants --json"))["grants"]
+    assert grant["expires"] == pytest.approx(time.time() + 2 * 86_400, abs=600)
+    assert "Granted to: ada" in farpoint("site import chest x=scans.npy --overwrite")
+    assert list(json.loads(farpoint("site datasets --json"))[0]["fields"]) == ["x"]
+    farpoint("site delete chest --yes")
+    assert json.loads(farpoint("site datasets --json")) == []
+    assert "ada" not in farpoint("site grants")
+
+
+def test_the_audit_command_shows_text_safely_and_finds_a_cut(farpoint, north):
+    Audit(Path("north/state")).record("refusal", "ada", ["\x1b[2J\nfake"])
+    assert "\\x1b[2J\\nfake" in farpoint("site audit")
+    head = json.loads(farpoint("site audit --verify --json"))["head"]
+    assert "Verified 2 entries" in farpoint(f"site audit --verify --head {head}")
+    with contextlib.closing(sqlite3.connect("north/state/audit.sqlite")) as connection:
+        connection.executescript("DELETE FROM entries WHERE number = 2")
+    assert "removed" in farpoint("site audit", 1)
+
+
+@pytest.mark.parametrize(
+    ("line", "cause"),
+    [
+        ("authority create ca", "already holds"),
+        ("authority issue ca ada/request.pem --out x", "--researcher"),
+        ("authority issue ca ada/key.pem --site x --out x", "signing request"),
+        ("authority issue ca none.pem --site x --out x", "none.pem"),
+        ("credentials profile north/credentials --site north=a:1", "a researcher's"),
+        ("credentials profile ada --site north", "NAME=VALUE"),
+        ("credentials profile ada --site north=a:1 --out ada.toml", "exists already"),
+        ("site init north --name north --listen a:1", "exists already"),
+        ("site init south --name South --listen a:1", "lower-case"),
+        ("site grants --config none.toml", "none.toml"),
+        ("site grant chets ada", "no dataset 'chets'"),
+        ("site grant chest ada --expires 01/02/2031", "not a time"),
+        ("site grant chest ada --expires 2001-01-01", "future"),
+        ("site revoke chest bob", "no grant"),
+        ("site import x none.npy", "none.npy"),
+        ("site import x scans.npy --shape a,b", "numbers"),
+        ("site import x scans.npy --dtype scan=float16", "choose from scans"),
+        ("site import x scans.npy --classes a,b", "--labels"),
+        ("site import x labels.csv", "--labels"),
+        ("cluster up --rtt fast", "20-80"),
+    ],
+)
+def test_a_mistake_gives_one_line_with_its_cause(farpoint, north, line, cause):
+    assert cause in farpoint(line, 1)
+
+
+def test_round_trips_are_spread_evenly():
+    assert spread("20-80", 4) == [20, 40, 60, 80]
+    assert spread("0.5", 2) == [0.5, 0.5]
+
+
+def test_cluster_up_prints_a_working_profile_and_stops_cleanly(farpoint):
+    with running("cluster up --sites 2 --rtt 20-80 --root cluster") as cluster:
+        profile = line_with(cluster, "Profile: ").removeprefix("Profile: ").strip()
+        status = json.loads(farpoint(f"status {profile} --json"))
+        assert status["site-00"]["round_trip_ms"] >= 20
+        assert status["site-01"]["round_trip_ms"] >= 80
+    farpoint(f"status {profile}", 1)
