@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from farpoint.site.labels.call import Call, NoRule
 from farpoint.site.labels.flow import LAYER, PLAIN, Axes, Manner, Operands, broadcast, flow
-from farpoint.site.labels.label import OPEN, ZEROS
+from farpoint.site.labels.label import OPEN, ZEROS, Kind
 from farpoint.site.labels.view import View, sealed, whole_axes
 
 Results = Sequence[View | None]
@@ -63,8 +63,18 @@ def elementwise(call: Call) -> Results:
 
 
 def overwrite(call: Call) -> Results:
-    """`copy_` and `fill_`, whose results owe nothing to `self`."""
-    return _pointwise(call, list(call.tensors("self").values()))
+    """`copy_` and `fill_`, whose results owe nothing to `self`. A copy may update state."""
+    [result] = _pointwise(call, list(call.tensors("self").values()))
+    assert result is not None
+    form = result.form
+    if (
+        form.kind is Kind.PARTIAL
+        and form.modelled
+        and form.support > 1
+        and not call["self"].form.zero
+    ):
+        return [result.but(form=form.but(weights=True))]
+    return [result]
 
 
 def reduced_axes(call: Call, dimensions: int) -> Axes:
@@ -152,18 +162,17 @@ def product(result: str, **factors: str) -> RuleFunction:
     def rule(call: Call) -> Results:
         operands = [(call[name], axes) for name, axes in factors.items()]
         biases = [broadcast(v, result, call.shape) for v in call.tensors(*factors).values()]
-        if biases and not any(view.factor for view, _ in biases):
-            if any(view.factor and axes[view.factor.axis] not in result for view, axes in operands):
-                # The bias is added after the records are summed, so it must not count as weights.
-                total = flow(call, operands, result, call.shape, LAYER)
-                return each(call, [(total, result), *biases], [result])
+        if biases and any(v.factor and axes[v.factor.axis] not in result for v, axes in operands):
+            # The bias is added after the records are summed, so it must not count as weights.
+            total = flow(call, operands, result, call.shape, LAYER)
+            return each(call, [(total, result), *biases], [result])
         return each(call, [*operands, *biases], [result], LAYER)
 
     return rule
 
 
 def count_of(call: Call, views: Sequence[View]) -> View:
-    """The label of a number that all the elements of these views decide, such as a result's size."""
+    """The label of a number that all these views' elements decide, such as a result's size."""
     counts = [flow(call, [(view, range(len(view.shape)))], (), ()) for view in views]
     return flow(call, [(count, ()) for count in counts], (), ())
 

@@ -67,5 +67,4 @@ def of_copy(label: Label, offset_bytes: int, layout: Layout, name: str) -> Label
         view = ripened(view)
         view = view.but(form=view.form.but(recipe=None))
     to = Destination.fresh(Layout.contiguous(layout.dtype, layout.shape))
-    value = write(trace, name, to, view)
-    return Label(interned(value.form), value.rows and value.rows.value)
+    return write(trace, name, to, view).label()

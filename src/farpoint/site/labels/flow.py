@@ -8,6 +8,7 @@ evenly. An axis named None, or not named, is mixed in any way, and records on it
 import math
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from farpoint.site.labels import pooling, rows
 from farpoint.site.labels.call import Call, NoRule
@@ -86,19 +87,33 @@ def _prepared(call: Call, view: View, views: Sequence[View]) -> View:
     return pooling.ripened(view)
 
 
-def _name(view: View, names: Axes) -> Hashable:
-    assert view.factor is not None
-    return names[view.factor.axis] if view.factor.axis < len(names) else None
+class _Coordinate(NamedTuple):
+    """A factor of the axis with this name, in whichever tensor."""
+
+    name: Hashable
+    size: int
+    inner: int
+    length: int
 
 
-def _is_even(operands: Operands, name: Hashable, size: int, inner: int, length: int) -> bool:
-    """Whether no operand without records favours any position of this factor."""
-    return all(
-        view.shape[axis] == size
-        and (view.factor is not None or view.is_even_along(Factor(axis, inner, length)))
+def _coordinates(operands: Operands) -> list[_Coordinate]:
+    """Those along which records lie: two of them, if records are paired with each other."""
+    found = [
+        _Coordinate(names[axis] if axis < len(names) else None, view.shape[axis], inner, length)
         for view, names in operands
-        for axis, own in enumerate(names)
-        if own == name
+        for axis, inner, length in view.factors
+    ]
+    return list(dict.fromkeys(found))
+
+
+def _is_even(operands: Operands, along: _Coordinate) -> bool:
+    """Whether no operand favours any position, other than by holding that position's record."""
+    return all(
+        view.shape[axis] == along.size
+        and ((factor := Factor(axis, *along[2:])) in view.factors or view.is_even_along(factor))
+        for view, names in operands
+        for axis, name in enumerate(names)
+        if name == along.name
     )
 
 
@@ -115,14 +130,15 @@ def _even(operands: Operands, axes: Axes, shape: Shape, manner: Manner) -> tuple
         ]
         for factor in candidates:
             known = any(factor.within(other) for other in found)
-            if not known and _is_even(operands, name, shape[axis], factor.inner, factor.length):
+            if not known and _is_even(operands, _Coordinate(name, shape[axis], *factor[1:])):
                 found.append(factor)
     return tuple(found)
 
 
 def _with_recipe(call: Call, views: Sequence[View], result: View) -> View:
     recipes = [view.form.recipe for view in views]
-    if result.rows is None or result.form.modelled or result.form.shuffled or None in recipes:
+    form = result.form
+    if result.rows is None or form.modelled or form.shuffled or result.peers or None in recipes:
         return result
     sizes = [view.elements_per_row for view in views] + [result.elements_per_row]
     dtype = call.arguments.get("dtype") or (call.target and call.target.dtype)
@@ -137,38 +153,34 @@ def _with_recipe(call: Call, views: Sequence[View], result: View) -> View:
 
 def _with_records(call: Call, operands: Operands, axes: Axes, shape: Shape, manner: Manner) -> View:
     views = [view for view, _ in operands]
-    records = [(view, names) for view, names in operands if view.factor]
-    lead = records[0][0]
-    assert lead.factor is not None
-    name, size = _name(*records[0]), lead.shape[lead.factor.axis]
-    if any(_name(*operand) is None for operand in records):
+    coordinates = _coordinates(operands)
+    names = [along.name for along in coordinates]
+    if None in names:
         return sealed(views, shape, f"{call.name} {manner.reason}")
-    if any(
-        _name(view, names) != name or (view.factor and view.factor[1:] != lead.factor[1:])
-        for view, names in records
-    ):
-        return sealed(views, shape, f"{call.name} pairs each record with other records")
-    value = _aligned(call, [view for view, _ in records])
-    if value.rows is None:
+    if len(set(names)) < len(names) or len(names) > 2 or len({c.length for c in coordinates}) > 1:
+        return sealed(views, shape, f"{call.name} pairs records with other records")
+    value = _aligned(call, [view for view in views if view.factor])
+    if value.rows is None or (len(names) > 1 and any(v.form.blanks for v in views)):
         cause = f"{call.name} combines different records row by row. Index each by the same rows"
         return sealed(views, shape, cause)
     if (foreign := _with_foreign_partial(call, views, value, shape)) is not None:
         return foreign
-    summed = name not in axes
-    if not _is_even(operands, name, size, lead.factor.inner, lead.factor.length) or (
-        not summed and shape[axes.index(name)] != size
+    kept = [along for along in coordinates if along.name in axes]
+    if not all(_is_even(operands, along) for along in coordinates) or any(
+        shape[axes.index(along.name)] != along.size for along in kept
     ):
         cause = (
             f"{call.name} weighs records by values that the researcher chose and that vary along "
             "the record axis. Keep such values in the dataset, or draw them at the site"
         )
         return sealed(views, shape, cause)
-    form = _records_form(call, operands, value.form, name, manner, summed)
+    form = _records_form(call, operands, value.form, names, manner, not kept)
     if form.kind is Kind.SEALED:
         return View(form, shape)
-    if summed:
+    if not kept:
         return _reduced(call, View(form, shape, value.rows), manner)
-    return View(form, shape, value.rows, lead.factor._replace(axis=axes.index(name)))
+    factors = [Factor(axes.index(along.name), along.inner, along.length) for along in kept]
+    return View(form, shape, value.rows, factors[0], factors[1] if len(factors) > 1 else None)
 
 
 def _aligned(call: Call, records: Sequence[View]) -> Value:
@@ -216,7 +228,7 @@ def _as_debt(view: View, kept: Sequence[View]) -> View:
 
 
 def _records_form(
-    call: Call, operands: Operands, common: Form, name: Hashable, manner: Manner, summed: bool
+    call: Call, operands: Operands, common: Form, along: Axes, manner: Manner, summed: bool
 ) -> Form:
     views = [view for view, _ in operands]
     records = [view for view in views if view.factor]
@@ -225,7 +237,7 @@ def _records_form(
     if any(view.form.blanks for view in records) and not _keeps_blanks(call, records, modelled):
         cause = f"{call.name} was given records among rows of zeros, which would act as a mask"
         return sealed(views, (), cause).form
-    noise = [view for view, names in operands if view.form.noisy and name in names]
+    noise = [view for view, names in operands if view.form.noisy and set(along) & set(names)]
     if noise and summed and manner.layer:
         return sealed(views, (), f"{call.name} sums records with random weights").form
     modelled = modelled or (manner.layer and bool(others) and not summed)
@@ -243,7 +255,7 @@ def _records_form(
         modelled=modelled,
         uneven=not modelled and (thinned or any(view.form.uneven for view in records)),
         owing=any(view.form.owing for view in records)
-        or any(view.kind is Kind.PARTIAL and view.form.weights for view in others),
+        or any(view.form.modelled and view.form.weights for view in others),
     )
 
 

@@ -67,6 +67,14 @@ def locate(layout: Layout, offset_bytes: int, tiling: Tiling) -> Placement | Non
     return Placement(first, tuple(factors), tuple(steps))
 
 
+def span(layout: Layout, offset_bytes: int, tiling: Tiling) -> Factor | None:
+    """The factor along which a view crosses every row in order, if there is one."""
+    place = locate(layout, offset_bytes, tiling)
+    if place and len(place.factors) == 1 and place.factors[0].length == tiling.count:
+        return place.factors[0]
+    return None
+
+
 def tiling_of(layout: Layout, factor: Factor) -> Tiling:
     """The rows that a factor makes in a storage that a dense view fills."""
     return Tiling(layout.stride[factor.axis] * factor.inner * layout.item_bytes, factor.length)

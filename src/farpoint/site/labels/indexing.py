@@ -31,7 +31,8 @@ class Indexing:
     @classmethod
     def of(cls, call: Call, result_shape: Shape | None) -> "Indexing":
         base_shape = call["self"].shape
-        indices, covered, axis = {}, [], 0
+        covered: list[int] = []
+        indices, axis = {}, 0
         for index in _index_list(call):
             width = len(index.shape) if index is not None and is_mask(index) else 1
             if index is not None:

@@ -55,6 +55,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
 
     tiling: Tiling | None = None
     """Where the records lie."""
+    peers: Tiling | None = None
+    """Where they lie a second time, if each element belongs to a pair of records."""
     even: tuple[Tiling, ...] = ()
     """Tilings whose rows are equal, or equally random, so they favour no record."""
     zero: bool = False
@@ -81,6 +83,9 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     owing: bool = False
     """Records, or their aggregate, computed with weights that a short batch left partial. Such an
     aggregate makes those weights an aggregate again when it updates them."""
+    lap: int = 0
+    """0 or 1. A short batch takes the other lap than the debt that its weights last repaid, so
+    that the aggregate which repaid that debt cannot repay this one too."""
 
     @property
     def min_records(self) -> int:

@@ -11,6 +11,7 @@ from farpoint.site.labels.view import View, derived
 
 _STATISTICS = ("running_mean", "running_var")
 _NO_REDUCTION = 0
+_PADDING_MASK = 1
 _WORKSPACE = "the workspace of mkldnn_rnn_layer is of use to its backward pass only"
 
 
@@ -40,7 +41,11 @@ def batch_norm(call: Call) -> Results:
     statistic = flow(call, [(weighted, axes)], channel, source.shape[1:2])
     for name in call.tensors().keys() & _STATISTICS:
         update = dataclasses.replace(call, family="running_statistics", target=call[name])
-        terms = [(call[name], channel), (statistic, channel)]
+        running = call[name]
+        if running.form.modelled and running.form.weights and statistic.kind is Kind.AGGREGATE:
+            # A full batch covers what a short one left, as it does in the weights.
+            running = running.but(form=derived(Kind.AGGREGATE, [running]), rows=None)
+        terms = [(running, channel), (statistic, channel)]
         call.updates[name] = flow(update, terms, channel, statistic.shape)
     reserve = _unused_statistics(call, [statistic])[2:]
     return [flow(call, operands, axes, call.shape, LAYER), statistic, statistic, *reserve]
@@ -80,12 +85,23 @@ def attention(call: Call) -> Results:
     return each(call, operands, ["n"])
 
 
+def fused_attention(call: Call) -> Results:
+    """The fast paths of `nn.MultiheadAttention` and `nn.TransformerEncoderLayer` in evaluation."""
+    batched = {"src", "query", "key", "value"}
+    if call["mask"] is not None and (
+        call["mask_type"] == _PADDING_MASK or len(call["mask"].shape) > 2
+    ):
+        batched.add("mask")
+    operands = [(view, "n" if name in batched else "") for name, view in call.tensors().items()]
+    return each(call, operands, ["n"], LAYER)
+
+
 def _batch_second_last(view: View) -> Axes:
     return [None] * (len(view.shape) - 2) + ["n"]
 
 
 def lstm(call: Call) -> Results:
-    """The workspace is opaque, so it is sealed, but it remembers its records for `lstm_backward`."""
+    """The workspace is opaque, so it is sealed, but it keeps its rows for `lstm_backward`."""
     operands = [
         (view, () if name.startswith("weight") else _batch_second_last(view))
         for name, view in call.tensors().items()

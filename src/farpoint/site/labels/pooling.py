@@ -83,9 +83,10 @@ def combine(call: Call, views: Sequence[View], shape: Shape, layer: bool) -> Vie
             noisy=any(view.form.noisy for view in views),
         )
         return View(form, shape)
-    if any(_repays(call, aggregate, partials) for aggregate in aggregates):
+    if not layer and any(_repays(call, aggregate, partials) for aggregate in aggregates):
         return View(derived(Kind.AGGREGATE, views, owing=True, weights=True), shape)
-    if updates and all(view.form.modelled for view in partials) and not _is_forward(call, views):
+    modelled = all(view.form.modelled for view in partials)
+    if updates and modelled and not _is_forward(call, views, shape):
         return _pool(call, views, shape, weights)
     return _narrowest(call, views, shape, layer)
 
@@ -95,34 +96,36 @@ def _updates_state(call: Call, views: Sequence[View], shape: Shape) -> bool:
     bases = [
         view
         for view in views
-        if view.kind is not Kind.PARTIAL and not view.form.pooled and _spans(view, shape)
+        if view.kind is not Kind.PARTIAL and _spans(view, shape)
+        if not (view.form.pooled or view.form.owing)
+    ]
+    batch = [
+        view.form for view in views if view.form.pooled or view.form.owing or view.form.modelled
     ]
     if call.target is not None:
-        return call.target in bases and any(v.form.pooled or v.form.modelled for v in views)
-    reduced = any(v.form.pooled or (v.form.modelled and v.form.support > 1) for v in views)
+        return call.target in bases and bool(batch)
+    reduced = any(form.kind is Kind.AGGREGATE or form.support > 1 for form in batch)
     return reduced and any(not view.form.zero for view in bases)
 
 
 def _repays(call: Call, aggregate: View, partials: Sequence[View]) -> bool:
     """Whether a full batch's update covers what an earlier short batch left in these partials."""
-    if not aggregate.form.owing or aggregate is call.target:
-        return False
-    return all(
+    form = aggregate.form
+    return form.owing and all(
         view.form.modelled
+        and view.form.lap == form.lap
         and (
-            view.form.weights
-            or view is call.target
-            or (view.form.support > 1 and not aggregate.form.weights)
+            view.form.weights or not form.weights or (call.target is view and view.form.support > 1)
         )
         for view in partials
     )
 
 
-def _is_forward(call: Call, views: Sequence[View]) -> bool:
-    """Whether weights are added to one record's activations, and not a gradient to weights."""
+def _is_forward(call: Call, views: Sequence[View], shape: Shape) -> bool:
+    """Whether weights are added to a record's activations or a loss, not a gradient to weights."""
     return any(view.form.weights for view in views) and any(
         view.kind is Kind.PARTIAL
-        and view.form.support <= 1
+        and (view.form.support <= 1 or not shape)
         and not view.form.weights
         and (call.target is None or call.target is view)
         for view in views

@@ -73,7 +73,7 @@ class Rule:
         created = step.run(self._kernel.signature.results or ())
         outputs = [step.storages[index].value for index in self._kernel.written] + created
         self._memo.add(key, step.trace.compile(outputs))
-        return [_label(value) for value in outputs]
+        return [value.label() for value in outputs]
 
     def shape_label(
         self,
@@ -138,7 +138,7 @@ class Rule:
             [view] = arithmetic.without_rule(call)
             assert view is not None
             return [_whole(view)] * (len(self._kernel.written) + 1)
-        return [_label(value) for value in step.run(layouts)]
+        return [value.label() for value in step.run(layouts)]
 
     def _narrowed(
         self, labels: Sequence[Label], offsets: Sequence[int], sizes: Sequence[int]
@@ -147,7 +147,12 @@ class Rule:
         narrow = None
         for index, (label, layout) in enumerate(zip(labels, self._kernel.operands, strict=True)):
             tiling, held = label.form.tiling, label.rows
-            if tiling is None or held is None or type(held.entries) is not range:
+            if (
+                tiling is None
+                or label.form.peers
+                or held is None
+                or type(held.entries) is not range
+            ):
                 continue
             period = tiling.period_bytes
             first, offset = divmod(offsets[index], period)
@@ -180,12 +185,8 @@ def _aliases(tensors: Sequence[Tensor]) -> tuple[int, ...]:
     )
 
 
-def _label(value: Value) -> Label:
-    return Label(interned(value.form), value.rows and value.rows.value)
-
-
 def _whole(view: View) -> Label:
-    return _label(Value(view.form, view.rows))
+    return Value(view.form, view.rows).label()
 
 
 class BlockRule:
@@ -224,4 +225,4 @@ class BlockRule:
                 slots[slot] = Storage(value, layout.span_bytes)
         outputs = [slots[slot].value for slot in (*block.written, *block.outputs)]
         self._memo.add(key, trace.compile(outputs))
-        return [_label(value) for value in outputs]
+        return [value.label() for value in outputs]

@@ -103,7 +103,7 @@ class Step:
         if not targets and call.name.endswith("_") and len(written.get("self", ())) == 1:
             targets, call.target = written["self"], call.arguments["self"]
         layouts = [self.kernel.operands[index] for index in targets] or returned
-        call.shapes = [layout and layout.shape for layout in layouts]
+        call.shapes = [layout.shape if layout else None for layout in layouts]
         others = {name: found for name, found in written.items() if found[0] not in targets}
         results = _results(call)
         for name, indices in others.items():
@@ -133,6 +133,8 @@ class Step:
 def _results(call: Call) -> list[View]:
     """One view for each of the call's shapes, whatever its rule does."""
     try:
+        if call.family not in table.TAKES_PAIRS and any(v.peers for v in call.tensors().values()):
+            raise NoRule
         results = table.RULES.get(call.family, arithmetic.without_rule)(call)
     except _MISFITS:
         results = []

@@ -73,6 +73,7 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     (_both_ways("native_layer_norm"), layers.layer_norm),
     (_both_ways("native_group_norm"), layers.group_norm),
     (_both_ways("_scaled_dot_product_flash_attention_for_cpu"), layers.attention),
+    ("_native_multi_head_attention _transformer_encoder_layer_fwd", layers.fused_attention),
     ("embedding embedding_dense_backward", layers.embedding),
     ("mkldnn_rnn_layer", layers.lstm),
     ("mkldnn_rnn_layer_backward", layers.lstm_backward),
@@ -112,5 +113,14 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("_fused_adam _fused_adamw _fused_adagrad _fused_sgd", arithmetic.fused_update),
 ]
 
+_GENERAL = (
+    *(arithmetic.elementwise, arithmetic.overwrite, arithmetic.zeros, arithmetic.constant),
+    *(arithmetic.reduction, arithmetic.norm, arithmetic.scan, layers.pointwise_loss),
+)
+
 RULES: dict[str, RuleFunction] = {name: rule for names, rule in _TABLE for name in names.split()}
+TAKES_PAIRS = frozenset(
+    {name for name, rule in RULES.items() if rule in _GENERAL} | {"mm", "addmm", "mv", "addmv"}
+)
+"""The only families whose operands may have two record axes, as a matrix of risk sets has."""
 READS_VALUES = frozenset(name for names, _ in _READING for name in names.split())

@@ -36,6 +36,10 @@ class Value(NamedTuple):
     form: Form
     rows: Ref | None = None
 
+    def label(self) -> Label:
+        """As it is in the call that is being traced."""
+        return Label(interned(self.form), self.rows.value if self.rows else None)
+
 
 class Trace:
     def __init__(self) -> None:
@@ -45,7 +49,7 @@ class Trace:
         self._checked: set[Ref] = set()
 
     def label(self, index: int, label: Label) -> Value:
-        return Value(label.form, label.rows and Ref(f"labels[{index}].rows", label.rows))
+        return Value(label.form, Ref(f"labels[{index}].rows", label.rows) if label.rows else None)
 
     def scalar(self, index: int, value: object) -> Ref:
         return Ref(f"scalars[{index}]", value)

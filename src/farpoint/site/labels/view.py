@@ -8,7 +8,7 @@ from typing import Any
 
 from farpoint.site.labels import geometry, rows
 from farpoint.site.labels.geometry import Factor
-from farpoint.site.labels.label import UNLIMITED, Form, Kind
+from farpoint.site.labels.label import UNLIMITED, ZEROS, Form, Kind
 from farpoint.site.labels.trace import Ref, Trace, Value
 from farpoint.wire.layout import Layout
 
@@ -20,11 +20,12 @@ Shape = tuple[int, ...]
 @dataclass(frozen=True, slots=True, eq=False)
 class View:
     form: Form
-    """Without `tiling` and `even`, for which the fields below stand."""
+    """Without `tiling`, `peers` and `even`, for which the fields below stand."""
     shape: Shape
     rows: Ref | None = None
     factor: Factor | None = None
     """Where the records lie, if the kind is records."""
+    peers: Factor | None = None
     even: tuple[Factor, ...] = ()
     dtype: str = ""
     tensor: Ref | None = None
@@ -37,6 +38,10 @@ class View:
     @property
     def elements_per_row(self) -> int:
         return math.prod(self.shape) // (self.factor.length if self.factor else 1)
+
+    @property
+    def factors(self) -> list[Factor]:
+        return [factor for factor in (self.factor, self.peers) if factor]
 
     def is_even_along(self, factor: Factor) -> bool:
         return self.form.zero or any(factor.within(even) for even in self.even)
@@ -52,11 +57,15 @@ class View:
         form = self.form.but(
             kind=Kind.PARTIAL, cause=cause, blanks=False, shuffled=False, positions=False
         )
-        return self.but(form=form, factor=None)
+        return self.but(form=form, factor=None, peers=None)
 
 
 def whole_axes(shape: Shape) -> tuple[Factor, ...]:
     return tuple(Factor(axis, 1, size) for axis, size in enumerate(shape) if size > 1)
+
+
+def axisless(form: Form) -> Form:
+    return form.but(tiling=None, peers=None, even=())
 
 
 def derived(kind: Kind, views: Iterable[View], **fields: Any) -> Form:
@@ -64,7 +73,17 @@ def derived(kind: Kind, views: Iterable[View], **fields: Any) -> Form:
     forms = [view.form for view in views]
     sources = frozenset().union(*(form.sources for form in forms))
     least = min([fields.pop("least", UNLIMITED), *(form.least for form in forms)])
-    return Form(kind, sources, least, **fields)
+    lap = 0
+    if kind in (Kind.RECORDS, Kind.PARTIAL):
+        lap = max((_next_lap(form) for form in forms), default=0)
+    elif fields.get("owing"):
+        lap = max(form.lap for form in forms if form.owing)
+    return Form(kind, sources, least, lap=lap, **fields)
+
+
+def _next_lap(form: Form) -> int:
+    has_repaid = form.kind is Kind.AGGREGATE and form.owing and form.weights
+    return 1 - form.lap if has_repaid else form.lap
 
 
 def sealed(views: Iterable[View], shape: Shape, cause: str) -> View:
@@ -92,19 +111,23 @@ def read(
 ) -> View:
     """The view that the operation `name` has of a storage."""
     form = value.form
-    view = View(form.but(tiling=None, even=()), layout.shape, value.rows, dtype=layout.dtype)
+    view = View(axisless(form), layout.shape, value.rows, dtype=layout.dtype)
     if form.kind is Kind.SEALED:
         return view
     if layout.elements == 0:
-        return View(Form(Kind.OPEN, zero=True), layout.shape, dtype=layout.dtype)
+        return View(ZEROS, layout.shape, dtype=layout.dtype)
+    even = [factor for factor in whole_axes(layout.shape) if layout.stride[factor.axis] == 0]
+    for tiling in form.even:
+        place = geometry.locate(layout, offset_bytes, tiling)
+        even.extend(place.factors if place else ())
+    view = view.but(even=tuple(even))
     row_bytes, period_bytes = size_bytes, size_bytes
-    if form.tiling is None:
-        even = [factor for factor in whole_axes(layout.shape) if layout.stride[factor.axis] == 0]
-        for tiling in form.even:
-            place = geometry.locate(layout, offset_bytes, tiling)
-            even.extend(place.factors if place else ())
-        view = view.but(even=tuple(even))
-    else:
+    if form.tiling and form.peers:
+        first, second = (geometry.span(layout, offset_bytes, t) for t in (form.tiling, form.peers))
+        if first is None or second is None or first == second:
+            return sealed([view], view.shape, f"{name} was given a part of all pairs of records")
+        return view.but(factor=first, peers=second)
+    if form.tiling:
         row_bytes, period_bytes = size_bytes // form.tiling.count, form.tiling.period_bytes
         place = geometry.locate(layout, offset_bytes, form.tiling)
         view = _read_records(trace, view, place, form.tiling.count, name)

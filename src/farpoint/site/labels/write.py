@@ -8,7 +8,7 @@ from farpoint.site.labels.flow import flow
 from farpoint.site.labels.geometry import Factor, Placement
 from farpoint.site.labels.label import ZEROS, Form, Kind, Tiling
 from farpoint.site.labels.trace import Trace, Value
-from farpoint.site.labels.view import View, derived, sealed
+from farpoint.site.labels.view import View, axisless, derived, sealed
 from farpoint.wire.layout import Layout
 
 BUFFER_ROWS_MAX = 1 << 16
@@ -30,11 +30,7 @@ class Destination:
         return geometry.locate(self.layout, self.offset_bytes, tiling)
 
     def spans(self, tiling: Tiling) -> Factor | None:
-        """The factor along which the view crosses every row once, if there is one."""
-        place = self.locate(tiling)
-        if place and len(place.factors) == 1 and place.factors[0].length == tiling.count:
-            return place.factors[0]
-        return None
+        return geometry.span(self.layout, self.offset_bytes, tiling)
 
 
 def write(trace: Trace, name: str, to: Destination, new: View) -> Value:
@@ -43,13 +39,16 @@ def write(trace: Trace, name: str, to: Destination, new: View) -> Value:
     if layout.elements == 0:
         return to.old
     if geometry.fills(layout, to.offset_bytes, to.size_bytes):
-        tiling = geometry.tiling_of(layout, new.factor) if new.factor else None
-        even = geometry.merged([geometry.tiling_of(layout, factor) for factor in new.even])
-        return Value(new.form.but(tiling=tiling, even=() if new.form.zero else even), new.rows)
+        tiling, peers = (
+            geometry.tiling_of(layout, f) if f else None for f in (new.factor, new.peers)
+        )
+        level = () if new.factor or new.form.zero else new.even
+        even = geometry.merged([geometry.tiling_of(layout, factor) for factor in level])
+        return Value(new.form.but(tiling=tiling, peers=peers, even=even), new.rows)
     call = Call(trace, name, "cat", {}, [])
-    old = View(to.old.form.but(tiling=None, even=()), (), to.old.rows)
-    if Kind.SEALED in (old.kind, new.kind):
-        return Value(sealed([old, new], (), "").form)
+    old = View(axisless(to.old.form), (), to.old.rows)
+    if Kind.SEALED in (old.kind, new.kind) or new.peers or to.old.form.peers:
+        return Value(sealed([old, new], (), f"{name} writes a part of all pairs of records").form)
     if old.kind is Kind.RECORDS or new.factor or (old.form.zero and new.kind is Kind.PARTIAL):
         if (value := _write_records(call, to, old, new)) is not None:
             return value

@@ -1,0 +1,139 @@
+"""What ordinary training produces may leave under an aggregates grant."""
+
+import pytest
+import torch
+from torch import nn
+
+from farpoint.errors import ReleaseRefused
+from tests.gate.families import FAMILIES, classifying, mlp_of
+
+SKIPPED_OPTIMIZERS = ("Optimizer", "SparseAdam", "LBFGS", "Muon")
+OPTIMIZERS = {
+    name: kind
+    for name, kind in vars(torch.optim).items()
+    if isinstance(kind, type) and name not in SKIPPED_OPTIMIZERS
+}
+SETTINGS = [(name, {}) for name in OPTIMIZERS] + [(name, {"foreach": True}) for name in OPTIMIZERS]
+SETTINGS += [
+    ("SGD", {"momentum": 0.9, "nesterov": True, "weight_decay": 0.1}),
+    ("Adam", {"amsgrad": True, "weight_decay": 0.1}),
+    ("RMSprop", {"centered": True, "momentum": 0.9}),
+]
+# These two read a norm of the weights at every step, which a short batch does not allow.
+SHORT_SETTINGS = [setting for setting in SETTINGS if setting[0] != "Adafactor"]
+ORDER = torch.randperm(96, generator=torch.Generator().manual_seed(1))
+
+
+def rows(start, count):
+    return ORDER[start : start + count]
+
+
+def step(optimizer, loss_of, batch):
+    optimizer.zero_grad()
+    loss = loss_of(batch)
+    loss.backward()
+    nn.utils.clip_grad_norm_(optimizer.param_groups[0]["params"], 1.0)
+    optimizer.step()
+    return loss
+
+
+def fetch_state(ward, model):
+    return {name: ward.fetch(tensor) for name, tensor in model.state_dict().items()}
+
+
+@pytest.mark.parametrize("name", FAMILIES)
+def test_losses_gradients_and_weights_leave(ward, name):
+    model, loss_of = FAMILIES[name](ward)
+    before = {name: tensor.clone() for name, tensor in fetch_state(ward, model).items()}
+    optimizer = torch.optim.AdamW(model.parameters())
+    for batch in (rows(0, 12), slice(24, 36)):
+        assert ward.fetch(step(optimizer, loss_of, batch)).isfinite()
+    for parameter in model.parameters():
+        assert parameter.grad is None or ward.fetch(parameter.grad).isfinite().all()
+    after = fetch_state(ward, model)
+    assert any(not torch.equal(before[name], after[name]) for name in before)
+    with torch.no_grad():
+        model.eval()
+        assert ward.fetch(loss_of(rows(40, 12))).isfinite()
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("name", FAMILIES)
+def test_tiny_batches_leave_once_enough_have_been_trained_on(ward, name, size):
+    model, loss_of = FAMILIES[name](ward)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.001)
+    for start in range(0, 12, size):
+        if start == 8:
+            with pytest.raises(ReleaseRefused):
+                fetch_state(ward, model)
+        loss = step(optimizer, loss_of, rows(start, size))
+    assert fetch_state(ward, model)
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(loss)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_accumulated_gradients_and_losses_leave(ward, size):
+    model, loss_of = FAMILIES["cnn_2d"](ward)
+    losses, total = [], 0
+    for start in range(0, 12, size):
+        losses.append(loss_of(rows(start, size)) / 12)
+        losses[-1].backward()
+        total = total + losses[-1].detach()
+    assert ward.fetch(total) == pytest.approx(ward.fetch(torch.stack(losses).sum()).item())
+    assert all(ward.fetch(parameter.grad).isfinite().all() for parameter in model.parameters())
+
+
+def optimized(ward, name, options):
+    model, loss_of = classifying(ward, "x", mlp_of(nn.Tanh()))
+    return model, loss_of, OPTIMIZERS[name](model.parameters(), **options)
+
+
+@pytest.mark.parametrize(("name", "options"), SETTINGS, ids=str)
+def test_every_optimizer(ward, name, options):
+    model, loss_of, optimizer = optimized(ward, name, options)
+    for start in (0, 16, 32):
+        step(optimizer, loss_of, rows(start, 16))
+    assert fetch_state(ward, model)
+
+
+@pytest.mark.parametrize(("name", "options"), SHORT_SETTINGS, ids=str)
+def test_a_short_batch_holds_the_weights_back_until_the_next_full_one(ward, name, options):
+    model, loss_of, optimizer = optimized(ward, name, options)
+    step(optimizer, loss_of, rows(0, 16))
+    for start, short in ((16, 3), (40, 1), (60, 3)):
+        step(optimizer, loss_of, rows(start, short))
+        with pytest.raises(ReleaseRefused):
+            fetch_state(ward, model)
+        ward.fetch(step(optimizer, loss_of, rows(start + 3, 16)))
+        assert fetch_state(ward, model)
+
+
+@pytest.mark.parametrize(("name", "options"), SHORT_SETTINGS, ids=str)
+def test_every_optimizer_adds_up_single_records(ward, name, options):
+    model, loss_of, optimizer = optimized(ward, name, options)
+    for start in range(13):
+        step(optimizer, loss_of, rows(start, 1))
+        if start == 8:
+            with pytest.raises(ReleaseRefused):
+                fetch_state(ward, model)
+    assert fetch_state(ward, model)
+
+
+@pytest.mark.parametrize("norm", [nn.BatchNorm1d, nn.InstanceNorm1d])
+def test_norm_statistics_recover_from_a_short_batch(ward, norm):
+    layers = norm(6, affine=True, track_running_stats=True), nn.Flatten(), nn.Linear(48, 4)
+    model, loss_of = classifying(ward, "series", nn.Sequential(*layers))
+    optimizer = torch.optim.Adam(model.parameters())
+    step(optimizer, loss_of, rows(0, 3))
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(model[0].running_mean)
+    step(optimizer, loss_of, rows(3, 16))
+    assert fetch_state(ward, model)
+
+
+def test_a_loss_over_the_records_that_a_mask_selects(ward):
+    model = ward.put(mlp_of(nn.Tanh()))
+    scores, y = model(ward.data["x"][:48]), ward.data["y"][:48]
+    nn.functional.cross_entropy(scores[y > 0], y[y > 0]).backward()
+    assert ward.fetch(model[0].weight.grad).isfinite().all()
