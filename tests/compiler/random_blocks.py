@@ -11,6 +11,7 @@ aten = torch.ops.aten
 
 SMALL_SHAPES = ((), (1,), (7,), (33,), (5, 4), (4, 5), (32, 32), (32, 4), (17, 64), (1, 32))
 LARGE_SHAPES = ((), (2049,), (70, 96), (96, 70), (300, 256), (76_800,))
+ONE_THREAD_ELEMENTS_MAX = 32_768
 SPECIAL = (0.0, -0.0, 1.0, float("inf"), -float("inf"), 1e-40, -1e-45, 3e38)
 SCALARS = (0.1, -0.7, 0.5, 2.5, 0.0, -0.0, 1.0, 1e-8, 1e-42, 0, 1, -1, 3)
 RARE_SCALARS = (float("nan"), float("inf"), 1e39, 2**60 + 2**36 + 1)
@@ -54,6 +55,8 @@ class Program:
         room = len(flat) - count
         start = min(room, pick.choice((0, 0, count, 1, 16, count // 2, pick.randrange(40))))
         kind = pick.random()
+        if kind < 0.1 and self.elements > ONE_THREAD_ELEMENTS_MAX:
+            flat = flat.clone()  # PyTorch lets a write overlap such a view, and its threads race.
         if kind < 0.05 and 2 * count <= len(flat):
             return flat[: 2 * count : 2].view(shape)
         if kind < 0.1:

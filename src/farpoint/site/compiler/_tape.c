@@ -114,6 +114,8 @@ static int map_tile(const Machine *machine, const Instruction *in, int64_t first
     const float *c = (float *)place(machine, in, 3) + first;
     const float s = *(float *)place(machine, in, 4);
     if (!(fabsf(s) < SCALAR_MAX) || (in->map.b_is_scalar && !(fabsf(*b) < SCALAR_MAX))) return 0;
+    /* There PyTorch's vector loop and its tail give zeros of opposite signs. */
+    if (in->opcode == OP_lerp && s == 1) return 0;
     const int in_place = out == a || out == b || out == c;
     if (map(in, count, in_place ? aside : out, a, b, c, s) && !machine->keeps_nan) return 0;
     if (in_place) memcpy(out, aside, count * sizeof(float));

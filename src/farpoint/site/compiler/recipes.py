@@ -33,6 +33,7 @@ _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | None]] = {
     "addcmul": ("addcmul", ("self", "tensor1", "tensor2"), "value"),
     "addcdiv": ("addcdiv", ("self", "tensor1", "tensor2"), "value"),
 }
+_ARITHMETIC = ("add", "sub", "rsub", "mul", "div")
 _VML_ROUTINES = {
     "cos": "vmsCos",
     "erf": "vmsErf",
@@ -149,7 +150,10 @@ def _elementwise(call: _Call) -> Recipe | None:
     s = call.source(call.arguments[scalar_name] if scalar_name else 0)
     if not (is_full(a) and is_full(c)) or s.layout is not None:
         return None
-    if not (is_full(b) or b.layout is None or _is_one_element(b.layout, call.destination)):
+    rounds_once = opcode in _ARITHMETIC and call.arguments.get("alpha", 1) == 1
+    is_number = b.layout is None or _is_one_element(b.layout, call.destination)
+    # A compiler may lift a product of numbers out of a loop, and so round it apart from the rest.
+    if not (is_full(b) or (is_number and rounds_once)):
         return None
     elements = call.destination.elements
     places = (call.to, a.place, b.place, c.place, s.place)
@@ -269,7 +273,8 @@ def _product(call: _Call) -> Sequence[Instruction]:
     left_order, right_order = _blas_order(left.layout), _blas_order(right.layout)
     if not (left_order and right_order and routine("sgemm_") and _is_contiguous(result)):
         return ()
-    if rows * inner * columns > PRODUCT_MULTIPLICATIONS_MAX:
+    # With a side of 1 the strides are ambiguous, and PyTorch's choice changes the order of sums.
+    if min(rows, inner, columns) == 1 or rows * inner * columns > PRODUCT_MULTIPLICATIONS_MAX:
         return ()
     if max(left.layout.span_bytes, right.layout.span_bytes) > SMALL_BYTES_MAX:
         return ()
