@@ -15,8 +15,8 @@ from farpoint.cluster.emulator.pacing import CLOCK_BYTES_PER_SITE
 from farpoint.cluster.processes import Lifeline, ProcessGroup
 from farpoint.errors import SetupError
 
-# Fewer, busier processes cost less in all, but at 20 sites each they fall behind at full load.
-SITES_PER_PROCESS = 10
+# Fewer, busier processes cost a little less in all, but their worst delays grow to milliseconds.
+SITES_PER_PROCESS = 8
 
 
 class _Shard:
