@@ -17,9 +17,11 @@ from farpoint.errors import (
 )
 
 if TYPE_CHECKING:
+    from farpoint.client.plans import plan
     from farpoint.client.session import Session, connect, fetch, share
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
+    from farpoint.training import average, replicate
 
 __all__ = [
     "AccessDenied",
@@ -35,8 +37,11 @@ __all__ = [
     "SetupError",
     "Site",
     "SiteUnreachable",
+    "average",
     "connect",
     "fetch",
+    "plan",
+    "replicate",
     "share",
 ]
 

@@ -1,0 +1,1 @@
+"""The whole consortium at once: `python -m benchmarks.consortium --help`."""

@@ -1,0 +1,53 @@
+"""Starts researchers' processes, and gathers and checks their records."""
+
+import multiprocessing
+import os
+import random
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.consortium import worker
+from benchmarks.consortium.load import Researcher
+
+STAMPEDE_S = 5.0
+"""All researchers connect within this time."""
+
+_processes = multiprocessing.get_context("forkserver")
+_processes.set_forkserver_preload(["benchmarks.consortium.preloaded"])
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+
+def warm_up() -> None:
+    """Start the fork server, whose imports take seconds."""
+    process = _processes.Process(target=int)
+    process.start()
+    process.join()
+
+
+def start(
+    researcher: Researcher, profile: Path, start_at: float, stop_at: float, folder: Path
+) -> BaseProcess:
+    start_at += random.Random(researcher.seed).uniform(0, STAMPEDE_S)
+    out = folder / f"{researcher.name}-{researcher.seed}.json"
+    arguments = (researcher, profile, start_at, stop_at, out)
+    process = _processes.Process(target=worker.run, args=arguments, daemon=True)
+    process.start()
+    return process
+
+
+def records_in(folder: Path) -> list[worker.Record]:
+    paths = sorted(folder.rglob("r*.json"))
+    return [msgspec.json.decode(path.read_bytes(), type=worker.Record) for path in paths]
+
+
+def check_sample(records: list[worker.Record], count: int, seed: int) -> None:
+    finished = [record for record in records if record.weights_digest]
+    sample = random.Random(seed).sample(finished, min(count, len(finished)))
+    if not sample:
+        return
+    with _processes.Pool(min(len(sample), os.cpu_count() or 1)) as pool:
+        if not all(pool.map(worker.equals_one_machine, sample)):
+            raise SystemExit("WRONG: a researcher's weights differ from one machine's")
+    print(f"{len(sample)} researchers' weights are bit-equal to one machine's")

@@ -1,0 +1,159 @@
+"""One researcher: `python -m benchmarks.researcher --help`. Every answer is checked."""
+
+import itertools
+import statistics
+import time
+
+import torch
+import typer
+
+import farpoint as fp
+from benchmarks import harness
+from farpoint import reference
+
+WARM_UP = 8
+MB = 1e6
+app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
+
+
+@app.command()
+def averaging(rtt_ms: float = 40, steps: int = 400, plan: bool = True, seed: int = 0) -> None:
+    """The reference step on four sites, averaging gradients at every step."""
+    inputs = harness.schedule(steps, seed)
+    expected = reference.Federation.on_one_machine(range(4), seed)
+    plain = harness.timed(expected.shared_step, inputs, WARM_UP)
+    with harness.cluster_with_scans(4, rtt_ms) as cluster, cluster.connect() as session:
+        sites = list(session.sites.values())
+        federation = harness.federation_at(sites, seed)
+        step = fp.plan(federation.shared_step) if plan else federation.shared_step
+        completions: list[float] = []
+
+        def marked(rows: torch.Tensor) -> None:
+            step(rows)
+            session.mark().add_done_callback(lambda _: completions.append(time.perf_counter()))
+
+        timing = harness.timed(marked, inputs, WARM_UP, session.synchronize, cluster)
+        harness.check_equal(federation.weights(), expected.weights())
+        gaps = [b - a for a, b in itertools.pairwise(completions[WARM_UP:])]
+        slowest = statistics.quantiles(gaps, n=100)[-1] / statistics.median(gaps)
+        print(f"round trip {harness.round_trip_ms(sites[0]):.1f} ms; bit-equal")
+        print(f"99th percentile step {slowest:.2f} x the median\n{timing.against(plain)}")
+
+
+@app.command()
+def replay(rtt_ms: float = 40, steps: int = 3000, adamw: bool = False, seed: int = 0) -> None:
+    """One site's share of the reference step as a plan, on one core."""
+
+    def trainer(federation: reference.Federation, wrap):
+        if not adamw:
+            return wrap(federation.local_step)
+        (model,), (data,) = federation.models, federation.datasets
+        optimizer = torch.optim.AdamW(model.parameters())
+        scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, steps)
+
+        @wrap
+        def step(rows):
+            optimizer.zero_grad()
+            logits = model(data["scans"][rows])
+            loss = torch.nn.functional.cross_entropy(logits, data["labels"][rows])
+            loss.backward()
+            optimizer.step()
+            return loss.detach()
+
+        return lambda rows: (step(rows), scheduler.step())
+
+    inputs = harness.schedule(steps, seed)
+    expected = reference.Federation.on_one_machine([0], seed)
+    plain = harness.timed(trainer(expected, lambda step: step), inputs, WARM_UP)
+    with harness.cluster_with_scans(1, rtt_ms) as cluster, cluster.connect() as session:
+        sites = list(session.sites.values())
+        federation = harness.federation_at(sites, seed)
+        step = trainer(federation, fp.plan)
+        timing = harness.timed(step, inputs, WARM_UP, session.synchronize, cluster)
+        harness.check_equal(federation.weights(), expected.weights())
+        print(f"round trip {harness.round_trip_ms(sites[0]):.1f} ms; bit-equal")
+        print(timing.against(plain))
+
+
+def large_step(state: torch.Tensor) -> None:
+    """1,500 elementwise intermediates of the state's size."""
+    value = state
+    for _ in range(500):
+        value = torch.tanh(value * 1.01) + state
+    state.copy_(value).mul_(0.5)
+
+
+@app.command()
+def large(
+    rtt_ms: float = 40, steps: int = 16, threads: int = 1, plan: bool = True, seed: int = 0
+) -> None:
+    """1,500 intermediates of 4 MB a step: speed, and the site's memory."""
+    torch.set_num_threads(threads)
+    start = torch.randn(1024, 1024, generator=torch.Generator().manual_seed(seed))
+    expected = start.clone()
+    plain = harness.timed(large_step, [expected] * steps, 4)
+    with fp.LocalCluster(1, rtt_ms) as cluster, cluster.connect(threads=threads) as session:
+        (site,) = session.sites.values()
+        large_step(torch.zeros(4, device=site.device))
+        session.synchronize()
+        idle = cluster.resident_bytes(site.name)
+        state = start.to(site.device)
+        step = fp.plan(large_step) if plan else large_step
+        with harness.peak_of(lambda: cluster.resident_bytes(site.name)) as peak:
+            timing = harness.timed(step, [state] * steps, 4, session.synchronize, cluster)
+        harness.check_equal([state], [expected])
+        print(f"round trip {harness.round_trip_ms(site):.1f} ms; bit-equal")
+        live_mb = 4 * start.nbytes / MB
+        print(f"site's peak {(peak() - idle) / MB:.0f} MB over idle; plain holds {live_mb:.0f} MB")
+        print(timing.against(plain))
+
+
+@app.command()
+def memory(rtt_ms: float = 40, steps: int = 5000, seed: int = 0) -> None:
+    """A site's memory over a long run of the reference step, averaging at every step."""
+    inputs = harness.schedule(steps, seed)
+    expected = reference.Federation.on_one_machine(range(4), seed)
+    with harness.cluster_with_scans(4, rtt_ms) as cluster, cluster.connect() as session:
+        sites = list(session.sites.values())
+        federation = harness.federation_at(sites, seed)
+        step = fp.plan(federation.shared_step)
+        for number, rows in enumerate(inputs, 1):
+            step(rows)
+            expected.shared_step(rows)
+            if number % (steps // 5) == 0:
+                session.synchronize()
+                held, resident = cluster.stats("site-00"), cluster.resident_bytes("site-00")
+                print(f"step {number}: {held}, resident {resident / MB:.1f} MB")
+        harness.check_equal(federation.weights(), expected.weights())
+        print("bit-equal")
+
+
+@app.command()
+def start(rtt_ms: float = 80, seed: int = 0) -> None:
+    """Seconds from `connect` to the completion of the first replayed step."""
+    # Creating an optimizer makes PyTorch do its lazy imports, which are not timed.
+    torch.optim.SGD(reference.Classifier().parameters())
+    plan, connect = fp.plan, fp.connect
+    batches = iter(reference.shuffled_batches(seed))
+    expected = reference.Federation.on_one_machine(range(4), seed)
+    with harness.cluster_with_scans(4, rtt_ms) as cluster:
+        profile = cluster.profile()
+        began = time.perf_counter()
+        with connect(profile) as session:
+            federation = harness.federation_at(list(session.sites.values()), seed)
+            step, done = plan(federation.shared_step), []
+            while not step.replays:
+                done.append(next(batches))
+                step(done[-1])
+            session.synchronize()
+            elapsed = time.perf_counter() - began
+            for rows in done:
+                expected.shared_step(rows)
+            harness.check_equal(federation.weights(), expected.weights())
+            print(f"round trip {harness.round_trip_ms(session.sites['site-00']):.1f} ms; bit-equal")
+    print(f"first replay, which is step {len(done)}, complete after {elapsed:.2f} s")
+
+
+if __name__ == "__main__":
+    torch.set_num_threads(1)
+    app()
