@@ -5,6 +5,7 @@ before anything reads it, so nothing that an earlier run left there can be seen.
 is PyTorch's own allocation, dropped at its last use.
 """
 
+import threading
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -100,18 +101,30 @@ def _is_overwritable(step: Step, slot: int) -> bool:
 
 class Arena:
     def __init__(self) -> None:
-        self.release()
+        self.lock = threading.Lock()
+        """Held during a run, whose raw addresses must not outlive the memory."""
+        self._drop()
 
     def release(self) -> None:
+        """Any thread may ask. It does nothing during a run."""
+        if self.lock.acquire(blocking=False):
+            try:
+                self._drop()
+            finally:
+                self.lock.release()
+
+    def _drop(self) -> None:
         self._storage = torch.UntypedStorage(0)
         self._views: dict[tuple[int, int, Layout, int], torch.Tensor] = {}
-        self._size_bytes = self.address = 0
+        self._size_bytes = self._address = 0
 
-    def reserve(self, size_bytes: int) -> None:
+    def reserve(self, size_bytes: int) -> int:
+        """The address of at least that many bytes."""
         if size_bytes > self._size_bytes:
-            self.release()
+            self._drop()
             self._storage = allocate(Layout.contiguous("uint8", (size_bytes,))).untyped_storage()
-            self._size_bytes, self.address = size_bytes, self._storage.data_ptr()
+            self._size_bytes, self._address = size_bytes, self._storage.data_ptr()
+        return self._address
 
     def view(self, key: tuple[int, int, Layout, int]) -> torch.Tensor:
         """For a slot's start and end, and an operand's layout and offset in that slot.

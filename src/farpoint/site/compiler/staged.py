@@ -19,6 +19,7 @@ from farpoint.site.compiler.stages import (
     NativeStage,
     Values,
 )
+from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate
 
@@ -42,58 +43,66 @@ class Runner:
         self.native_steps = sum(recipe is not None for recipe in recipes)
         homes, base_count = _homes(block, layouts, plan)
         self._literals = array("f")
-        self._stages: list[KernelStage | NativeStage] = []
-        for index, (step, recipe) in enumerate(zip(block.steps, recipes, strict=True)):
-            stage = self._stages[-1] if self._stages else None
-            if recipe is None:
-                self._stages.append(KernelStage(index, step, homes))
-            elif isinstance(stage, NativeStage):
-                stage.add(index, step, recipe)
-            else:
-                self._stages.append(stage := NativeStage(homes, self._literals))
-                stage.add(index, step, recipe)
-            bases = (homes[slot].base for slot in dying[index])
-            self._stages[-1].dying.extend(base for base in bases if base != ARENA)
-        for stage in self._stages:
-            if isinstance(stage, NativeStage):
-                stage.finish(threads)
-        native = {
-            slot
-            for step, recipe in zip(block.steps, recipes, strict=True)
-            for slot in (step.results if recipe else ())
-        }
-        self._prepared = [homes[slot].layout if slot in native else None for slot in block.outputs]
+        self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
+        self._counts = (len(block.inputs), len(block.outputs))
+        scalars = (item for step in block.steps for item in step.scalars)
+        self._values_min = 1 + max((s.index for s in scalars if isinstance(s, Input)), default=-1)
         first_output = FIRST_TENSOR + len(block.inputs)
         self._outputs = slice(first_output, first_output + len(block.outputs))
-        self._later_count = base_count - self._outputs.stop
+        self._blanks = (None,) * (base_count - self._outputs.stop)
+        self._zeros = array("Q", [0] * (base_count - first_output)).tobytes()
+        native = (step for step, recipe in zip(block.steps, recipes, strict=True) if recipe)
+        results = (homes[slot] for step in native for slot in step.results)
+        self._native_outputs = [(home.base, home.layout) for home in results if home.base != ARENA]
 
     def run(
         self, inputs: list[Tensor], outputs: list[Tensor | None], values: Values
     ) -> list[Tensor]:
         """One tensor for each of the block's outputs. Those in `outputs` may be overwritten."""
-        arena.reserve(self._arena_bytes)
+        if (len(inputs), len(outputs)) != self._counts or len(values) < self._values_min:
+            raise ValueError("the inputs, outputs or values do not match the block")
         numbers = array("f", values)
-        prepared = [
-            None if layout is None else allocate(layout) if tensor is None else tensor
-            for layout, tensor in zip(self._prepared, outputs, strict=True)
-        ]
-        held: Held = [None, None, None, *inputs, *prepared, *[None] * self._later_count]
-        bases = array(
-            "Q",
-            [
-                arena.address,
-                tape.address(numbers),
-                tape.address(self._literals),
-                *map(Tensor.data_ptr, inputs),
-                *[0 if tensor is None else tensor.data_ptr() for tensor in prepared],
-                *[0] * self._later_count,
-            ],
-        )
-        for stage in self._stages:
-            stage.run(held, bases, values)
-            for base in stage.dying:
-                held[base] = None
+        held: Held = [None, None, None, *inputs, *outputs, *self._blanks]
+        bases = array("Q", [0, tape.address(numbers), tape.address(self._literals)])
+        bases.fromlist(list(map(Tensor.data_ptr, inputs)))
+        bases.frombytes(self._zeros)
+        for base, layout in self._native_outputs:
+            tensor = held[base]
+            if tensor is None:
+                tensor = held[base] = allocate(layout)
+            bases[base] = tensor.data_ptr()
+        with arena.lock:
+            bases[ARENA] = arena.reserve(self._arena_bytes)
+            for stage in self._stages:
+                stage.run(held, bases, values)
+                for base in stage.dying:
+                    held[base] = None
         return held[self._outputs]
+
+
+def _stages(
+    block: Block,
+    dying: Sequence[Sequence[int]],
+    recipes: Sequence[Recipe | None],
+    homes: dict[int, Home],
+    literals: "array[float]",
+    threads: int,
+) -> list[KernelStage | NativeStage]:
+    stages: list[KernelStage | NativeStage] = []
+    for index, (step, recipe) in enumerate(zip(block.steps, recipes, strict=True)):
+        last = stages[-1] if stages else None
+        if recipe is None:
+            stages.append(KernelStage(index, step, homes))
+        else:
+            if not isinstance(last, NativeStage):
+                stages.append(last := NativeStage(homes, literals))
+            last.add(index, step, recipe)
+        bases = (homes[slot].base for slot in dying[index])
+        stages[-1].dying.extend(base for base in bases if base != ARENA)
+    for stage in stages:
+        if isinstance(stage, NativeStage):
+            stage.finish(threads)
+    return stages
 
 
 def _recipe(step: Step, threads: int) -> Recipe | None:
