@@ -14,6 +14,7 @@ def full(
     sites: int = 40,
     researchers: int = 300,
     seconds: float = 60,
+    settle_s: float = local.SETTLE_S,
     average_every: int = 50,
     heavy_neighbours: bool = False,
     checked: int = 8,
@@ -25,7 +26,7 @@ def full(
     settings = {}
     if heavy_neighbours:
         load, settings = local.with_heavy_neighbours(load), {"session_memory_bytes": 2 << 30}
-    local.full_load(load, seconds, checked, plot, **settings)
+    local.full_load(load, seconds, settle_s, checked, plot, **settings)
 
 
 @app.command()

@@ -35,10 +35,10 @@ class Run:
     processes: dict[str, BaseProcess] = field(default_factory=dict)
     memory: list[tuple[float, int]] = field(default_factory=list)
 
-    def launch(self, seconds: float) -> tuple[float, float]:
+    def launch(self, seconds: float, settle_s: float = SETTLE_S) -> tuple[float, float]:
         """Start everybody, and give the window to measure."""
         self.start_at = time.time() + 2 + 0.02 * len(self.load.researchers)
-        begin = self.start_at + SETTLE_S
+        begin = self.start_at + settle_s
         for researcher in self.load.researchers:
             self.start(researcher, self.start_at, begin + seconds + 2)
         return begin, begin + seconds
@@ -89,10 +89,12 @@ def print_plain_speed() -> None:
     print(f"plain PyTorch: {plain.steps_s:.0f} steps/s, {plain.client_cpu_ms:.1f} CPU ms a step")
 
 
-def full_load(load: Load, seconds: float, checked: int, plot: Path | None, **settings) -> None:
+def full_load(
+    load: Load, seconds: float, settle_s: float, checked: int, plot: Path | None, **settings
+) -> None:
     print_plain_speed()
     with consortium(load, **settings) as run:
-        begin, end = run.launch(seconds)
+        begin, end = run.launch(seconds, settle_s)
         run.watch_until(begin)
         before = run.cluster.cpu_seconds()
         run.watch_until(end)
