@@ -15,10 +15,9 @@ import torch
 from torch import Tensor
 
 from farpoint.errors import OperationFailed
-from farpoint.site import argument_checks, kernel_arguments, kernel_internals, kernel_results
+from farpoint.site import argument_checks, kernel_arguments, kernel_quirks, kernel_results
 from farpoint.site.kernel_calls import CallSource, Run
 from farpoint.site.kernel_internals import zeroed_allocations
-from farpoint.wire import allow_list
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Operand, Scalar, Signature
@@ -29,8 +28,6 @@ CALLS_BEFORE_SPECIALISING = 3
 """Specialising costs as much as some tens of careful calls, and many signatures are used once."""
 
 _decode = msgspec.msgpack.Decoder(Signature).decode
-_NEVER_RESIZE = allow_list.ELEMENTWISE | allow_list.FOREACH | allow_list.OPTIMIZERS
-_LAYOUT_DEPENDS_ON_THREADS = ("convolution", "convolution_backward")
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
@@ -72,11 +69,11 @@ class Kernel:
             operation, self.arguments(self.operands, self.scalar_kinds)
         )
         self.checks_values = self._check_values is not None
-        self._may_resize = bool(self.written) and (has_out or operation.packet not in _NEVER_RESIZE)
+        self._may_resize = bool(self.written) and (has_out or not operation.elementwise)
         # An empty operand sends many kernels down an early return that writes nothing.
         self._fills = operation.fills_results and all(item.elements for item in self.operands)
         self._source = CallSource(operation, signature, self._bound)
-        self._call = self._source.caller(kernel_internals.dispatcher_entry(operation))
+        self._call = self._source.caller(kernel_quirks.function_for(operation, signature))
         self._calls = 0
         self.run = self._run_carefully
 
@@ -118,13 +115,7 @@ class Kernel:
     def _specialise(
         self, tensors: Sequence[Tensor], scalars: Sequence[object], single: bool, untouched: bool
     ) -> None:
-        if (
-            untouched
-            and self.results is not None
-            and self._fills
-            and not self.checks_values
-            and self.operation.packet not in _LAYOUT_DEPENDS_ON_THREADS
-        ):
+        if untouched and self.results is not None and self._fills and not self.checks_values:
             function = self._source.fastest_function(tensors, scalars)
             self.run = self._source.runner(function, self.scalar_kinds, single, self._run_carefully)
 
@@ -139,10 +130,10 @@ class Kernel:
         finally:
             torch.set_rng_state(generator_state)
         for index in self.written:
-            after = layout_of(stand_ins[index])
-            if after != self.operands[index]:
+            before, after = self.operands[index], layout_of(stand_ins[index])
+            if after != before or stand_ins[index].untyped_storage().nbytes() != before.span_bytes:
                 raise OperationFailed(
-                    f"{self.operation.name} would change an operand from {self.operands[index]} "
-                    f"to {after}. Use the form of the operation that returns a new tensor"
+                    f"{self.operation.name} would resize or restride an operand of {before}. "
+                    "Use the form of the operation that returns a new tensor"
                 )
         self._may_resize = False

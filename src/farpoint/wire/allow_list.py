@@ -41,15 +41,17 @@ ELEMENTWISE = _with_in_place("""
     special_spherical_bessel_j0 special_xlog1py special_zeta
 """)
 
-FOREACH = frozenset(
+FOREACH_ELEMENTWISE = frozenset(
     f"_foreach_{name}"
     for name in _with_in_place("""
         abs acos add addcdiv addcmul asin atan ceil clamp_max clamp_min cos cosh div erf erfc exp
         expm1 floor frac lerp lgamma log log10 log1p log2 maximum minimum mul neg pow reciprocal
         round rsqrt sigmoid sign sin sinh sqrt sub tan tanh trunc
     """)
-    | _names("clone copy_ max norm powsum zero_")
+    | _names("clone copy_ zero_")
 )
+
+FOREACH = FOREACH_ELEMENTWISE | _names("_foreach_max _foreach_norm _foreach_powsum")
 
 OPTIMIZERS = _names("""
     _amp_foreach_non_finite_check_and_unscale_ _amp_update_scale_ _fused_adagrad_ _fused_adam_
@@ -101,7 +103,7 @@ INDEXING = _with_in_place("""
 """)
 
 REARRANGING = _with_in_place("tril triu") | _names("""
-    _chunk_cat alias_copy as_strided_scatter block_diag cat channel_shuffle col2im constant_pad_nd
+    _chunk_cat alias_copy block_diag cat channel_shuffle col2im constant_pad_nd
     diag_embed diagonal_backward diagonal_copy diagonal_scatter expand_copy flip im2col
     lift_fresh_copy narrow_copy native_channel_shuffle permute_copy pixel_shuffle pixel_unshuffle
     reflection_pad1d reflection_pad1d_backward reflection_pad2d reflection_pad2d_backward
@@ -186,3 +188,6 @@ FILLS_RESULTS = (
 """Kernels that write every element of their results, which therefore need no zeroing first."""
 
 FIXED_SCALARS = _names("arange range")
+
+WITHOUT_OUT = LAYERS | LOSSES | VALUE_DEPENDENT_SHAPES
+"""Their `out=` forms would have to resize an operand, or no public function leads to them."""

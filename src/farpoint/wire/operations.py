@@ -45,6 +45,8 @@ class Operation:
     """Its scalars decide the result's shape, so a signature holds them as plain numbers."""
     fills_results: bool
     """It writes every element of its results."""
+    elementwise: bool
+    """Each element of a result or written operand comes from the same place in the operands."""
 
     def shapes_depend_on_values(
         self, arguments: Mapping[str, Argument], operands: Sequence[Layout]
@@ -61,6 +63,8 @@ class Operation:
         names = [parameter.name for parameter in self.parameters if parameter.written]
         if self.packet == "native_batch_norm" and arguments.get("training"):
             names.extend(_STATISTICS)
+        elif self.packet == "mkldnn_rnn_layer_backward":
+            names.append("workspace")
         return tuple(index for name in names for index in _operand_indices(arguments.get(name)))
 
 
@@ -84,6 +88,7 @@ def lookup(name: str) -> Operation:
         or (packet == "randint_like" and overload_name.startswith("Tensor")),
         fixed_scalars=packet in allow_list.FIXED_SCALARS,
         fills_results=packet in allow_list.FILLS_RESULTS,
+        elementwise=packet in allow_list.ELEMENTWISE | allow_list.FOREACH_ELEMENTWISE,
     )
 
 
@@ -103,13 +108,16 @@ def _overload_names(packet: str) -> list[str]:
 
 
 def _dense_overload(packet: str, name: str) -> Any:
-    """None for an overload that only compilers use, or that decomposes above autograd."""
+    """None for an overload that eager PyTorch code never brings below autograd."""
     if name not in _overload_names(packet):
         return None
     overload = getattr(getattr(torch.ops.aten, packet), name)
     if not torch._C._dispatch_has_kernel(overload.name()):
         return None
     if torch.Tag.generated in overload.tags:
+        return None
+    takes_out = any(argument.is_out for argument in overload._schema.arguments)
+    if takes_out and (packet in allow_list.WITHOUT_OUT or "_backward" in packet):
         return None
     if any(str(item.type) not in ("Tensor", "List[Tensor]") for item in overload._schema.returns):
         return None

@@ -1,0 +1,185 @@
+"""Runs valid and mutated calls between guard pages, in forked children, and lists what broke.
+
+Every call runs twice, over different junk, with its operands first against the guard page behind
+them and then near the one before. A crash, a changed operand, a moved generator or a result that
+differs between the runs is a finding. Errors are fine.
+"""
+
+import argparse
+import ctypes
+import json
+import mmap
+import os
+import random
+import resource
+import signal
+import sys
+import traceback
+import warnings
+from pathlib import Path
+
+import numpy as np
+import torch
+
+from farpoint.site import argument_checks
+from farpoint.site.kernels import prepare
+from farpoint.wire.tensors import layout_of, view
+from tests.operations.calls import Call, load_calls, raw_bytes
+from tests.operations.mutations import single_mutations
+
+CALL_CPU_S_MAX = 2
+HEAP_BYTES_MAX = 4 << 30
+CRASHES_PER_OPERATION_MAX = 40
+
+
+class Guard:
+    def __init__(self):
+        library = ctypes.CDLL(None)
+        self.enabled = ctypes.c_int.in_dll(library, "guard_enabled")
+        self.junk = ctypes.c_ubyte.in_dll(library, "guard_junk")
+
+
+def place(tensor, at_end):
+    """A copy on pages of its own. Both places are equal modulo 64, so that the bits are too."""
+    layout = layout_of(tensor)
+    data = raw_bytes(tensor)
+    base = torch.empty(
+        (len(data) + 64) // mmap.PAGESIZE * mmap.PAGESIZE + mmap.PAGESIZE, dtype=torch.uint8
+    )
+    offset = len(base) - len(data) if at_end else -len(data) % 64
+    ctypes.memmove(base.data_ptr() + offset, data, len(data))
+    return view(base, layout, offset), base, offset
+
+
+def run_once(kernel, tensors, scalars, guard, junk, at_end):
+    """The bytes of all that the call gave or wrote, and what it did wrong."""
+    guard.junk.value = junk
+    placed = [place(tensor, at_end) for tensor in tensors]
+    operands = [tensor for tensor, _, _ in placed]
+    before = [raw_bytes(base) for _, base, _ in placed]
+    torch.default_generator.manual_seed(0)
+    try:
+        outcome = [item is not None and raw_bytes(item) for item in kernel.run(operands, scalars)]
+    except Exception:
+        outcome = None
+    if not kernel.operation.random and torch.rand(()).item() != FIRST_DRAW:
+        return outcome, "drew random numbers"
+    for index, (tensor, base, offset) in enumerate(placed):
+        layout, after = kernel.operands[index], raw_bytes(base)
+        end = offset + layout.span_bytes
+        if layout_of(tensor) != layout or tensor.untyped_storage().nbytes() != len(after):
+            return outcome, f"resized operand {index}"
+        if (after[:offset], after[end:]) != (before[index][:offset], before[index][end:]):
+            return outcome, f"wrote beside operand {index}"
+        if index not in kernel.written and after != before[index]:
+            return outcome, f"changed operand {index}"
+        if outcome is not None:
+            outcome.append(after[offset:end])
+    return outcome, None
+
+
+def examine(call, guard):
+    """What was wrong with the call, if anything, and whether it gave results."""
+    try:
+        kernel, tensors, scalars = call.prepare()
+    except (RuntimeError, OverflowError):
+        return None, False
+    guard.enabled.value = 1
+    try:
+        first, fault = run_once(kernel, tensors, scalars, guard, 0xA5, at_end=True)
+        if fault is None:
+            second, fault = run_once(kernel, tensors, scalars, guard, 0x3C, at_end=False)
+            if fault is None and first != second:
+                fault = "showed junk"
+    finally:
+        guard.enabled.value = 0
+    return fault, first is not None
+
+
+def cases(calls, mutations_max, seed):
+    """The valid calls, then single mutations, then as many pairs of mutations."""
+    chance = random.Random(seed)
+    singles = [mutation for call in calls for mutation in single_mutations(call)]
+    singles = chance.sample(singles, min(len(singles), mutations_max))
+
+    def pair(first, pair_seed):
+        return lambda: random.Random(pair_seed).choice(single_mutations(first()))()
+
+    pairs = [pair(first, chance.random()) for first in singles[: mutations_max - len(singles)]]
+    return [*(lambda call=call: call for call in calls), *singles, *pairs]
+
+
+def report(name, call, fault):
+    line = json.dumps({"operation": name, "fault": fault, "note": call.note, "call": str(call)})
+    os.write(sys.stdout.fileno(), f"{line}\n".encode())
+
+
+def build(make):
+    """None where PyTorch cannot even make the mutated operand."""
+    try:
+        return make()
+    except (RuntimeError, IndexError, ValueError):
+        return None
+
+
+def run_cases(name, makers, progress, guard):
+    while progress[0] < len(makers):
+        if (call := build(makers[progress[0]])) is not None:
+            signal.setitimer(signal.ITIMER_PROF, CALL_CPU_S_MAX)
+            fault, ran = examine(call, guard)
+            progress[1] += ran
+            if not ran and not call.note:
+                fault = "refused a valid call"
+            if fault is not None:
+                report(name, call, fault)
+        progress[0] += 1
+
+
+def run_operation(name, makers, guard):
+    progress = np.frombuffer(mmap.mmap(-1, 16), np.int64)
+    for _ in range(CRASHES_PER_OPERATION_MAX):
+        if (child := os.fork()) == 0:
+            # MKL and oneDNN print their complaints.
+            sys.stdout = os.fdopen(os.dup(1), "w")
+            os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+            try:
+                run_cases(name, makers, progress, guard)
+            except BaseException:
+                traceback.print_exc()
+            os._exit(0)
+        code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+        if progress[0] >= len(makers):
+            break
+        fault = "slow" if code == -signal.SIGPROF else f"crashed ({code})"
+        report(name, build(makers[progress[0]]) or Call(name, {}), fault)
+        progress[0] += 1
+    print(json.dumps({"operation": name, "cases": int(progress[0]), "ran": int(progress[1])}))
+    sys.stdout.flush()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("calls", type=Path, help="harvested arguments, by operation")
+    parser.add_argument("--mutations", type=int, required=True, help="for each operation")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--unchecked", action="store_true", help="switch the argument checks off")
+    options = parser.parse_args()
+    if options.unchecked:
+        argument_checks.check_signature = lambda operation, arguments: None
+        prepare.cache_clear()
+    warnings.simplefilter("ignore")
+    torch.set_num_threads(1)
+    torch.set_grad_enabled(False)
+    harvested = load_calls(options.calls)
+    resource.setrlimit(resource.RLIMIT_DATA, (HEAP_BYTES_MAX, HEAP_BYTES_MAX))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    guard = Guard()
+    for name in map(str.strip, sys.stdin):
+        makers = cases(harvested[name], options.mutations, f"{options.seed} {name}")
+        run_operation(name, makers, guard)
+
+
+FIRST_DRAW = torch.rand((), generator=torch.Generator().manual_seed(0)).item()
+
+if __name__ == "__main__":
+    main()
