@@ -1,6 +1,5 @@
 """The one way in which instructions enter a session's streams."""
 
-import threading
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
@@ -18,14 +17,19 @@ PLAIN = Note()
 
 
 class Tracer(Protocol):
+    """Told of what every thread issues, on that thread."""
+
     def issued(
         self, place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
     ) -> None:
         """`storages` are those that the instruction names: its operands, then its results."""
 
+    def uploaded(self, tensor: torch.Tensor, storage: Storage) -> None:
+        """The uploads that created `storage` carried this tensor's value."""
+
 
 tracers: dict[int, Tracer] = {}
-"""By thread id: who is told of each instruction that the thread issues."""
+"""By the id of the thread that is recording a plan."""
 
 
 def issue(
@@ -64,7 +68,7 @@ def mark(place: Place, on_answer: Callable[[Answer], None] | None) -> Waiter:
 def _tell_tracer(
     place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
 ) -> None:
-    if tracer := tracers.get(threading.get_ident()):
+    for tracer in list(tracers.values()):
         tracer.issued(place, instruction, note, storages)
 
 
@@ -86,6 +90,8 @@ def upload(place: Place, tensor: torch.Tensor) -> tuple[Storage, Layout]:
         piece = bytes(data[start : start + limits.UPLOAD_PIECE_BYTES])
         note = Note(size_bytes=len(piece) + PLAIN.size_bytes)
         issue(place, ins.Upload(storage.id, layout, piece, start), note, (storage,))
+    for tracer in list(tracers.values()):
+        tracer.uploaded(tensor, storage)
     return storage, layout
 
 

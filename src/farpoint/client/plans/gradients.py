@@ -1,0 +1,66 @@
+"""The `.grad` of every leaf in a world, as one call finds them."""
+
+import operator
+import sys
+from collections.abc import Hashable
+from itertools import chain
+
+from farpoint.client.plans import pytorch
+from farpoint.client.plans.exact import fingerprint
+from farpoint.client.plans.world import StorageKey, World, location_of, storage_key
+from farpoint.client.pointer import Pointer
+from farpoint.client.storage import Storage
+
+grad_of = operator.attrgetter("grad")
+
+
+class Gradients:
+    def __init__(self, world: World) -> None:
+        self.of_leaves: list[Pointer | None] = list(map(grad_of, world.leaves))
+        self.pointers: list[Pointer] = []
+        self.pointer_numbers: dict[int, int] = {}
+        self.storages: list[Storage] = []
+        """Those that the world lacks."""
+        self.storage_numbers: dict[StorageKey, int] = {}
+        self.fingerprint = fingerprint(tuple([self._note(each, world) for each in self.of_leaves]))
+        self.held: dict[object, list[tuple[int, ...]]] = {}
+        """By a variant's serial number: the ids to replay it with, for each of its sites."""
+        self._locations = list(map(location_of, self.pointers))
+        self._least_references = 0
+
+    def is_current(self, world: World) -> bool:
+        are_same = all(map(operator.is_, map(grad_of, world.leaves), self.of_leaves))
+        return are_same and not self.has_moved()
+
+    def has_moved(self) -> bool:
+        return not all(map(operator.is_, map(location_of, self.pointers), self._locations))
+
+    def mark_unshared(self) -> None:
+        """Only the leaves and this object refer to the gradients now."""
+        self._least_references = self._count_references()
+
+    def is_unshared(self) -> bool:
+        """If so, nobody can tell new values in these storages from new gradients."""
+        return self._count_references() == self._least_references
+
+    def _count_references(self) -> int:
+        """A sum will do: while each is still its leaf's `.grad`, no count can fall."""
+        objects = chain(self.pointers, self._locations, self.storages)
+        return sum(map(sys.getrefcount, objects)) + sum(map(pytorch.use_count, self.pointers))
+
+    def _note(self, gradient: Pointer | None, world: World) -> Hashable:
+        if gradient is None:
+            return None
+        number = self.pointer_numbers.setdefault(id(gradient), len(self.pointers))
+        if number == len(self.pointers):
+            self.pointers.append(gradient)
+        storage, layout, offset = gradient._location
+        key = storage_key(storage)
+        captured = world.storage_numbers.get(key)
+        if captured is None and key not in self.storage_numbers:
+            self.storage_numbers[key] = len(self.storages)
+            self.storages.append(storage)
+        return (
+            (number, world.pointer_numbers.get(id(gradient)), gradient.requires_grad),
+            (captured, self.storage_numbers.get(key), layout, offset),
+        )

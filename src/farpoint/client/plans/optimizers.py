@@ -1,0 +1,222 @@
+"""Runs a stock optimizer's own `step` on stand-ins, to learn the numbers that it would pass.
+
+Parameters of one group whose local state (such as `step`) is equal get equal numbers, so one
+stand-in serves for them all. A recording checks that against the real step.
+"""
+
+import inspect
+from collections.abc import Callable, Hashable
+from typing import Any
+
+import torch
+
+from farpoint.client.plans.exact import frozen, is_local_tensor
+from farpoint.client.pointer import Pointer
+from farpoint.wire import tensors
+
+Cohorts = tuple[tuple[int, tuple[int, ...]], ...]
+"""Each is the index of a parameter group, and positions among its parameters."""
+
+_IGNORING_SHAPES = frozenset(
+    {"ASGD", "Adadelta", "Adagrad", "Adam", "AdamW", "Adamax"}
+    | {"NAdam", "RAdam", "RMSprop", "Rprop", "SGD"}
+)
+_METADATA = ("shape", "ndim", "dtype", "device", "layout", "is_sparse", "is_cuda", "requires_grad")
+_QUERIES = frozenset({"size", "dim", "numel", "is_complex", "is_floating_point"})
+_OPERATORS = ("add", "sub", "mul", "truediv", "matmul", "pow")
+
+
+def is_stock(value: object) -> bool:
+    """Others may have effects that a second run would repeat."""
+    kind = type(value)
+    return issubclass(kind, torch.optim.Optimizer) and kind.__module__.startswith("torch.optim.")
+
+
+def is_tunable(setting: object) -> bool:
+    """Whether a group's setting is one that a schedule may change without a new recording."""
+    if type(setting) is tuple:
+        return all(map(is_tunable, setting))
+    return isinstance(setting, int | float) and type(setting) is not bool
+
+
+def settings_of(optimizer: torch.optim.Optimizer) -> str:
+    return repr([list(filter(is_tunable, group.values())) for group in optimizer.param_groups])
+
+
+def local_state_of(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
+    values = (value for state in optimizer.state.values() for value in state.values())
+    return list(filter(is_local_tensor, values))
+
+
+def bring_counters_home(optimizer: torch.optim.Optimizer) -> None:
+    """ASGD alone keeps the numbers that it reads in Python on the parameter's device."""
+    if type(optimizer) is torch.optim.ASGD and not optimizer.defaults["capturable"]:
+        for state in optimizer.state.values():
+            state.update({key: state[key].cpu() for key in ("step", "eta", "mu") if key in state})
+
+
+def cohorts_of(optimizer: torch.optim.Optimizer) -> Cohorts:
+    """For the parameters that a step would update now."""
+    members: dict[tuple[int, Hashable], list[int]] = {}
+    ignores_shapes = type(optimizer).__name__ in _IGNORING_SHAPES
+    for index, group in enumerate(optimizer.param_groups):
+        for position, parameter in enumerate(group["params"]):
+            if parameter.grad is not None:
+                state = optimizer.state.get(parameter, {})
+                local = tuple(frozen(value) for value in state.values() if is_local_tensor(value))
+                kind = (parameter.dtype, ignores_shapes or parameter.shape, tuple(state), local)
+                members.setdefault((index, kind), []).append(position)
+    return tuple((index, tuple(positions)) for (index, _), positions in members.items())
+
+
+class _Log:
+    def __init__(self) -> None:
+        self.calls: list[Hashable] = []
+        self.numbers: list[int | float] = []
+
+    def add(self, name: str, args: tuple[Any, ...], kwargs: dict[str, Any] | None) -> None:
+        self.calls.append(name)
+        for value in (*args, *kwargs.values()) if kwargs else args:
+            kind = type(value)
+            if kind is float or kind is int:
+                self.numbers.append(value)
+            elif kind is _StandIn:
+                continue
+            elif issubclass(kind, float):
+                self.numbers.append(float(value))
+            else:
+                self.calls.append(frozen(value))
+
+
+class _StandIn:
+    """Takes any operation, logs it, and gives itself as the result."""
+
+    def __init__(self, model: torch.Tensor, log: _Log) -> None:
+        self.log = log
+        self.meta = torch.empty(model.shape, dtype=model.dtype, device="meta")
+        self.grad = self.T = self.mT = self
+        vars(self).update({name: getattr(model, name) for name in _METADATA})
+
+    def __getattr__(self, name: str) -> Any:
+        if name in _QUERIES:
+            return getattr(self.meta, name)
+        if name == "item" or not callable(getattr(torch.Tensor, name)):
+            raise AttributeError(f"it reads {name} of a tensor at a site")
+        _define_operation(name)
+        return getattr(self, name)
+
+    def __bool__(self) -> bool:
+        raise TypeError("it reads a value at a site")
+
+    @classmethod
+    def __torch_function__(
+        cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        name, own = func.__name__, args[0]
+        if name in _QUERIES:
+            return func(own.meta, *args[1:])
+        own.log.add(name, args, kwargs)
+        return own
+
+
+def _define_operation(name: str) -> None:
+    def operation(own: _StandIn, *args: Any, **kwargs: Any) -> _StandIn:
+        own.log.add(name, args, kwargs)
+        return own
+
+    setattr(_StandIn, name, operation)
+
+
+for _name in ("neg", "setitem", *[form + name for name in _OPERATORS for form in ("", "r", "i")]):
+    _define_operation(f"__{_name}__")
+
+
+class _Counter:
+    """One piece of local state: the stand-in's own copy, and the memory of the real ones."""
+
+    def __init__(self, members: list[torch.Tensor]) -> None:
+        self.own = members[0].clone()
+        self.memory = tensors.memory(self.own)
+        self.members = members
+        self.addresses = list(map(torch.Tensor.data_ptr, members))
+        self.memories = list(map(tensors.memory, members))
+
+    def load(self) -> bytes | None:
+        """The members' value, if they still have one in common."""
+        value = bytes(self.memories[0])
+        self.memory[:] = value
+        is_common = b"".join(self.memories) == value * len(self.memories)
+        is_same = list(map(torch.Tensor.data_ptr, self.members)) == self.addresses
+        return value if is_common and is_same else None
+
+    def store(self, value: bytes | memoryview) -> None:
+        for memory in self.memories:
+            memory[:] = value
+
+
+Undo = list[tuple[Callable[[bytes], None], bytes]]
+
+
+class Shadow:
+    def __init__(self, optimizer: torch.optim.Optimizer, cohorts: Cohorts) -> None:
+        self._log = _Log()
+        self._counters: list[_Counter] = []
+        self._step = inspect.unwrap(type(optimizer).step)
+        self._twin: Any = object.__new__(type(optimizer))
+        self._groups: dict[int, tuple[dict[str, Any], dict[str, Any]]] = {}
+        self._last_settings: list[Any] = []
+        self._before: list[bytes | None] = []
+        vars(self._twin).update(vars(optimizer), state={})
+        for index, positions in cohorts:
+            group = optimizer.param_groups[index]
+            # The list form computes the same numbers, but only on real tensors.
+            own = self._groups.setdefault(index, (group, {"params": [], "foreach": False}))[1]
+            members = [group["params"][position] for position in positions]
+            own["params"].append(stand_in := _StandIn(members[0], self._log))
+            self._twin.state[stand_in] = self._merge([optimizer.state.get(m, {}) for m in members])
+
+    def run(self) -> tuple[list[Hashable], list[int | float]] | None:
+        """The next step's operations and numbers. None if they cannot be worked out."""
+        log = self._log
+        settings = [value for group, _ in self._groups.values() for value in group.values()]
+        if not self._counters and _are_same_plain(settings, self._last_settings):
+            return log.calls, log.numbers
+        self._before = [counter.load() for counter in self._counters]
+        if None in self._before:
+            return None
+        log.calls, log.numbers, self._last_settings = [], [], []
+        self._twin.param_groups = [group | own for group, own in self._groups.values()]
+        try:
+            self._step(self._twin)
+        except Exception:
+            # The real step comes next. It may read values, or make its state, or raise this too.
+            return None
+        self._last_settings = settings
+        return log.calls, log.numbers
+
+    def advance(self, undo: Undo) -> None:
+        """Give the real optimizer the local state that `run` arrived at."""
+        for position, counter in enumerate(self._counters):
+            undo.append((counter.store, self._before[position] or b""))
+            counter.store(counter.memory)
+
+    def agrees(self) -> bool:
+        """Whether the real step has arrived at the same local state as `run`."""
+        return all(bytes(counter.memory) == counter.load() for counter in self._counters)
+
+    def _merge(self, states: list[dict[str, Any]]) -> dict[str, Any]:
+        merged = dict(states[0])
+        for key, value in states[0].items():
+            if type(value) is Pointer:
+                merged[key] = _StandIn(value, self._log)
+            elif is_local_tensor(value):
+                self._counters.append(_Counter([state[key] for state in states]))
+                merged[key] = self._counters[-1].own
+        return merged
+
+
+def _are_same_plain(settings: list[Any], earlier: list[Any]) -> bool:
+    return len(settings) == len(earlier) > 0 and all(
+        one is other and type(one) is not torch.Tensor
+        for one, other in zip(settings, earlier, strict=True)
+    )

@@ -1,0 +1,211 @@
+"""The decorator, and the choice at each call between replaying, recording and just running."""
+
+import functools
+import inspect
+import threading
+import warnings
+from collections.abc import Callable, Hashable
+from types import MethodType
+from typing import Any, Generic, ParamSpec, TypeVar
+
+from farpoint import errors
+from farpoint.client.plans import pytorch, reach
+from farpoint.client.plans.arguments import Arguments, holds_a_batch
+from farpoint.client.plans.call import Call
+from farpoint.client.plans.gradients import Gradients
+from farpoint.client.plans.program import TooLarge
+from farpoint.client.plans.recorder import Recorder, Recording, recorders, watch_optimizers
+from farpoint.client.plans.repertoire import Repertoire, remember
+from farpoint.client.plans.trace import Refusal
+from farpoint.client.plans.variant import MISS, Scope
+
+P = ParamSpec("P")
+R = TypeVar("R")
+
+_SCOPES_MAX = 64
+_REFUSALS_TOLERATED = 3
+"""A first call often builds state, such as an optimizer's, and is refused only for that."""
+_RECORDINGS_TOLERATED = 12
+_PAUSE_CALLS_MAX = 256
+
+
+class PlanWarning(UserWarning):
+    """A plan keeps running op by op, which gives the same results more slowly."""
+
+
+class _Patience:
+    """Recording costs more than running, so it pauses for ever longer while it leads nowhere."""
+
+    def __init__(self) -> None:
+        self.refusals = self.recordings = self.calls_to_skip = 0
+        self._pause = 1
+
+    def has_run_out(self, *, is_refusal: bool) -> bool:
+        self.refusals += is_refusal
+        self.recordings += 1
+        if self.refusals < _REFUSALS_TOLERATED and self.recordings < _RECORDINGS_TOLERATED:
+            return False
+        if self.recordings % 2:  # in pairs, since it takes two to confirm
+            self.calls_to_skip, self._pause = self._pause, min(self._pause * 2, _PAUSE_CALLS_MAX)
+        return True
+
+
+class Plan(Generic[P, R]):
+    """A function that is replayed at its sites whenever that must give the same results."""
+
+    def __init__(self, function: Callable[P, R]) -> None:
+        if not callable(function):
+            raise TypeError(f"fp.plan takes a function, not a {type(function).__name__}")
+        functools.update_wrapper(self, function, updated=())
+        self.replays = 0
+        self.recordings = 0
+        """Calls that ran op by op while being recorded."""
+        self.reason: str | None = None
+        """Why the last recording could not be replayed, with the line and the cure."""
+        self._function = function
+        self._line, self._package = _definition_of(function)
+        self._repertoire = Repertoire()
+        self._scopes: dict[Hashable, Scope] = {}
+        self._patience: dict[Hashable, _Patience] = {}
+        self._busy = threading.Lock()
+        self._has_warned = False
+        self._tracks_numbers = True
+        watch_optimizers()
+
+    def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
+        thread = threading.get_ident()
+        # Inside another plan's recording, its operations become part of that plan.
+        if thread in recorders or pytorch.is_intercepted() or self._busy.locked():
+            return self._function(*args, **kwargs)
+        with self._busy:
+            result: R = self._call(args, kwargs, thread)
+        return result
+
+    def __get__(self, instance: object, owner: type | None = None) -> Any:
+        """Each instance gets a plan of its own, which goes when the instance does."""
+        if instance is None or not hasattr(self._function, "__get__"):
+            return self
+        if not hasattr(instance, "__dict__") or isinstance(instance, type):
+            return MethodType(self, instance)
+        plans = vars(instance).get(reach.OWN_ATTRIBUTE)
+        if plans is None or plans.owner != id(instance):
+            plans = vars(instance)[reach.OWN_ATTRIBUTE] = _InstancePlans(id(instance))
+        if self not in plans:
+            plans[self] = Plan(self._function.__get__(instance, owner))
+        return plans[self]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy starts with no recordings."""
+        return Plan, (self._function,)
+
+    def reset(self) -> None:
+        """Forget every recording, and let go of what the function captured."""
+        with self._busy:
+            self._repertoire, self._scopes, self._patience = Repertoire(), {}, {}
+
+    def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any], thread: int) -> Any:
+        arguments = Arguments(args, kwargs)
+        is_lasting = not any(map(holds_a_batch, arguments.roots))
+        key = (thread, *map(id, arguments.roots)) if is_lasting else None
+        patience = self._patience.get(key)
+        is_paused = patience is not None and patience.calls_to_skip > 0
+        if self._repertoire or not is_paused:
+            scope = self._scope(key, arguments)
+            arguments.locate(scope.world, scope.gradients)
+            call = Call(scope.world, scope.gradients, arguments, pytorch.ambient())
+            if (result := self._repertoire.replay(call, scope)) is not MISS:
+                self.replays += 1
+                if patience:
+                    del self._patience[key]
+                return result
+            if not is_paused:
+                return self._record(call, key, args, kwargs)
+        assert patience
+        patience.calls_to_skip -= 1
+        return self._function(*args, **kwargs)
+
+    def _scope(self, key: Hashable, arguments: Arguments) -> Scope:
+        scope = self._scopes.get(key)
+        if scope is None or not scope.world.is_current():
+            scope = Scope(reach.snapshot(self._function, arguments.roots, self._package))
+            if key is not None:
+                remember(self._scopes, key, scope, _SCOPES_MAX)
+        elif not scope.gradients.is_current(scope.world):
+            scope.gradients = Gradients(scope.world)
+        return scope
+
+    def _record(
+        self, call: Call, key: Hashable, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> Any:
+        self.recordings += 1
+        varying = self._repertoire.varying_numbers(call.arguments)
+        if call.world.looks_at_types or not self._tracks_numbers:
+            varying = set()
+        try:
+            result, outcome = Recorder(call, varying, self._line).run(self._function, args, kwargs)
+        except TypeError as error:
+            if not varying or "Tracked" not in str(error):
+                raise
+            self._tracks_numbers = False
+            raise errors.PlanError(
+                f"{self._line}: a number argument went to code that takes only the built-in type. "
+                "Write float(x) or int(x) there"
+            ) from error
+        self._learn(call, key, outcome)
+        return result
+
+    def _learn(self, call: Call, key: Hashable, outcome: Recording | Refusal) -> None:
+        if isinstance(outcome, Recording):
+            try:
+                if self._repertoire.learn(call, outcome):
+                    self.reason = None
+                    return
+            except TooLarge as error:
+                outcome = Refusal(self._line, f"it is too large, with {error}. Plan a part of it")
+        is_refusal = isinstance(outcome, Refusal)
+        patience = remember(self._patience, key, self._patience.get(key, _Patience()), _SCOPES_MAX)
+        has_run_out = patience.has_run_out(is_refusal=is_refusal)
+        if isinstance(outcome, Refusal):
+            self.reason = str(outcome)
+        elif has_run_out:
+            self.reason = f"{self._line}: {_why_never_alike(call, outcome)}"
+        if has_run_out and not self._has_warned:
+            self._has_warned = True
+            warnings.warn(f"a plan runs op by op: {self.reason}", PlanWarning, stacklevel=5)
+
+
+class _InstancePlans(dict[Plan[..., Any], Plan[..., Any]]):
+    def __init__(self, owner: int = 0) -> None:
+        self.owner = owner
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy of the instance makes its own."""
+        return _InstancePlans, ()
+
+
+def plan(function: Callable[P, R]) -> Plan[P, R]:
+    """Record a function while it runs, and replay it with one small message for each site."""
+    return Plan(function)
+
+
+def _definition_of(function: Any) -> tuple[str, str]:
+    """A callable's first line, and its top-level package if that may be the user's."""
+    while isinstance(function, functools.partial):
+        function = function.func
+    function = inspect.unwrap(function)
+    if not inspect.isroutine(function):
+        function = inspect.unwrap(getattr(function, "forward", type(function).__call__))
+    code = getattr(function, "__code__", None)
+    line = f"{code.co_filename}:{code.co_firstlineno}" if code else repr(function)
+    package = (getattr(function, "__module__", None) or "").partition(".")[0]
+    return line, "" if package in ("torch", "farpoint") else package
+
+
+def _why_never_alike(call: Call, recording: Recording) -> str:
+    for watch, position, _ in recording.results.stores:
+        changed = call.world.watches[watch].describe(position)
+        return f"it changes {changed} at each call. Do that after the call"
+    return (
+        "no two calls ran alike. Pass the values that change as numbers or tensors, "
+        "and use them only in arithmetic, comparisons and indexing"
+    )

@@ -1,0 +1,84 @@
+"""The private PyTorch names that plans rely on."""
+
+from collections.abc import Callable, Hashable, Iterator
+from typing import Any
+
+import torch
+from torch.nn.modules import module as _module
+from torch.optim import optimizer as _optimizer
+from torch.utils.hooks import RemovableHandle
+
+from farpoint.client.devices import DEVICE_TYPE
+from farpoint.client.plans.exact import frozen
+
+increment_versions: Callable[[Any], None] = torch._C._increment_version
+use_count: Callable[[torch.Tensor], int] = vars(torch._C.TensorBase)["_use_count"]
+without_modes: Any = torch._C.DisableTorchFunction
+redispatch: Any = getattr(torch.overrides, "redispatch_function", None)
+"""Calls a function with the current mode still active inside it. Not in every release."""
+
+HOOK_COUNTER = (RemovableHandle, "next_id")
+"""An attribute that rises whenever a hook is registered on anything."""
+TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
+HOOK_TABLES = frozenset(name for name in vars(torch.nn.Module()) if "_hooks" in name)
+GLOBAL_HOOK_TABLES = [
+    table
+    for source in (_module, _optimizer)
+    for name, table in vars(source).items()
+    if name.startswith("_global_") and isinstance(table, dict)
+]
+
+
+def version_of(tensor: torch.Tensor) -> Hashable:
+    """Something that changes when a tensor is written, as far as anything local can tell."""
+    if not tensor.is_inference():
+        return int(tensor._version)
+    return frozen(tensor) if tensor.is_cpu else None
+
+
+def ambient() -> tuple[Any, ...]:
+    """The switches that change which operations a function issues."""
+    casts = (
+        torch.is_autocast_enabled(DEVICE_TYPE) and torch.get_autocast_dtype(DEVICE_TYPE),
+        torch.is_autocast_enabled("cpu") and torch.get_autocast_dtype("cpu"),
+    )
+    return (
+        torch.is_grad_enabled(),
+        torch.is_inference_mode_enabled(),
+        torch.get_default_dtype(),
+        torch.is_anomaly_enabled(),
+        torch._C._get_deterministic_algorithms(),
+        casts,
+    )
+
+
+def is_intercepted() -> bool:
+    """Whether a mode or a `torch.func` transform expects to see each operation."""
+    return bool(
+        torch._C._len_torch_function_stack()
+        or torch._C._len_torch_dispatch_stack()
+        or torch._C._are_functorch_transforms_active()
+    )
+
+
+def is_spent(tensor: torch.Tensor) -> bool:
+    """Whether a backward pass has released part of the graph behind a tensor."""
+    for node in _nodes(tensor.grad_fn):
+        try:
+            for name in dir(node):
+                if name.startswith("_raw_saved_") or name == "saved_tensors":
+                    getattr(node, name.removeprefix("_raw"), None)
+        except RuntimeError:
+            return True
+    return False
+
+
+def _nodes(root: Any) -> Iterator[Any]:
+    seen, pending = {root, None}, [root]
+    while pending:
+        node = pending.pop()
+        yield node
+        for following, _ in node.next_functions:
+            if following not in seen:
+                seen.add(following)
+                pending.append(following)

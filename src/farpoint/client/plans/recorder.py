@@ -1,0 +1,271 @@
+"""Runs a function op by op, and notes all that it did or why that cannot be done again."""
+
+import functools
+import hashlib
+import random
+import threading
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+from torch.optim.optimizer import (
+    register_optimizer_step_post_hook,
+    register_optimizer_step_pre_hook,
+)
+
+from farpoint.client import issue
+from farpoint.client.plans import optimizers, pytorch
+from farpoint.client.plans.arguments import NUMBERS, Arguments, substitute
+from farpoint.client.plans.call import Call
+from farpoint.client.plans.exact import frozen, is_local_tensor
+from farpoint.client.plans.gradients import grad_of
+from farpoint.client.plans.numbers import track, untracked
+from farpoint.client.plans.observer import Observer
+from farpoint.client.plans.results import Describer, Node, Results
+from farpoint.client.plans.tape import Tape, TapeWriter
+from farpoint.client.plans.trace import MovingStorage, Refusal, Trace
+from farpoint.client.plans.world import MISSING, are_same, location_of
+from farpoint.client.pointer import Pointer
+from farpoint.wire import frames
+from farpoint.wire import instructions as ins
+
+recorders: dict[int, "Recorder"] = {}
+"""By thread id."""
+
+
+@dataclass(frozen=True, slots=True)
+class OptimizerStep:
+    optimizer: int
+    cohorts: optimizers.Cohorts
+    calls: tuple[Hashable, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Recording:
+    trace: Trace
+    tape: Tape
+    source_numbers: list[int]
+    steps: list[OptimizerStep]
+    sources: list[Any]
+    """The numbers that may have become scalars: those on the tape, then the optimizers'."""
+    results: Results
+
+    def outline(self) -> Hashable:
+        """All but the values of the scalars and of the sources."""
+        trace = self.trace
+        events = frames.encode([event[:2] for event in trace.events])
+        return (
+            hashlib.blake2b(events).digest(),
+            tuple(place.stream.id for place in trace.places),
+            (tuple(trace.slots), tuple(trace.offsets), tuple(trace.uploads.items())),
+            (self.tape.key(), tuple(self.source_numbers), tuple(self.steps), self.results),
+        )
+
+
+class Recorder:
+    def __init__(self, call: Call, varying: set[int], line: str) -> None:
+        """`varying` are the positions, among the arguments' values, of the numbers to track."""
+        self._call, self._varying, self._line = call, varying, line
+        world = call.world
+        self._writer = TapeWriter(call.arguments.values + world.local_tensors)
+        self._trace = Trace(call, self._writer)
+        counters = [each for one in world.optimizers for each in optimizers.local_state_of(one)]
+        self._observer = Observer(self._trace, self._writer, counters)
+        self._steps: list[OptimizerStep] = []
+        self._optimizer_numbers: list[Any] = []
+        self._shadow: optimizers.Shadow | None = None
+        self._settings = list(map(optimizers.settings_of, world.optimizers))
+        self._randomness = self._generator_states()
+        self._pointers = call.pointers()
+        self._versions = list(map(pytorch.version_of, self._pointers.values()))
+        if world.obstacle:
+            self._refuse(f"{world.obstacle}. Use that outside, and pass what it gives")
+
+    def run(
+        self, function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> tuple[Any, Recording | Refusal]:
+        """The function's result, and what was learnt."""
+        arguments, thread = self._call.arguments, threading.get_ident()
+        originals = list(map(location_of, arguments.pointers))
+        result, described = None, None
+        try:
+            self._mark_moving_pointers()
+            locations = list(map(location_of, arguments.pointers))
+            given = self._with_tracked_numbers(args, kwargs)
+            recorders[thread], issue.tracers[thread] = self, self._trace
+            with self._observer:
+                result = function(*given[0], **given[1])
+            if not are_same(list(map(location_of, arguments.pointers)), locations):
+                self._refuse("it changes an argument's shape in place. Use a view")
+            described = self._describe(result)
+        finally:
+            issue.tracers.pop(thread, None)
+            recorders.pop(thread, None)
+            self._writer.is_open = False
+            result = substitute((result, args), _ordinary)[0]
+            substitute(tuple(kwargs.values()), _ordinary)
+            self._clean_world()
+            for pointer, location in zip(arguments.pointers, originals, strict=True):
+                if _ordinary(pointer)._location == location:
+                    pointer._location = location
+        self._check_unchanged(Arguments(args, kwargs))
+        return result, self._trace.refusal or self._finish(described)
+
+    def before_step(self, optimizer: torch.optim.Optimizer) -> None:
+        known = self._call.world.optimizers
+        if not optimizers.is_stock(optimizer) or self._trace.refusal:
+            return
+        self._observer.is_stepping = True
+        number = next((index for index, each in enumerate(known) if each is optimizer), None)
+        if number is None:
+            return self._trace.refuse("it steps an optimizer of its own making. Make that outside")
+        if optimizers.settings_of(optimizer) != self._settings[number]:
+            return self._refuse_settings()
+        cohorts = optimizers.cohorts_of(optimizer)
+        shadow = optimizers.Shadow(optimizer, cohorts)
+        if outcome := shadow.run():
+            self._shadow = shadow
+            self._steps.append(OptimizerStep(number, cohorts, tuple(outcome[0])))
+            self._optimizer_numbers += outcome[1]
+
+    def after_step(self, optimizer: torch.optim.Optimizer) -> None:
+        if optimizers.is_stock(optimizer):
+            self._observer.is_stepping = False
+            if not (self._shadow and self._shadow.agrees()):
+                name = type(optimizer).__name__
+                self._trace.refuse(f"the numbers of this {name} step cannot be worked out locally")
+            self._shadow = None
+            optimizers.bring_counters_home(optimizer)
+
+    def _refuse(self, cause: str) -> None:
+        self._trace.refuse(cause, self._line)
+
+    def _refuse_settings(self) -> None:
+        self._refuse("it changes an optimizer's settings. Step the scheduler after the call")
+
+    def _generator_states(self) -> list[Any]:
+        states = [frozen(torch.get_rng_state()), random.getstate()]
+        states += map(frozen, np.random.get_state())
+        return states + [state_of() for state_of in self._call.world.generators]
+
+    def _mark_moving_pointers(self) -> None:
+        arguments = self._call.arguments
+        first = len(arguments.values) - len(arguments.moving)
+        for number, pointer in enumerate(arguments.moving, first):
+            storage, layout, offset = pointer._location
+            pointer._location = (MovingStorage(storage, self._trace, number), layout, offset)
+
+    def _with_tracked_numbers(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        numbers = iter(range(len(self._call.arguments.values)))
+
+        def change(value: Any) -> Any:
+            if type(value) in NUMBERS:
+                if (number := next(numbers)) in self._varying:
+                    return track(self._writer, number)
+                self._writer.check(number)
+            elif is_local_tensor(value):
+                next(numbers)
+            return value
+
+        return substitute(args, change), substitute(dict(kwargs), change, 0)
+
+    def _describe(self, result: Any) -> Results | None:
+        if self._trace.refusal:
+            return None
+        world = self._call.world
+        describer = Describer(self._call, self._trace, self._observer, self._line)
+        stores = tuple(self._stores(describer))
+        returned = describer.describe(result)
+        kept_slots = describer.take_slots()
+        pairs = zip(map(grad_of, world.leaves), self._call.gradients.of_leaves, strict=True)
+        gradients = tuple(
+            (index, describer.describe(now))
+            for index, (now, before) in enumerate(pairs)
+            if now is not before
+        )
+        versions = zip(self._pointers.items(), self._versions, strict=True)
+        written = tuple(key for (key, each), old in versions if pytorch.version_of(each) != old)
+        slots = kept_slots, describer.take_slots()
+        return Results(returned, stores, gradients, written, *slots, describer.names_old_gradients)
+
+    def _stores(self, describer: Describer) -> list[tuple[int, int, Node]]:
+        stores = []
+        for index, watch in enumerate(self._call.world.watches):
+            values = watch.read()
+            if values is None:
+                self._refuse(f"it adds to or takes from {watch.describe()}. Do that after the call")
+                continue
+            for position, (now, before) in enumerate(zip(values, watch.values, strict=True)):
+                if now is before:
+                    continue
+                if now is MISSING or not watch.is_writable:
+                    self._refuse(f"it changes {watch.describe(position)}. Do that after the call")
+                stores.append((index, position, describer.describe(now)))
+        return stores
+
+    def _clean_world(self) -> None:
+        """Leave no stand-in where the function stored one."""
+        if not (self._varying or self._call.arguments.moving):
+            return
+        for watch in self._call.world.watches:
+            if watch.size is not None:
+                substitute((watch.target,), _ordinary)
+                continue
+            for position, value in enumerate(watch.read() or ()):
+                if (cleaned := substitute((value,), _ordinary)[0]) is not value:
+                    watch.write(position, cleaned)
+
+    def _check_unchanged(self, after: Arguments) -> None:
+        world, gradients, arguments, ambient = self._call
+        if self._generator_states() != self._randomness:
+            self._refuse("it draws random numbers locally. Draw at the site, or pass them in")
+        if list(map(optimizers.settings_of, world.optimizers)) != self._settings:
+            self._refuse_settings()
+        if world.has_altered_tensors() or gradients.has_moved():
+            self._refuse("it replaces a tensor's data or flags, or writes an array. Use copy_")
+        if pytorch.ambient() != ambient:
+            self._refuse("it leaves a global PyTorch setting changed. Change that outside")
+        if (
+            after.key != arguments.key[: len(after.key)]
+            or not are_same(after.pointers, arguments.pointers)
+            or not are_same(after.values, arguments.values[: len(after.values)])
+            or any(each.requires_grad or each.grad is not None for each in after.pointers)
+        ):
+            self._refuse("it changes its arguments. Return new values instead")
+
+    def _finish(self, results: Results | None) -> Recording | Refusal:
+        assert results
+        writer, call = self._writer, self._call
+        if any(isinstance(event.instruction, ins.Seed) for event in self._trace.events):
+            # `torch.manual_seed` also resets the local generator, which a replay would not.
+            writer.check(writer.compute(torch.get_rng_state))
+        if not writer.tape.run(call.arguments.values + call.world.local_tensors):
+            return Refusal(self._line, "it writes to a CPU tensor. Keep that tensor at a site")
+        sources = [writer.values[number] for number in writer.sources] + self._optimizer_numbers
+        return Recording(
+            self._trace, writer.tape, list(writer.sources), self._steps, sources, results
+        )
+
+
+def _ordinary(value: Any) -> Any:
+    if type(value) is Pointer and type(storage := value._location[0]) is MovingStorage:
+        value._location = (storage.real, *value._location[1:])
+    return untracked(value)
+
+
+@functools.cache
+def watch_optimizers() -> None:
+    """The hooks stay, since removing one could disturb another thread's step."""
+
+    def hook(method: Callable[[Recorder, torch.optim.Optimizer], None]) -> Callable[..., None]:
+        def on_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
+            if recorder := recorders.get(threading.get_ident()):
+                with pytorch.without_modes():
+                    method(recorder, optimizer)
+
+        return on_step
+
+    register_optimizer_step_pre_hook(hook(Recorder.before_step))
+    register_optimizer_step_post_hook(hook(Recorder.after_step))

@@ -1,0 +1,80 @@
+"""What a function's code names, and whose code it is."""
+
+import dis
+import functools
+import sys
+import sysconfig
+from dataclasses import dataclass
+from types import CodeType
+
+_INSTALLED = tuple({sysconfig.get_path(name) for name in ("purelib", "platlib")})
+_OURS = ("farpoint.client", "farpoint.wire", "farpoint.cluster")
+_GLOBAL_ACCESS = frozenset({"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"})
+_ATTRIBUTE_ACCESS = frozenset(
+    {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "STORE_ATTR", "DELETE_ATTR", "IMPORT_FROM"}
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Names:
+    of_globals: tuple[str, ...]
+    of_attributes: frozenset[str]
+    """With the string constants, which `getattr` and the like may be given."""
+    of_imports: tuple[str, ...]
+
+
+@functools.lru_cache(maxsize=4096)
+def names_in(code: CodeType) -> Names:
+    """Nested functions, lambdas and comprehensions included."""
+    of_globals, of_attributes, of_imports = [], set(), []
+    for instruction in dis.get_instructions(code):
+        if instruction.opname in _GLOBAL_ACCESS:
+            of_globals.append(instruction.argval)
+        elif instruction.opname in _ATTRIBUTE_ACCESS:
+            of_attributes.add(instruction.argval)
+        elif instruction.opname == "IMPORT_NAME":
+            of_imports.append(instruction.argval)
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            inner = names_in(constant)
+            of_globals += inner.of_globals
+            of_attributes |= inner.of_attributes
+            of_imports += inner.of_imports
+        else:
+            items = constant if isinstance(constant, tuple) else (constant,)
+            of_attributes.update(item for item in items if isinstance(item, str))
+    return Names(tuple(dict.fromkeys(of_globals)), frozenset(of_attributes), tuple(of_imports))
+
+
+@functools.cache
+def is_runtime(module: str) -> bool:
+    """Whether a module is part of Python or of the client. Their objects are not looked into."""
+    is_standard = module.partition(".")[0] in sys.stdlib_module_names and not _is_script(module)
+    return is_standard or module == "farpoint" or module.startswith(_OURS)
+
+
+@functools.cache
+def is_library(module: str) -> bool:
+    """Whether a module is installed code. Its objects are guarded whole, and its globals not."""
+    if is_runtime(module) or module.partition(".")[0] in ("torch", "numpy"):
+        return True
+    is_installed = _file_of(module).startswith(_INSTALLED)
+    return is_installed and module != "__main__" and not module.startswith("farpoint.")
+
+
+def users_line() -> str:
+    """The innermost line on the stack that is not a library's."""
+    frame = sys._getframe()
+    while frame.f_back and is_library(frame.f_globals.get("__name__") or ""):
+        frame = frame.f_back
+    return f"{frame.f_code.co_filename}:{frame.f_lineno}"
+
+
+def _file_of(module: str) -> str:
+    return getattr(sys.modules.get(module), "__file__", None) or ""
+
+
+def _is_script(module: str) -> bool:
+    """A user's file may have the name of a standard module."""
+    file = _file_of(module)
+    return bool(file) and not file.startswith((sys.base_prefix, sys.base_exec_prefix))

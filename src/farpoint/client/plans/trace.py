@@ -1,0 +1,190 @@
+"""The instructions that one run of a function issued, with slot numbers in place of ids."""
+
+import threading
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import torch
+from msgspec.structs import replace
+
+from farpoint.client.plans.call import Call, Origin
+from farpoint.client.plans.source import users_line
+from farpoint.client.plans.tape import TapeWriter
+from farpoint.client.plans.world import StorageKey, storage_key
+from farpoint.client.storage import Place, Storage
+from farpoint.client.stream import Definition, Note
+from farpoint.wire import instructions as ins
+from farpoint.wire import limits, tensors
+from farpoint.wire.layout import Layout
+
+_WAITS: dict[type, str] = {
+    ins.Fetch: "it reads a value from a site. Return the pointer, and read it after the call",
+    ins.Measure: "a shape depends on values. Use a mask with torch.where, or a fixed shape",
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Refusal:
+    """Why a function runs op by op."""
+
+    line: str
+    cause: str
+
+    def __str__(self) -> str:
+        return f"{self.line}: {self.cause}"
+
+
+class Event(NamedTuple):
+    site: int
+    instruction: ins.PlanInstruction
+    """A call's scalars are not here but in `Trace.scalars`."""
+    definition: Definition | None = None
+    scalar_count: int = 0
+
+
+class Slot(NamedTuple):
+    site: int
+    origin: Origin | None
+    """None if the function created it."""
+    size_bytes: int
+
+
+class MovingStorage(Storage):
+    """A second handle on a storage, for the views whose offset follows a value on the tape."""
+
+    __slots__ = ("number", "real", "token")
+
+    def __init__(self, storage: Storage, trace: "Trace", number: int) -> None:
+        self.real: Storage = storage.real if type(storage) is MovingStorage else storage
+        self.place, self.size_bytes, self.id = storage.place, storage.size_bytes, storage.id
+        self.token, self.number = trace.token, number
+
+
+class Trace:
+    """An `issue.Tracer`. It holds no storage, so it changes no object's lifetime."""
+
+    def __init__(self, call: Call, writer: TapeWriter) -> None:
+        self.token = object()
+        self.places: list[Place] = []
+        self.slots: list[Slot] = []
+        self.events: list[Event] = []
+        self.scalars: list[Any] = []
+        self.offsets: dict[int, int] = {}
+        """By the number of a value on the tape: the index of its `Input`."""
+        self.uploads: dict[int, tuple[int, Layout]] = {}
+        """By slot: the number of the CPU tensor on the tape, and the layout that it travels in."""
+        self.tickets: dict[int, int] = {}
+        self.refusal: Refusal | None = None
+        self.local_numbers: dict[tuple[int, Layout], int] = {}
+        """The CPU tensors on the tape, by address and layout."""
+        self.recent_uploads: list[int | None] = []
+        self._call = call
+        self._writer = writer
+        self._thread = threading.get_ident()
+        self._sites: dict[object, int] = {}
+        self._slot_numbers: dict[StorageKey, int] = {}
+
+    def refuse(self, cause: str, line: str | None = None) -> None:
+        self.refusal = self.refusal or Refusal(line or users_line(), cause)
+
+    def issued(
+        self, place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
+    ) -> None:
+        if self.refusal:
+            return
+        if threading.get_ident() != self._thread:
+            if any(self._is_ours(storage_key(storage)) for storage in storages):
+                self.refuse("another thread uses its tensors. Call the plan from that thread")
+        elif len(self.events) >= limits.PLAN_INSTRUCTIONS_MAX:
+            self.refuse(f"it has over {limits.PLAN_INSTRUCTIONS_MAX} operations. Plan a part of it")
+        elif isinstance(instruction, ins.Call):
+            self._add_call(place, instruction, note.definitions[0], storages)
+        elif isinstance(instruction, ins.PlanInstruction):
+            self.events.append(Event(self._site(place), self._renumbered(instruction, storages)))
+        else:
+            kind = type(instruction)
+            self.refuse(_WAITS.get(kind, f"it asks a site to {kind.__name__}. Do that outside"))
+
+    def uploaded(self, tensor: torch.Tensor, storage: Storage) -> None:
+        if self.refusal or threading.get_ident() != self._thread:
+            return
+        layout = tensors.layout_of(tensor)
+        number = self.local_numbers.get((tensor.data_ptr(), layout))
+        self.recent_uploads.append(number)
+        pieces = max(-(-storage.size_bytes // limits.UPLOAD_PIECE_BYTES), 1)
+        if number is not None:
+            del self.events[-pieces:]
+            self.uploads[self.slot_of(storage)] = number, tensors.packed(layout)
+        elif pieces > 1:
+            self.refuse("it builds and uploads a large tensor. Upload that before the call")
+
+    def slot_of(self, storage: Storage) -> int:
+        key = storage_key(storage)
+        if key not in self._slot_numbers:
+            origin = self._call.origin_of(key)
+            if origin is None:
+                self.refuse("it uses a pointer that no guard covers. Pass that as an argument")
+            self._add_slot(storage, origin)
+        return self._slot_numbers[key]
+
+    def offset_of(self, storage: Storage, offset: int) -> int | ins.Input:
+        number = self.number_behind(storage)
+        if number is None:
+            return offset
+        index = self.offsets.setdefault(number, len(self.offsets))
+        return ins.Input(index, offset - self._writer.values[number])
+
+    def number_behind(self, storage: Storage) -> int | None:
+        """The value on the tape that the offsets of this handle's views follow."""
+        if type(storage) is MovingStorage and storage.token is self.token:
+            return storage.number
+        return None
+
+    def _is_ours(self, key: StorageKey) -> bool:
+        return key in self._slot_numbers or self._call.origin_of(key) is not None
+
+    def _site(self, place: Place) -> int:
+        site = self._sites.setdefault(place.stream, len(self.places))
+        if site == len(self.places):
+            self.places.append(place)
+            if place.courier is not self.places[0].courier:
+                self.refuse("it uses two sessions. Write one plan for each")
+        return site
+
+    def _add_slot(self, storage: Storage, origin: Origin | None) -> int:
+        slot = self._slot_numbers.setdefault(storage_key(storage), len(self.slots))
+        if slot == len(self.slots):
+            size_bytes = 0 if origin else storage.size_bytes
+            self.slots.append(Slot(self._site(storage.place), origin, size_bytes))
+        return slot
+
+    def _add_call(
+        self, place: Place, call: ins.Call, definition: Definition, storages: Sequence[Storage]
+    ) -> None:
+        operands = storages[: len(call.operands)]
+        renumbered = ins.Call(
+            call.definition,
+            [self.slot_of(storage) for storage in operands],
+            [self.offset_of(*pair) for pair in zip(operands, call.offsets, strict=True)],  # type: ignore[arg-type]
+            [],
+            [self._add_slot(storage, None) for storage in storages[len(operands) :]],
+        )
+        self.scalars += call.scalars
+        self.events.append(Event(self._site(place), renumbered, definition, len(call.scalars)))
+
+    def _renumbered(
+        self, instruction: ins.PlanInstruction, storages: Sequence[Storage]
+    ) -> ins.PlanInstruction:
+        if isinstance(instruction, ins.Send | ins.Receive):
+            ticket = self.tickets.setdefault(instruction.ticket, len(self.tickets))
+            instruction = replace(instruction, ticket=ticket)
+        if isinstance(instruction, ins.Send):
+            assert isinstance(instruction.offset, int)
+            offset = self.offset_of(storages[0], instruction.offset)
+            instruction = replace(instruction, offset=offset)
+        if isinstance(instruction, ins.Send | ins.LoadGenerator):
+            return replace(instruction, operand=self.slot_of(storages[0]))
+        if isinstance(instruction, ins.Upload | ins.Receive | ins.SaveGenerator):
+            return replace(instruction, result=self._add_slot(storages[0], None))
+        return instruction

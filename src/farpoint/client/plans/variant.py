@@ -1,0 +1,182 @@
+"""One way in which a function has been seen to run, ready to be replayed."""
+
+import contextlib
+import weakref
+from dataclasses import dataclass
+from typing import Any
+
+from farpoint.client.plans import pytorch
+from farpoint.client.plans.call import Call, Table
+from farpoint.client.plans.gradients import Gradients
+from farpoint.client.plans.optimizers import Shadow, Undo
+from farpoint.client.plans.program import programs_of
+from farpoint.client.plans.recorder import Recording
+from farpoint.client.plans.results import Materials, NewPointer
+from farpoint.client.plans.scalars import Rule
+from farpoint.client.plans.world import World
+from farpoint.client.pointer import Pointer
+from farpoint.client.storage import Storage
+from farpoint.wire import instructions as ins
+from farpoint.wire import tensors
+
+MISS = object()
+
+
+@dataclass(slots=True)
+class _Binding:
+    """What a variant has looked up in one world."""
+
+    shadows: list[Shadow]
+    written: list[Pointer]
+
+
+class Scope:
+    """A world, and what is cached for as long as it is current."""
+
+    def __init__(self, world: World) -> None:
+        self.world = world
+        self.gradients = Gradients(world)
+        self.bindings: weakref.WeakKeyDictionary[Variant, _Binding] = weakref.WeakKeyDictionary()
+
+
+class Variant:
+    """It holds no storage but its programs: a call supplies them all."""
+
+    def __init__(self, recording: Recording, rule: Rule, family: object) -> None:
+        trace, results = recording.trace, recording.results
+        self.family = family
+        self._token = object()
+        self._rule, self._tape, self._results = rule, recording.tape, results
+        self._source_numbers = recording.source_numbers
+        self._steps = recording.steps
+        self._step_calls = [list(step.calls) for step in recording.steps]
+        self._offset_numbers = list(trace.offsets)
+        self._ticket_count = len(trace.tickets)
+        input_count = len(trace.offsets) + len(rule.followed)
+        self._programs = programs_of(trace, rule.scalars, results, input_count)
+        self._places, self._slots = trace.places, trace.slots
+        self._written_elsewhere = [each for each in results.written if each[0] is not Table.WORLD]
+        self._new_gradients = [s for s in sorted(results.gradient_slots) if self._is_created(s)]
+        self._new_results = list(
+            filter(self._is_created, results.kept_slots - results.gradient_slots)
+        )
+        self._can_refill_gradients = (
+            all(isinstance(node, NewPointer) for _, node in results.gradients)
+            and len(self._new_gradients) == len(results.gradient_slots)
+            and results.kept_slots.isdisjoint(results.gradient_slots)
+            and not results.names_old_gradients
+            and not any(slot.origin and slot.origin[0] is Table.GRADIENTS for slot in trace.slots)
+        )
+
+    def is_lost(self) -> bool:
+        return any(place.stream.failure for place in self._places)
+
+    def replay(self, call: Call, scope: Scope) -> Any:
+        """The function's result, or `MISS` with nothing done if a condition fails."""
+        values = call.arguments.values + call.world.local_tensors
+        if not self._tape.run(values):
+            return MISS
+        binding = scope.bindings.get(self) or self._bind(scope)
+        held = self._reusable_ids(call)
+        storages = self._allocate(self._new_results)
+        if held is None:
+            storages |= self._allocate(self._new_gradients)
+
+        def storage_of(slot: int) -> Storage:
+            origin = self._slots[slot].origin
+            return call.storage(origin) if origin else storages[slot]
+
+        ids = held or [tuple([storage_of(s).id for s in each.held]) for each in self._programs]
+        undo: Undo = []
+        try:
+            inputs = self._inputs(values, binding, undo)
+            if inputs is None:
+                return MISS
+            self._submit(ids, storage_of, values, inputs)
+            undo.clear()
+        finally:
+            for store, value in reversed(undo):
+                store(value)
+        pytorch.increment_versions(
+            binding.written + list(map(call.pointer, self._written_elsewhere))
+        )
+        materials = Materials(call, values, inputs, storage_of, {})
+        result = self._leave_results(materials, with_gradients=held is None)
+        if held is None:
+            materials.made.clear()
+            storages.clear()
+            self._remember_ids(scope, ids)
+        return result
+
+    def _is_created(self, slot: int) -> bool:
+        return self._slots[slot].origin is None
+
+    def _allocate(self, slots: list[int]) -> dict[int, Storage]:
+        places, known = self._places, self._slots
+        return {slot: Storage(places[known[slot].site], known[slot].size_bytes) for slot in slots}
+
+    def _bind(self, scope: Scope) -> _Binding:
+        world = scope.world
+        binding = scope.bindings[self] = _Binding(
+            [Shadow(world.optimizers[step.optimizer], step.cohorts) for step in self._steps],
+            [world.pointers[n] for table, n in self._results.written if table is Table.WORLD],
+        )
+        return binding
+
+    def _reusable_ids(self, call: Call) -> list[tuple[int, ...]] | None:
+        """The last replay's held ids, if this one may write its gradients over that one's."""
+        held = call.gradients.held.get(self._token)
+        if held is None or not self._results.gradients:
+            return held
+        return held if call.gradients.is_unshared() else None
+
+    def _remember_ids(self, scope: Scope, ids: list[tuple[int, ...]]) -> None:
+        if self._results.gradients:
+            if not self._can_refill_gradients:
+                return
+            scope.gradients = Gradients(scope.world)
+            scope.gradients.mark_unshared()
+        scope.gradients.held[self._token] = ids
+
+    def _inputs(self, values: list[Any], binding: _Binding, undo: Undo) -> list[Any] | None:
+        sources = [values[number] for number in self._source_numbers]
+        for shadow, calls in zip(binding.shadows, self._step_calls, strict=True):
+            outcome = shadow.run()
+            if outcome is None or outcome[0] != calls:
+                return None
+            sources += outcome[1]
+            shadow.advance(undo)
+        scalars = self._rule.inputs(sources)
+        return None if scalars is None else [values[n] for n in self._offset_numbers] + scalars
+
+    def _submit(
+        self, held: list[tuple[int, ...]], storage_of: Any, values: list[Any], inputs: list[Any]
+    ) -> None:
+        entries = []
+        for program, ids in zip(self._programs, held, strict=True):
+            courier, stream, _ = program.place
+            passed = [storage_of(slot).id for slot in program.passed]
+            uploads = [_bytes_of(values[number]) for number, _ in program.uploads]
+            replay = ins.Replay(program.registered(), ids, passed, uploads, inputs, 0)
+            entries.append((stream, replay, program.note))
+            courier.reserve(stream, program.note)
+        if not entries:
+            return
+        with courier.ticket_order if self._ticket_count else contextlib.nullcontext():
+            first_ticket = courier.new_ids(self._ticket_count) if self._ticket_count else 0
+            for _, replay, _ in entries:
+                replay.first_ticket = first_ticket
+            courier.submit(entries)
+
+    def _leave_results(self, materials: Materials, *, with_gradients: bool) -> Any:
+        results, world = self._results, materials.call.world
+        for watch, position, node in results.stores:
+            world.watches[watch].write(position, node.build(materials))
+        if with_gradients:
+            for leaf, node in results.gradients:
+                world.leaves[leaf].grad = node.build(materials)
+        return results.returned.build(materials)
+
+
+def _bytes_of(tensor: Any) -> bytes:
+    return bytes(tensors.value_bytes(tensor, tensors.layout_of(tensor)))

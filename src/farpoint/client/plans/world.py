@@ -1,0 +1,196 @@
+"""A snapshot of the Python state that a function can reach, and a quick test that it still holds.
+
+Everything is compared by identity, in C loops. A replaced value, even by an equal one, only costs
+a new snapshot: variants are found by the snapshot's fingerprint, and name pointers by position.
+"""
+
+import operator
+from collections.abc import Callable, Hashable, Iterator
+from dataclasses import dataclass, field
+from itertools import chain
+from typing import Any
+
+import torch
+
+from farpoint.client.plans import pytorch
+from farpoint.client.plans.exact import Fingerprint, frozen
+from farpoint.client.pointer import Pointer
+from farpoint.client.storage import Storage
+
+MISSING = object()
+location_of = operator.attrgetter("_location")
+_requires_grad = operator.attrgetter("requires_grad")
+
+StorageKey = tuple[int, object]
+
+
+def storage_key(storage: Storage) -> StorageKey:
+    """Equal for all handles on one storage."""
+    return storage.id, storage.place.stream
+
+
+def are_same(ones: list[Any], others: list[Any]) -> bool:
+    return len(ones) == len(others) and all(map(operator.is_, ones, others))
+
+
+@dataclass(slots=True)
+class Watch:
+    """Some entries of one container or object, with the values that they had."""
+
+    target: Any
+    keys: list[Any]
+    values: list[Any]
+    size: int | None
+    """The container's length, or None if the keys are attribute names."""
+    is_whole: bool = False
+
+    def read(self) -> list[Any] | None:
+        """The values now, or None if the container has other entries."""
+        target = self.target
+        if self.size is None:
+            return [_attribute(target, key) for key in self.keys]
+        if len(target) != self.size:
+            return None
+        if not self.is_whole:
+            return [target.get(key, MISSING) for key in self.keys]
+        if isinstance(target, dict):
+            return list(target.values()) if are_same(list(target), self.keys) else None
+        return list(target)
+
+    def write(self, position: int, value: Any) -> None:
+        if self.size is None:
+            object.__setattr__(self.target, self.keys[position], value)
+        else:
+            self.target[self.keys[position]] = value
+
+    @property
+    def is_writable(self) -> bool:
+        return self.size is None or isinstance(self.target, dict | list)
+
+    def describe(self, position: int | None = None) -> str:
+        if position is not None and isinstance(self.keys[position], str):
+            name = self.keys[position]
+            return "a variable of an enclosing function" if name == "cell_contents" else repr(name)
+        return f"a {type(self.target).__name__}"
+
+
+def _attribute(target: Any, name: str) -> Any:
+    try:
+        return getattr(target, name, MISSING)
+    except ValueError:  # an empty cell
+        return MISSING
+
+
+@dataclass(slots=True, eq=False)
+class World:
+    fingerprint: Fingerprint = field(default_factory=Fingerprint)
+    pointers: list[Pointer] = field(default_factory=list)
+    pointer_numbers: dict[int, int] = field(default_factory=dict)
+    """Positions in `pointers`, by `id`."""
+    storages: list[Storage] = field(default_factory=list)
+    storage_numbers: dict[StorageKey, int] = field(default_factory=dict)
+    leaves: list[Pointer] = field(default_factory=list)
+    """The pointers whose `.grad` is followed."""
+    local_tensors: list[torch.Tensor] = field(default_factory=list)
+    optimizers: list[torch.optim.Optimizer] = field(default_factory=list)
+    """PyTorch's own, whose settings and counters may change from one replay to the next."""
+    generators: list[Callable[[], Hashable]] = field(default_factory=list)
+    """Each gives the state of a local random generator."""
+    arrays: list[Any] = field(default_factory=list)
+    watches: list[Watch] = field(default_factory=list)
+    containers: set[int] = field(default_factory=set)
+    """The `id` of each mutable container."""
+    obstacle: str | None = None
+    """Something reachable that no guard can cover."""
+    looks_at_types: bool = False
+
+    _views: list[Any] = field(default_factory=list)
+    _empties: list[Any] = field(default_factory=list)
+    _sized: list[Any] = field(default_factory=list)
+    _items: tuple[list[Any], list[Any]] = field(default_factory=lambda: ([], []))
+    _attributes: tuple[list[Any], list[str]] = field(default_factory=lambda: ([], []))
+    _absent: list[tuple[Any, str]] = field(default_factory=list)
+    _expected: list[Any] = field(default_factory=list)
+    _sizes: list[int] = field(default_factory=list)
+    _locations: list[Any] = field(default_factory=list)
+    _flags: list[bool] = field(default_factory=list)
+    _contents: list[Hashable] = field(default_factory=list)
+
+    def watch_whole(self, container: Any, *, is_fixed: bool = False) -> list[Any]:
+        """`is_fixed` spares the keys and the length, for tables that PyTorch manages."""
+        is_dict = isinstance(container, dict)
+        values = list(container.values() if is_dict else container)
+        keys = list(container) if is_dict else list(range(len(values)))
+        self.watches.append(Watch(container, keys, values, len(values), is_whole=True))
+        self.containers.add(id(container))
+        if not values:
+            self._empties.append(container)
+            return values
+        self._views.append(container.values() if is_dict else container)
+        if not is_fixed:
+            self._sized.append(container)
+            if is_dict:
+                self._views.append(container)
+        return values
+
+    def watch_hook_table(self, table: dict[Any, Any]) -> None:
+        """For an empty one. The hook counter tells when it may have been filled."""
+        self.watches.append(Watch(table, [], [], 0, is_whole=True))
+
+    def watch_items(self, mapping: dict[Any, Any], keys: list[Any]) -> list[Any]:
+        values = [mapping[key] for key in keys]
+        self.watches.append(Watch(mapping, keys, values, len(mapping)))
+        self.containers.add(id(mapping))
+        self._sized.append(mapping)
+        self._items[0].extend([mapping] * len(keys))
+        self._items[1].extend(keys)
+        return values
+
+    def watch_attributes(self, target: Any, names: list[str]) -> list[Any]:
+        values = [_attribute(target, name) for name in names]
+        self.watches.append(Watch(target, names, values, None))
+        for name, value in zip(names, values, strict=True):
+            if value is MISSING:
+                self._absent.append((target, name))
+            else:
+                self.probe_attribute(target, name)
+        return values
+
+    def probe_attribute(self, target: Any, name: str) -> None:
+        """A change makes the snapshot stale, but is no effect of the function."""
+        self._attributes[0].append(target)
+        self._attributes[1].append(name)
+
+    def seal(self, fingerprint: Fingerprint) -> None:
+        self.fingerprint = fingerprint
+        self.probe_attribute(*pytorch.HOOK_COUNTER)
+        self._expected = list(self._probe())
+        self._sizes = list(map(len, self._sized))
+        self._locations = list(map(location_of, self.pointers))
+        self._flags = list(map(_requires_grad, self.leaves))
+        self._contents = list(map(frozen, self.arrays))
+
+    def is_current(self) -> bool:
+        try:
+            return (
+                list(map(len, self._sized)) == self._sizes
+                and not any(self._empties)
+                and are_same(list(self._probe()), self._expected)
+                and not self.has_altered_tensors()
+                and all(_attribute(*absent) is MISSING for absent in self._absent)
+            )
+        except (KeyError, AttributeError, ValueError):
+            return False
+
+    def has_altered_tensors(self) -> bool:
+        """Whether a pointer was moved, frozen or thawed, or an array written."""
+        return (
+            not all(map(operator.is_, map(location_of, self.pointers), self._locations))
+            or list(map(_requires_grad, self.leaves)) != self._flags
+            or list(map(frozen, self.arrays)) != self._contents
+        )
+
+    def _probe(self) -> Iterator[Any]:
+        return chain(
+            *self._views, map(operator.getitem, *self._items), map(getattr, *self._attributes)
+        )
