@@ -38,3 +38,13 @@ def test_a_token_is_for_one_researcher_and_expires_while_adopters_keep_theirs(cl
 def test_a_made_up_token_is_refused(session, token):
     with pytest.raises(fp.FarpointError):
         session.adopt(token)
+
+
+def test_status_counts_the_researchers_other_sessions_and_nobody_elses(cluster):
+    with cluster.connect("lin") as working, cluster.connect("lin") as asking:
+        held = torch.ones(100, device=working.sites["site-02"].device)
+        working.synchronize()
+        others = asking.sites["site-02"].status().other_sessions
+        assert (others.objects, others.bytes, others.sessions) == (1, held.nbytes, 1)
+        with cluster.connect("mo") as stranger:
+            assert stranger.sites["site-02"].status().other_sessions.sessions == 0

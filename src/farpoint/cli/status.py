@@ -50,7 +50,7 @@ def _json(answer: "SiteStatus | FarpointError") -> dict[str, object]:
     return {
         "reachable": True,
         "round_trip_ms": answer.round_trip_s * 1000,
-        "usage": answer.usage,
+        "usage": answer.other_sessions,
         "datasets": [
             {**msgspec.structs.asdict(each), "fields": shared.fields_json(each.fields)}
             for each in answer.datasets
@@ -64,8 +64,10 @@ def _print(found: dict[str, "SiteStatus | FarpointError"]) -> None:
         if isinstance(answer, FarpointError):
             sites.append([name, "-", f"unreachable: {answer}"])
             continue
-        usage = answer.usage
-        held = f"{usage.objects} objects, {shared.size_text(usage.bytes)}"
+        usage = answer.other_sessions
+        held = (
+            f"{usage.objects} objects, {shared.size_text(usage.bytes)}, {usage.sessions} sessions"
+        )
         sites.append([name, f"{answer.round_trip_s * 1000:.1f} ms", held])
         for each in answer.datasets:
             terms = shared.release_text(each.release, each.min_records)

@@ -26,7 +26,9 @@ class SiteStatus:
     round_trip_s: float
     datasets: list[DatasetInfo]
     usage: Usage
-    """What this researcher's session holds there."""
+    """What this session holds there."""
+    other_sessions: Usage
+    """What the researcher's other sessions held when this one first used the site."""
 
 
 class Site:
@@ -110,7 +112,9 @@ class Site:
         answer = self._ask(ins.Catalogue)
         began_s = time.perf_counter()
         self._ask(ins.Mark)
-        return SiteStatus(time.perf_counter() - began_s, answer.datasets, answer.usage or Usage())
+        round_trip_s = time.perf_counter() - began_s
+        assert answer.usage and answer.other_sessions
+        return SiteStatus(round_trip_s, answer.datasets, answer.usage, answer.other_sessions)
 
     def place(self) -> Place:
         """The current stream, dialled on first use."""

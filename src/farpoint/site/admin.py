@@ -6,7 +6,7 @@ import msgspec
 
 from farpoint.config import SiteConfig
 from farpoint.errors import SiteUnreachable
-from farpoint.site.door import Door
+from farpoint.site.door import Door, usage_of
 from farpoint.wire.replies import Usage
 
 _TIMEOUT_S = 10.0
@@ -52,8 +52,7 @@ def report(name: str, door: Door, now: float) -> SiteReport:
         )
         for session in door.sessions.values()
     ]
-    objects = sum(session.objects for session in sessions)
-    usage = Usage(objects, sum(session.bytes for session in sessions), len(sessions))
+    usage = usage_of(door.sessions.values())
     pids = [worker.pipe.pid for worker in door.pool.workers if worker.pipe.pid]
     return SiteReport(name, usage, pids, sessions, door.parking.size_bytes)
 

@@ -4,7 +4,7 @@ touches the disk, so nothing that an executor does can delay a renewal."""
 import logging
 import secrets
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from farpoint import errors
@@ -17,7 +17,7 @@ from farpoint.site.pool import Pipe, Pool, Worker
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames, limits
 from farpoint.wire.network import Connection, Network
-from farpoint.wire.replies import Failure, Undelivered
+from farpoint.wire.replies import Failure, Undelivered, Usage
 
 _HELLO_TIMEOUT_S = 20.0
 _ENDINGS_REMEMBERED = 65_536
@@ -48,6 +48,13 @@ class Tenancy:
         return self.forwarded_bytes - (self.usage.consumed_bytes if self.usage else 0)
 
 
+def usage_of(sessions: Iterable[Tenancy]) -> Usage:
+    books = [session.usage for session in sessions]
+    known = [each for each in books if each]
+    objects, size_bytes = sum(b.objects for b in known), sum(b.size_bytes for b in known)
+    return Usage(objects, size_bytes, len(books))
+
+
 @dataclass(eq=False)
 class _Visit:
     identity: Identity
@@ -73,7 +80,7 @@ class Door:
         self._now = network.now
         self._identify = identify
         self._incarnation = secrets.token_hex(8)
-        self._peers = Peers(network, config.name, self._settle_transfer)
+        self.peers = Peers(network, config.name, self._settle_transfer)
         self._visits: dict[Connection, _Visit] = {}
         self._endings: dict[str, Failure] = {}
         self._ticked_at = self._now()
@@ -129,7 +136,7 @@ class Door:
         for connection, visit in list(self._visits.items()):
             if visit.tenancy is None and now - visit.opened_at > _HELLO_TIMEOUT_S:
                 self._hang_up(connection)
-        self._peers.tick()
+        self.peers.tick()
         self.parking.tick(now)
         if self._shutdown is None:
             self.pool.tick(now)
@@ -143,7 +150,7 @@ class Door:
                 self._end(session, report.failure or self._closed())
                 self._forget(session)
             case orders.Transfer() if session.ending is None:
-                self._peers.send(report)
+                self.peers.send(report)
             case orders.Output():
                 replies, report.replies = report.replies, None
                 session.usage = report
@@ -153,7 +160,7 @@ class Door:
     def worker_exited(self, worker: Worker) -> None:
         self.pool.workers.remove(worker)
         message = f"an executor of {self._name} crashed, and the session's objects are lost"
-        for stream in list(worker.streams):
+        for stream in sorted(worker.streams):
             session = self.sessions[stream]
             self._end(session, self._shutdown or Failure.of(errors.ObjectLost, message))
             self._forget(session)
@@ -216,12 +223,13 @@ class Door:
             )
         if not 1 <= opening.threads <= config.threads_max:
             raise errors.QuotaExceeded(f"a session may use 1 to {config.threads_max} threads")
+        others = usage_of(each for each in self.sessions.values() if each.identity == identity)
         worker = self.pool.place(stream, now)
         session = self.sessions[stream] = Tenancy(stream, identity, worker)
         session.lease = Lease(
             self._incarnation, now, limits.COMMAND_BYTES_MAX, lambda: self._reply_delivered(stream)
         )
-        worker.pipe.send(orders.Begin(stream, identity.name, opening.threads))
+        worker.pipe.send(orders.Begin(stream, identity.name, opening.threads, others))
         for parcel in self.parking.take(identity.name, stream):
             worker.pipe.send(orders.Arrive(stream, memoryview(parcel)))
         _log.info("session opened", extra={"researcher": identity.name, "session": stream[:8]})

@@ -4,10 +4,11 @@ import msgspec
 
 from farpoint.wire.frames import Decoder
 from farpoint.wire.limits import COMMAND_BYTES_MAX, MESSAGE_BYTES_MAX, MIB
-from farpoint.wire.replies import Failure
+from farpoint.wire.replies import Failure, Usage
 
 PIPE_FRAME_BYTES_MAX = MESSAGE_BYTES_MAX + COMMAND_BYTES_MAX
 DRAINED_EVERY_BYTES = 8 * MIB
+_NOTHING = Usage()
 
 
 class _Message(msgspec.Struct, array_like=True, gc=False):
@@ -18,6 +19,8 @@ class Begin(_Message, tag=0):
     stream: str
     researcher: str
     threads: int
+    other_sessions: Usage = _NOTHING
+    """What the researcher's other sessions at the site hold."""
 
 
 class Deliver(_Message, tag=1):

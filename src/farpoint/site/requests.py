@@ -12,6 +12,7 @@ from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
 from farpoint.site.interpreter import Interpreter
 from farpoint.site.labels import Label
+from farpoint.site.orders import Begin
 from farpoint.site.shares import Snapshot
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits, tensors
@@ -29,12 +30,13 @@ _SHARE_OVERHEAD_BYTES = 8 * limits.KIB
 
 class Requests:
     def __init__(
-        self, host: Host, researcher: str, gate: Gate, heap: Heap, interpreter: Interpreter
+        self, host: Host, begin: Begin, gate: Gate, heap: Heap, interpreter: Interpreter
     ) -> None:
         self.is_on_disk = False
         """Whether disk work of this session's is under way."""
         self._host = host
-        self._researcher = researcher
+        self._researcher = begin.researcher
+        self._other_sessions = begin.other_sessions
         self._gate = gate
         self._heap = heap
         self._interpreter = interpreter
@@ -72,6 +74,7 @@ class Requests:
             case ins.Catalogue():
                 answer.datasets = yield from self._on_disk(self._gate.catalogue)
                 answer.usage = Usage(objects, self._heap.size_bytes, 1)
+                answer.other_sessions = self._other_sessions
             case ins.Delete():
                 yield from self._on_disk(lambda: self._gate.delete(request.name))
             case ins.Share():

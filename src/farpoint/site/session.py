@@ -73,7 +73,7 @@ class Session:
         gate = Gate(
             config.name, begin.researcher, begin.stream, host.grants, host.audit, host.store
         )
-        self.requests = Requests(host, begin.researcher, gate, self.heap, self._interpreter)
+        self.requests = Requests(host, begin, gate, self.heap, self._interpreter)
         self._scope = _Scope(self.heap.cells, {})
         self._replay_frame: Frame = {}
         self._plans: dict[int, Plan] = {}

@@ -66,6 +66,7 @@ class Answer(_Reply, tag=0):
     names: list[str] = []
     datasets: list[DatasetInfo] = []
     usage: Usage | None = None
+    other_sessions: Usage | None = None
 
 
 class Failed(_Reply, tag=1):
