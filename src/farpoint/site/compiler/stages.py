@@ -1,5 +1,6 @@
 """The two kinds of stage that a runner alternates between: a kernel call, and a native tape."""
 
+import operator
 from array import array
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -42,7 +43,7 @@ class Home:
             key = (self.offset, self.offset + own.span_bytes, layout, offset)
             return lambda held: arena.view(key)
         if layout == own and not offset:
-            return lambda held: held[base]
+            return operator.itemgetter(base)
         signed = own.conjugated or own.negated or layout.conjugated or layout.negated
         if signed or layout.dtype != own.dtype:
             return lambda held: view(held[base], layout, offset)
@@ -114,6 +115,7 @@ class NativeStage:
         """By the position of their last instruction, which is the only one that can decline."""
         self._chain: _Chain | None = None
         self._chain_start = 0
+        self._chain_lengths: dict[int, int] = {}
         self.dying: list[int] = []
 
     def add(self, index: int, step: Step, recipe: Recipe) -> None:
@@ -138,23 +140,24 @@ class NativeStage:
         if elements <= tape.TILE_ELEMENTS:
             self._chain = None
         elif self._chain is not None and self._chain.admit(self._instructions[-1]):
-            first = self._instructions[self._chain_start]
-            parameters = (*first.parameters[:-1], len(self._instructions) - self._chain_start)
-            self._instructions[self._chain_start] = first._replace(parameters=parameters)
+            self._chain_lengths[self._chain_start] = len(self._instructions) - self._chain_start
         else:
             chain, self._chain_start = _Chain(elements), len(self._instructions) - 1
             self._chain = chain if chain.admit(self._instructions[-1]) else None
 
     def finish(self, threads: int) -> None:
+        for start, length in self._chain_lengths.items():
+            first = self._instructions[start]
+            self._instructions[start] = first._replace(parameters=(*first.parameters[:-1], length))
         elements_max = max(recipe.elements for _, _, recipe in self._steps.values())
         self._tape = tape.Tape(self._instructions, elements_max, threads)
+        self._instructions, self._chain = [], None
 
     def run(self, held: Held, bases: "array[int]", values: Values) -> None:
         table = bases.buffer_info()[0]
         position = self._tape.run(table)
         while position >= 0:
-            is_chain = self._steps[position][2].elements
-            length = self._instructions[position].parameters[-1] if is_chain else 1
+            length = self._chain_lengths.get(position, 1)
             for link in range(length):
                 self._complete(position, link, held, values)
             position = self._tape.run(table, position + length)
