@@ -174,6 +174,9 @@ def _run_operators(harvest, samples_max, dtypes):
         for sample in _spread(samples, samples_max):
             with contextlib.suppress(Exception), harvest:
                 _backward(info(sample.input, *sample.args, **sample.kwargs))
+            if info.inplace_variant and not sample.broadcasts_input:
+                with contextlib.suppress(Exception), torch.no_grad(), harvest:
+                    info.inplace_variant(sample.input.clone(), *sample.args, **sample.kwargs)
 
 
 def _run_modules(harvest, samples_max):

@@ -18,6 +18,8 @@ from farpoint.wire.signature import Operand, Scalar, Signature
 
 Run = Callable[[Sequence[Tensor], Sequence[int | float]], Sequence[Tensor | None]]
 
+INTEGER_MAX = 2**63 - 1
+"""PyTorch gives a larger integer another type, and so perhaps the result too."""
 _SOURCES_CACHED_MAX = 1024
 
 
@@ -66,8 +68,7 @@ class CallSource:
         """Checks the scalars alone. `single` says that `function` returns one bare tensor."""
         lines = []
         for index, kind in enumerate(scalar_kinds):
-            # PyTorch gives a larger integer another type, and so perhaps the result too.
-            large = f" or s[{index}] > {2**63 - 1}" if kind is int else ""
+            large = f" or s[{index}] > {INTEGER_MAX}" if kind is int else ""
             lines.append(
                 f"if type(s[{index}]) is not {kind.__name__}{large}: return otherwise(t, s)"
             )

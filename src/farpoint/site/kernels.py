@@ -16,7 +16,7 @@ from torch import Tensor
 
 from farpoint.errors import OperationFailed
 from farpoint.site import argument_checks, kernel_arguments, kernel_quirks, kernel_results
-from farpoint.site.kernel_calls import CallSource, Run
+from farpoint.site.kernel_calls import INTEGER_MAX, CallSource, Run
 from farpoint.site.kernel_internals import zeroed_allocations
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
@@ -113,9 +113,17 @@ class Kernel:
         return results
 
     def _specialise(
-        self, tensors: Sequence[Tensor], scalars: Sequence[object], single: bool, untouched: bool
+        self, tensors: Sequence[Tensor], scalars: Sequence[float], single: bool, untouched: bool
     ) -> None:
-        if untouched and self.results is not None and self._fills and not self.checks_values:
+        # A call with a larger integer proves nothing about the usual ones.
+        usual = not any(type(scalar) is int and scalar > INTEGER_MAX for scalar in scalars)
+        if (
+            usual
+            and untouched
+            and self.results is not None
+            and self._fills
+            and not self.checks_values
+        ):
             function = self._source.fastest_function(tensors, scalars)
             self.run = self._source.runner(function, self.scalar_kinds, single, self._run_carefully)
 
@@ -124,11 +132,8 @@ class Kernel:
         stand_ins = list(tensors)
         for index in self.written:
             stand_ins[index] = kernel_results.copy_as(tensors[index], self.operands[index])
-        generator_state = torch.get_rng_state()
-        try:
+        with torch.random.fork_rng(devices=[], enabled=self.operation.random, device_type="cpu"):
             self._call(stand_ins, scalars)
-        finally:
-            torch.set_rng_state(generator_state)
         for index in self.written:
             before, after = self.operands[index], layout_of(stand_ins[index])
             if after != before or stand_ins[index].untyped_storage().nbytes() != before.span_bytes:

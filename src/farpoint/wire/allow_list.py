@@ -181,8 +181,13 @@ FILLS_RESULTS = (
     | FOREACH
     | FILLED_FACTORIES
     | _names("""
-        _log_softmax _log_softmax_backward_data _softmax _softmax_backward_data addmm amax amin
-        argmax argmin bmm cat index index_select linalg_vector_norm mean mm stack sum
+        _log_softmax _log_softmax_backward_data _prelu_kernel _prelu_kernel_backward _softmax
+        _softmax_backward_data addmm all amax amin any argmax argmin avg_pool2d avg_pool3d baddbmm
+        bernoulli_ bmm cat constant_pad_nd dot flip gather index index_select linalg_vector_norm max
+        max_pool2d_with_indices max_pool3d_with_indices mean min mm mse_loss mse_loss_backward mv
+        native_batch_norm native_batch_norm_backward native_group_norm native_layer_norm
+        native_layer_norm_backward nll_loss_forward normal_ rand randn select_backward
+        slice_backward stack sum uniform_ upsample_nearest2d upsample_nearest3d
     """)
 )
 """Kernels that write every element of their results, which therefore need no zeroing first."""

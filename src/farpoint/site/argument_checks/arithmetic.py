@@ -76,6 +76,7 @@ def _cdist_backward(a: Arguments) -> None:
 @rule("_pdist_forward _pdist_backward")
 def _pdist(a: Arguments) -> None:
     a.ranked("self", 2)
+    a.require(a.self.shape[0] or a.grad is None, "self must have a row")
     a.shaped("grad pdist", (math.comb(a.self.shape[0], 2),))
 
 
@@ -86,8 +87,20 @@ def _fourier(a: Arguments) -> None:
     a.require(a.dim or "c2c" in a.operation, "dim must name an axis")
     a.between("last_dim_size", 1, _FOURIER_LENGTH_MAX)
     if a.last_dim_size is not None:
-        enough = a.self.shape[a.dim[-1]] > a.last_dim_size // 2
-        a.require(enough, "the input is too short for last_dim_size")
+        is_half = a.self.shape[a.dim[-1]] == a.last_dim_size // 2 + 1
+        a.require(is_half, "the input must be the half spectrum of last_dim_size")
+
+
+@rule("linalg_lstsq")
+def _least_squares(a: Arguments) -> None:
+    a.require(a.b.elements or not a.self.elements, "b must not be empty")
+
+
+@rule("arange range")
+def _range(a: Arguments) -> None:
+    """The length is found by a division that can overflow."""
+    for name, bound in a.present("start end"):
+        a.require(type(bound) is not int or abs(bound) < 2**62, f"{name} is too large")
 
 
 @rule("_linalg_eigvals")

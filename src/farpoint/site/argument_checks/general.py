@@ -1,5 +1,7 @@
 """Rules for every operation that writes an operand, other than element by element."""
 
+import itertools
+
 from torch import Tensor
 
 from farpoint.site.argument_checks.arguments import Arguments, ValueCheck
@@ -7,7 +9,7 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.operations import Operation
 from farpoint.wire.tensors import layout_of
 
-_ADDRESSING = "index indices pivots LU_pivots sorter mask"
+_ADDRESSING = ("index", "indices", "pivots", "LU_pivots", "sorter", "mask", "repeats")
 _WRITE_THROUGH_ANY_STRIDES = ("index_fill_", "index_put_", "_index_put_impl_")
 
 
@@ -19,17 +21,27 @@ def check_writes(operation: Operation, a: Arguments) -> ValueCheck | None:
         # Many kernels fill their output as a flat array, which would pass an overlapped one's end.
         for name, layout in a.present(names):
             a.require(not _may_overlap(layout), f"elements of {name} must not share memory")
-    addressing = " ".join(name for name in _ADDRESSING.split() if name not in names.split())
-    if not a.present(addressing):
-        return None
+    tensors = [parameter.name for parameter in operation.parameters if "Tensor" in parameter.type]
+    pairs = [
+        (written, other)
+        for written, other in itertools.product(names.split(), tensors)
+        if written != other and (other in _ADDRESSING or _differ_in_type(a, written, other))
+    ]
 
     def check(call: Arguments) -> None:
         """Otherwise a kernel could overwrite indices that it has already checked."""
-        for _, written in call.present(names):
-            for name, indices in call.present(addressing):
-                a.require(_apart(written, indices), f"{name} shares memory with what is written")
+        for pair in pairs:
+            for (written, one), (name, other) in itertools.product(*map(call.present, pair)):
+                a.require(_apart(one, other), f"{name} shares memory with {written}")
 
-    return check
+    return check if pairs else None
+
+
+def _differ_in_type(a: Arguments, *names: str) -> bool:
+    layouts = [a.by_name[name] for name in names]
+    return (
+        all(isinstance(item, Layout) for item in layouts) and layouts[0].dtype != layouts[1].dtype
+    )
 
 
 def _may_overlap(layout: Layout) -> bool:

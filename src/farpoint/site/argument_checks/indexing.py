@@ -1,8 +1,17 @@
 """Kernels that follow indices, offsets or lengths held in an operand."""
 
+import math
+
 import torch
 
-from farpoint.site.argument_checks.arguments import INDEX_TYPES, Arguments, ValueCheck, rule
+from farpoint.site.argument_checks.arguments import (
+    INDEX_TYPES,
+    Arguments,
+    ValueCheck,
+    is_contiguous,
+    rule,
+)
+from farpoint.wire.layout import Layout
 
 _BAG_MODE_MAX = 2
 
@@ -20,9 +29,14 @@ def _median(a: Arguments) -> None:
         a.require(a.self.stride[axis] or not a.self.elements, "self must not be expanded along dim")
 
 
-@rule("tril triu")
-def _triangle(a: Arguments) -> None:
-    a.contiguous("out")
+@rule("tril triu linalg_lu lu_unpack")
+def _triangles(a: Arguments) -> None:
+    """The kernel steps from one output matrix to the next by a single stride."""
+    for name, out in a.present("out L U"):
+        matrix_elements = math.prod(out.shape[-2:])
+        stacked = Layout(out.dtype, (*out.shape[:-2], matrix_elements), (*out.stride[:-2], 1))
+        in_order = len(out.shape) <= 2 or is_contiguous(stacked)
+        a.require(in_order, f"the matrices of {name} must lie one after another")
 
 
 @rule("unfold_backward")

@@ -23,6 +23,8 @@ def _batch_norm(a: Arguments) -> None:
     a.shaped("weight bias running_mean running_var", channels)
     a.shaped("grad_out", a.input.shape)
     a.typed("grad_out", a.input.dtype)
+    if a.grad_out is not None:
+        a.contiguous("weight running_mean running_var save_mean save_invstd save_var")
     both = (a.running_mean is None) == (a.running_var is None)
     a.require(both, "running_mean and running_var must be given together")
     if not (a.training or a.train or a.update or "with_update" in a.operation):

@@ -2,7 +2,13 @@
 
 import torch
 
-from farpoint.site.argument_checks.arguments import INDEX_TYPES, Arguments, ValueCheck, rule
+from farpoint.site.argument_checks.arguments import (
+    INDEX_TYPES,
+    Arguments,
+    ValueCheck,
+    is_contiguous,
+    rule,
+)
 from farpoint.wire import allow_list
 
 _NO_REDUCTION = 0
@@ -65,6 +71,7 @@ def _connectionist_temporal(a: Arguments) -> ValueCheck:
     a.between("blank", 0, classes - 1)
     a.shaped("grad neg_log_likelihood", (batch,))
     padded = len(a.targets.shape) == 2
+    a.require(padded or is_contiguous(a.targets), "concatenated targets must be contiguous")
     a.require(not padded or a.targets.shape[0] == batch, "targets must have a row for each input")
 
     def check(call: Arguments) -> None:

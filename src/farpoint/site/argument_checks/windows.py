@@ -8,6 +8,9 @@ WINDOW_OPTION_MAX = 1 << 20
 """For a kernel size, stride, dilation or padding."""
 EXTENT_MAX = 1 << 30
 
+_PAD_WITH_ZEROS = 0
+_GRID_POSITION_MAX = 1e18
+
 _RESAMPLERS = """
     _upsample_bicubic2d_aa _upsample_bilinear2d_aa _upsample_lanczos2d_aa _upsample_nearest_exact1d
     _upsample_nearest_exact2d _upsample_nearest_exact3d upsample_bicubic2d upsample_bilinear2d
@@ -58,18 +61,18 @@ def _gradient_matches_input(a: Arguments) -> ValueCheck | None:
     a.ranked("grad_output", len(a.self.shape))
     a.shaped("grad_output indices", a.self.shape[:-axes] + a.grad_output.shape[-axes:])
     a.typed("grad_output", a.self.dtype)
+    a.require(0 not in a.self.shape[-axes:] or "pad" in a.operation, "self must not be empty")
     if a.indices is None:
         return None
+    a.dense("indices")
     a.typed("indices", "int64")
     last = math.prod(a.self.shape[-axes:]) - 1
     return lambda call: call.values_between("indices", 0, last)
 
 
 @rule(_both_ways("fractional_max_pool2d fractional_max_pool3d"))
-def _fractional_pool(a: Arguments) -> ValueCheck:
+def _fractional_pool(a: Arguments) -> None:
     a.counted("kernel_size output_size", _spatial_axes(a))
-    a.dense("indices")
-    return lambda call: call.values_between("random_samples", 0, 1)
 
 
 @rule("max_unpool2d max_unpool3d")
@@ -117,10 +120,14 @@ def _convolution(a: Arguments) -> None:
 
 
 @rule(_both_ways("grid_sampler_2d grid_sampler_3d"))
-def _grid_sampler(a: Arguments) -> None:
+def _grid_sampler(a: Arguments) -> ValueCheck | None:
     axes = _spatial_axes(a)
     a.ranked("input grid", axes + 2)
     a.between("interpolation_mode", 0, 2 if axes == 2 else 1)
     a.between("padding_mode", 0, 2)
     a.shaped("grad_output", a.input.shape[:2] + a.grid.shape[1:-1])
     a.typed("grid grad_output", a.input.dtype)
+    if a.grad_output is None or a.padding_mode == _PAD_WITH_ZEROS:
+        return None
+    # These modes assume that every position was brought inside, which fails for NaN and infinity.
+    return lambda call: call.values_between("grid", -_GRID_POSITION_MAX, _GRID_POSITION_MAX)

@@ -1,0 +1,108 @@
+"""Every allowed operation, on valid calls and on mutated ones."""
+
+import collections
+
+import pytest
+import torch
+
+from farpoint.site.kernel_internals import zeroed_allocations
+from farpoint.wire import allow_list
+from farpoint.wire.operations import allowed_names, lookup
+from farpoint.wire.tensors import layout_of
+from tests.operations.calls import raw_bytes, save_calls, snapshot, tensors_in
+from tests.operations.campaign import mutate
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+MUTATIONS_PER_OPERATION = 25
+
+
+@pytest.fixture(scope="module")
+def calls_path(harvested, tmp_path_factory):
+    path = tmp_path_factory.mktemp("operations") / "calls.msgpack"
+    save_calls(harvested[0], path)
+    return path
+
+
+def test_every_allowed_operation_has_a_valid_call(harvested):
+    assert set(allowed_names()) - set(harvested[0]) == set()
+
+
+@pytest.mark.skipif(torch.__version__ < "2.13", reason="older versions lack some names")
+def test_every_name_on_the_list_exists():
+    assert allow_list.ALLOWED - {lookup(name).packet for name in allowed_names()} == set()
+
+
+def test_the_list_covers_pytorchs_operators_modules_and_optimizers(harvested):
+    _, harvest = harvested
+    tried = collections.Counter(source.split()[0] for source in harvest.sources)
+    # Not dense: a zero tensor has no storage, and a nested tensor no single shape.
+    refused = {
+        source
+        for source, names in harvest.refused.items()
+        if any("zerotensor" not in name and "nested" not in name for name in names)
+    }
+    assert tried["operator"] > 600 and tried["module"] > 100 and tried["optimizer"] > 10
+    assert refused <= {"operator as_strided_copy", "operator as_strided_scatter"}
+
+
+def _as_in_training(call):
+    """As autograd runs a kernel: grad mode on, and operands that want gradients."""
+    call = call.map_tensors(snapshot)
+    takes_out = any(parameter.is_out for parameter in lookup(call.name).parameters)
+    for tensor in tensors_in(call.arguments):
+        tensor.requires_grad_(not takes_out and (tensor.is_floating_point() or tensor.is_complex()))
+    torch.manual_seed(0)
+    # PyTorch itself leaves junk in some results, and `lstsq` even reads some.
+    with torch._C._AutoDispatchBelowAutograd(), zeroed_allocations:
+        return call.run_in_pytorch(), tensors_in(call.arguments)
+
+
+def _bits(tensors):
+    return [raw_bytes(t.detach().resolve_conj().resolve_neg().contiguous()) for t in tensors]
+
+
+def _differences(call):
+    returned, operands = _as_in_training(call)
+    written = any(p.written for p in lookup(call.name).parameters)
+    fresh = [None if written and any(t is x for x in operands) else t for t in returned]
+    layouts = tuple(None if tensor is None else layout_of(tensor) for tensor in fresh)
+    kernel, _, _ = call.prepare()
+    if kernel.operation.shapes_depend_on_values(kernel.signature.arguments, kernel.operands):
+        layouts = None
+    expected = [tensor for tensor in fresh if tensor is not None]
+    # The last rounds run the specialised call.
+    for _ in range(5):
+        kernel, tensors, scalars = call.map_tensors(snapshot).prepare(layouts)
+        torch.manual_seed(0)
+        with torch.inference_mode():
+            results = [tensor for tensor in kernel.run(tensors, scalars) if tensor is not None]
+        if [layout_of(tensor) for tensor in results] != [layout_of(tensor) for tensor in expected]:
+            yield "layouts"
+        if any(t.untyped_storage().nbytes() != layout_of(t).span_bytes for t in results):
+            yield "storage"
+        if _bits(results) != _bits(expected):
+            yield "results"
+        if _bits(tensors) != _bits(operands):
+            yield "operands"
+
+
+def test_kernels_give_the_bits_of_pytorch_in_training(harvested):
+    calls = [call for found in harvested[0].values() for call in found]
+    wrong = [f"{faults} {call}" for call in calls if (faults := set(_differences(call)))]
+    assert not wrong, "\n".join(wrong)
+
+
+def test_no_call_crashes_or_touches_other_memory(harvested, calls_path):
+    names = sorted(harvested[0])
+    findings, counts = mutate(
+        calls_path, names, f"--mutations={MUTATIONS_PER_OPERATION}", workers=2
+    )
+    assert [finding for finding in findings if finding["fault"] != "slow"] == []
+    assert len(counts) == len(names)
+
+
+def test_the_campaign_finds_faults_when_the_checks_are_off(calls_path):
+    names = ["max_pool2d_with_indices_backward.default", "native_layer_norm_backward.default"]
+    findings, _ = mutate(calls_path, names, "--mutations=300", "--unchecked")
+    assert {item["operation"] for item in findings if "crashed" in item["fault"]} == set(names)

@@ -1,0 +1,148 @@
+"""What `prepare` refuses, and what `Kernel.run` promises the heap."""
+
+import msgspec
+import pytest
+import torch
+
+from farpoint.errors import OperationFailed
+from farpoint.site.kernels import CALLS_BEFORE_SPECIALISING, prepare
+from farpoint.wire.layout import Layout
+from farpoint.wire.operations import lookup
+from farpoint.wire.signature import Constant, Operand, Scalar, Signature
+from farpoint.wire.tensors import layout_of
+from tests.operations.calls import Call, raw_bytes
+
+VECTOR = Layout.contiguous("float32", (4,))
+SELF = {"self": Operand(0)}
+
+
+def kernel_for(name, arguments, operands=(VECTOR,), results=(VECTOR,)):
+    return prepare(msgspec.msgpack.encode(Signature(name, arguments, operands, results)))
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("from_file.default", "_print.default", "as_strided.default", "resize_.default"),
+        *("set_.source_Tensor", "_local_scalar_dense.default", "add.int", "add", "add.__class__"),
+        *("nonzero.out", "as_strided_copy.default", "_unsafe_view.default", ""),
+    ],
+)
+def test_operations_off_the_list_are_refused(name):
+    with pytest.raises(OperationFailed, match="allow list"):
+        lookup(name)
+
+
+@pytest.mark.parametrize(
+    ("name", "arguments", "message"),
+    [
+        ("neg.default", SELF | {"x); import os #": 1}, "no argument named"),
+        ("add.Tensor", SELF, "needs the argument 'other'"),
+        ("add.Tensor", SELF | {"other": Operand(0)}, "exactly once"),
+        ("add.Tensor", SELF | {"other": Operand(1)}, "exactly once"),
+        ("add.Tensor", SELF | {"other": Scalar(1, "int")}, "exactly once"),
+        ("add.Tensor", SELF | {"other": "text"}, "must be a Tensor"),
+        ("add_.Tensor", {"self": 1, "other": Operand(0)}, "must be a Tensor"),
+        ("cumsum.default", SELF | {"dim": Scalar(0, "int")}, "must be a int"),
+        ("arange.default", {"end": Scalar(0, "int")}, "must be a number"),
+        ("bernoulli.default", SELF | {"generator": 1}, "own generator"),
+        ("_to_copy.default", SELF | {"device": Constant("cuda")}, "sites support"),
+        ("_to_copy.default", SELF | {"layout": Constant("sparse_coo")}, "sites support"),
+        ("_to_copy.default", SELF | {"dtype": Constant("load")}, "sites support"),
+        ("nonzero.default", SELF, "depend on values"),
+    ],
+)
+def test_bad_signatures_are_refused(name, arguments, message):
+    with pytest.raises(OperationFailed, match=message):
+        kernel_for(name, arguments)
+
+
+@pytest.mark.parametrize("encoded", [b"", b"\xc1", msgspec.msgpack.encode(["neg.default", 1])])
+def test_malformed_bytes_are_refused(encoded):
+    with pytest.raises(OperationFailed, match="malformed"):
+        prepare(encoded)
+
+
+def test_equal_bytes_give_one_kernel():
+    assert kernel_for("neg.default", SELF) is kernel_for("neg.default", SELF)
+
+
+def test_arguments_have_defaults_and_the_given_objects():
+    kernel = kernel_for("add.Tensor", SELF | {"other": Scalar(0, "float")})
+    assert kernel.arguments(["x"], ["y"]) == {"self": "x", "other": "y", "alpha": 1}
+
+
+def test_a_number_for_a_tensor_promotes_as_a_number_and_keeps_its_type():
+    half = Layout.contiguous("float16", ())
+    kernel = kernel_for("mul.Tensor", SELF | {"other": Scalar(0, "float")}, (half,), (half,))
+    two = torch.tensor(2, dtype=torch.float16)
+    for _ in range(CALLS_BEFORE_SPECIALISING + 2):
+        (result,) = kernel.run([two], [1.5])
+        assert (result.dtype, result.item()) == (torch.float16, 3)
+        with pytest.raises(OperationFailed, match="differ in type"):
+            kernel.run([two], [1])
+
+
+@pytest.mark.parametrize("wrong", [Layout("float32", (2, 2), (1, 2)), VECTOR])
+def test_a_wrong_result_layout_fails_at_every_call(wrong):
+    square = torch.ones(2, 2)
+    kernel = kernel_for("neg.default", SELF, (layout_of(square),), (wrong,))
+    for _ in range(CALLS_BEFORE_SPECIALISING + 2):
+        with pytest.raises(OperationFailed, match="the client expected"):
+            kernel.run([square], [])
+
+
+def test_a_result_that_is_its_operand_is_copied_at_every_call():
+    kernel = kernel_for("add_.Scalar", SELF | {"other": 0})
+    values = torch.arange(4.0)
+    for _ in range(CALLS_BEFORE_SPECIALISING + 2):
+        (result,) = kernel.run([values], [])
+        assert result.equal(values) and result.data_ptr() != values.data_ptr()
+
+
+def test_new_memory_is_zero_gaps_included():
+    for _ in range(20):
+        torch.full((1000,), 7.0)
+        (result,) = Call("empty_strided.default", {"size": [500], "stride": [2]}).run()
+        assert not any(raw_bytes(result))
+
+
+def test_an_out_of_the_wrong_shape_is_refused_and_its_neighbours_stay():
+    storage = torch.zeros(8)
+    with pytest.raises(OperationFailed, match="resize"):
+        Call("neg.out", {"self": torch.ones(4), "out": storage[:2]}).run()
+    assert not storage.any()
+
+
+def test_rehearsing_draws_nothing():
+    torch.manual_seed(3)
+    expected = torch.empty(7).normal_()
+    torch.manual_seed(3)
+    Call("normal_.default", {"self": (drawn := torch.zeros(7))}).run()
+    assert drawn.equal(expected)
+
+
+def test_indices_may_not_lie_in_what_is_written():
+    values = torch.zeros(4, dtype=torch.int64)
+    arguments = {"self": values, "dim": 0, "index": values[::2], "source": torch.tensor([99, 99])}
+    with pytest.raises(OperationFailed, match="shares memory"):
+        Call("index_add_.default", arguments).run()
+
+
+def test_a_value_check_quotes_no_value():
+    image = torch.ones(1, 2, 2)
+    arguments = {"grad_output": torch.ones(1, 1, 1), "self": image}
+    call = Call(
+        "adaptive_max_pool2d_backward.default", arguments | {"indices": torch.tensor([[[4711]]])}
+    )
+    assert call.prepare()[0].checks_values
+    with pytest.raises(OperationFailed, match="outside the range 0 to 3") as raised:
+        call.run()
+    assert "4711" not in str(raised.value)
+
+
+def test_batch_norm_writes_its_statistics_only_in_training():
+    arguments = {"input": Operand(0), "running_mean": Operand(1), "running_var": Operand(2)}
+    written = lookup("native_batch_norm.default").written
+    assert written(arguments | {"training": True}) == (1, 2)
+    assert written(arguments | {"training": False}) == ()
