@@ -1,41 +1,185 @@
-"""Copies of a model at several sites, and means across them."""
+"""Means across sites, with equal bits at each.
 
-import copy
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, TypeVar
+Multiplying, adding and dividing real numbers each round an element once, in a kernel's vector body
+as in its scalar tail. So the bits do not depend on how tensors are joined or cut, nor on which site
+sums which part. Complex products and quotients do, so those tensors are left whole.
+"""
+
+import math
+import numbers
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar, overload
 
 import torch
+from torch import Tensor
 
-import farpoint as fp
+from farpoint.training import nesting, packing
 
-M = TypeVar("M", bound=torch.nn.Module)
+K = TypeVar("K")
+V = TypeVar("V")
+Weights = Sequence[float] | None
+
+SPLIT_SAVING_BYTES = 2 << 20
+"""A split sum takes a second one-way delay, in which a link of 1 Gbit/s carries about this much."""
+PIECE_BYTES = 8 << 20
+AHEAD_BYTES = 16 << 20
+"""Sent before the oldest piece is summed, so that the links stay busy while the sites add."""
 
 
-def replicate(module: M, sites: "Iterable[fp.Site] | Mapping[str, fp.Site]") -> list[M]:
-    """A copy of the module at each site."""
-    targets = sites.values() if isinstance(sites, Mapping) else sites
-    return [copy.deepcopy(module).to(site.device) for site in targets]
-
-
+@overload
+def average(values: Mapping[K, V], weights: Mapping[K, float] | Weights = None) -> dict[K, V]: ...
+@overload
+def average(values: Iterable[V], weights: Weights = None) -> list[V]: ...
 @torch.no_grad()
-def average(values: Sequence[Any], weights: Sequence[float] | None = None) -> list[Any]:
-    """`((w0*t0 + w1*t1) + ...) / sum(w)`, with equal bits at each value's site."""
-    first = values[0]
-    if isinstance(first, Mapping):
-        means = average([[value[key] for key in first] for value in values], weights)
-        return [dict(zip(first, mean, strict=True)) for mean in means]
-    if not isinstance(first, torch.Tensor):
-        means = [average(column, weights) for column in zip(*values, strict=True)]
-        return [[mean[index] for mean in means] for index in range(len(values))]
-    # Every transfer is issued before any sum, so that no send waits behind an arrival.
-    gathered = [[tensor.to(home.device) for tensor in values] for home in values]
-    return [_mean(terms, weights) for terms in gathered]
+def average(values: Any, weights: Any = None) -> Any:
+    """`((w0*t0 + w1*t1) + ...) / sum(w)`, with equal bits at each value's site. Nothing waits.
+
+    `values` is a list or a mapping with one value for each site: a tensor, or lists, tuples and
+    dicts of tensors. The result has the same structure, in new tensors with no autograd history.
+    Integers and booleans keep their type, and their mean is rounded to the nearest, halves upwards.
+    """
+    if isinstance(values, Tensor):
+        raise TypeError("values is one tensor: give a list or a mapping with each site's value")
+    by_key = dict(values) if isinstance(values, Mapping) else dict(enumerate(values))
+    if not by_key:
+        raise ValueError("values is empty: give a value for each site")
+    weights = _checked_weights(weights, list(by_key))
+    given = list(by_key.values())
+    columns = nesting.columns(given, [f"values[{key!r}]" for key in by_key])
+    means = _means(columns, weights)
+    results = [
+        nesting.rebuilt(value, given[0], (column[site] for column in means))
+        for site, value in enumerate(given)
+    ]
+    return dict(zip(by_key, results, strict=True)) if isinstance(values, Mapping) else results
 
 
-def _mean(terms: list[torch.Tensor], weights: Sequence[float] | None) -> torch.Tensor:
+def exchange(tensors: Sequence[Tensor]) -> list[list[Tensor]]:
+    """All the tensors at each one's site. Only an operation that reads an arrival waits for it."""
+    return [[tensor.to(home.device) for tensor in tensors] for home in tensors]
+
+
+def mean_of(terms: Sequence[Tensor], weights: Weights) -> Tensor:
+    """The weighted mean of tensors that are on one device."""
+    first = terms[0]
+    if not first.is_floating_point() and not first.is_complex():
+        # As offsets from the first, so that equal values stay as they are, however large.
+        base = first.long()
+        offset = mean_of([(term.long() - base).double() for term in terms], weights)
+        return (base + (offset + 0.5).floor().long()).to(first.dtype)
     if weights is not None:
         terms = [weight * term for weight, term in zip(weights, terms, strict=True)]
-    total = terms[0]
-    for term in terms[1:]:
-        total = total + term
-    return total / (len(terms) if weights is None else sum(weights))
+    return sum(terms[1:], terms[0]) / (len(terms) if weights is None else sum(weights))
+
+
+def _checked_weights(weights: Any, keys: list[Any]) -> Weights:
+    if weights is None:
+        return None
+    if isinstance(weights, Mapping):
+        if weights.keys() != set(keys):
+            raise ValueError(f"the weights are for {list(weights)}, but the values for {keys}")
+        weights = [weights[key] for key in keys]
+    plain = [each.tolist() if isinstance(each, Tensor) else each for each in weights]
+    if len(plain) != len(keys):
+        raise ValueError(f"there are {len(plain)} weights for {len(keys)} values: give one each")
+    if not all(isinstance(each, numbers.Real) for each in plain):
+        raise TypeError(f"the weights are {plain}: give real numbers")
+    floats = [float(each) for each in plain]
+    if not all(each >= 0 for each in floats) or not 0 < sum(floats) < math.inf:
+        raise ValueError(f"the weights are {plain}: give finite numbers of 0 or more, not all 0")
+    return floats
+
+
+@dataclass
+class _Bundle:
+    """Tensors of one type that travel together."""
+
+    positions: list[int]
+    tensors: list[list[Tensor]]
+    """For each site."""
+    means: list[list[Tensor]]
+    """For each site, the segments of the mean so far."""
+
+
+@dataclass
+class _Piece:
+    """A part of a bundle that has been sent and not yet summed."""
+
+    bundle: _Bundle
+    terms: list[list[Tensor]]
+    """What each site is to add up: the whole piece, or its own share of it."""
+    is_split: bool
+    size_bytes: int
+
+
+def _means(columns: list[list[Tensor]], weights: Weights) -> list[list[Tensor]]:
+    bundles = _bundles(columns)
+    sent: deque[_Piece] = deque()
+    for bundle in bundles:
+        for piece in _send(bundle):
+            sent.append(piece)
+            while sum(each.size_bytes for each in sent) - sent[0].size_bytes >= AHEAD_BYTES:
+                _add_up(sent.popleft(), weights)
+    while sent:
+        _add_up(sent.popleft(), weights)
+    means: list[list[Tensor]] = [[] for _ in columns]
+    for bundle in bundles:
+        for tensors, segments in zip(bundle.tensors, bundle.means, strict=True):
+            forms = [packing.Form.of(tensor) for tensor in tensors]
+            if len(segments) == len(forms) == 1:
+                results = [packing.shaped(segments[0], forms[0])]
+            else:
+                results = packing.unpack(segments, forms)
+            for position, result in zip(bundle.positions, results, strict=True):
+                means[position].append(result.detach())
+    return means
+
+
+def _bundles(columns: list[list[Tensor]]) -> list[_Bundle]:
+    positions: dict[object, list[int]] = {}
+    for position, column in enumerate(columns):
+        kind = position if column[0].is_complex() else column[0].dtype
+        positions.setdefault((kind, *[tensor.device for tensor in column]), []).append(position)
+    bundles = []
+    for group in positions.values():
+        tensors = [list(own) for own in zip(*[columns[each] for each in group], strict=True)]
+        bundles.append(_Bundle(group, tensors, [[] for _ in tensors]))
+    return bundles
+
+
+def _send(bundle: _Bundle) -> Iterator[_Piece]:
+    """Sends one more piece each time that it is resumed."""
+    flats = [[tensor.reshape(-1) for tensor in tensors] for tensors in bundle.tensors]
+    sites, first = len(flats), flats[0][0]
+    total = sum(flat.shape[0] for flat in flats[0])
+    # A site sends (sites - 1) wholes to all, or 2 * (sites - 1) / sites of one in a split sum.
+    saving_bytes = total * first.itemsize * (sites - 1) * (sites - 2) / sites
+    is_split = saving_bytes > SPLIT_SAVING_BYTES and not first.is_complex()
+    longest = total + 1 if first.is_complex() else PIECE_BYTES // first.itemsize
+    pieces = [
+        packing.equal_lengths(length, sites if is_split else 1)
+        for length in packing.lengths_up_to(total, longest)
+    ]
+    runs = [packing.recut(own, [length for piece in pieces for length in piece]) for own in flats]
+    for piece in pieces:
+        shares = [[_joined(next(own)) for own in runs] for _ in piece]
+        if is_split:
+            terms = [
+                [part.to(share[home].device) for part in share] for home, share in enumerate(shares)
+            ]
+        else:
+            terms = exchange(shares[0])
+        yield _Piece(bundle, terms, is_split, sum(piece) * first.itemsize)
+
+
+def _joined(run: list[Tensor]) -> Tensor:
+    return run[0].contiguous() if len(run) == 1 else torch.cat(run)
+
+
+def _add_up(piece: _Piece, weights: Weights) -> None:
+    means = [mean_of(terms, weights) for terms in piece.terms]
+    arrived = exchange(means) if piece.is_split else [[mean] for mean in means]
+    for segments, more in zip(piece.bundle.means, arrived, strict=True):
+        segments += more
