@@ -9,7 +9,7 @@ import time
 
 import torch
 
-from farpoint.site.compiler.staged import Runner
+from farpoint.site.compiler import compile_block
 from tests.compiler import blocks, workloads
 
 ROUNDS, ROUND_SECONDS = 7, 0.1
@@ -30,7 +30,7 @@ def measure(name, threads):
     compile_ms = []
     for _ in range(2):
         began = time.perf_counter()
-        runner = Runner(traced.block, traced.layouts, threads)
+        runner = compile_block(traced.block, traced.layouts, threads)
         compile_ms.append(1e3 * (time.perf_counter() - began))
     inputs, outputs = traced.fresh_inputs(), [None] * len(traced.block.outputs)
 

@@ -3,8 +3,7 @@
 import pytest
 import torch
 
-from farpoint.site.compiler import StepFailed, release_scratch
-from farpoint.site.compiler.staged import Runner as compile_block
+from farpoint.site.compiler import StepFailed, compile_block, release_scratch
 from tests.compiler import blocks, workloads
 from tests.compiler.random_blocks import LARGE_SHAPES, SMALL_SHAPES, Program
 

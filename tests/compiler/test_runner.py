@@ -1,8 +1,10 @@
 """What a runner promises beside equal bits, and the cases that random programs once found."""
 
 import os
+import shutil
 import subprocess
 import sys
+import sysconfig
 import threading
 from pathlib import Path
 
@@ -11,8 +13,15 @@ import pytest
 import torch
 
 from farpoint.site.block import Block, Step
-from farpoint.site.compiler import StepFailed, memory, proof, recipes, release_scratch, tape
-from farpoint.site.compiler.staged import Runner as compile_block
+from farpoint.site.compiler import (
+    StepFailed,
+    compile_block,
+    memory,
+    proof,
+    recipes,
+    release_scratch,
+    tape,
+)
 from farpoint.site.kernels import prepare
 from farpoint.wire.layout import Layout
 from farpoint.wire.signature import Operand, Signature
@@ -203,3 +212,11 @@ def test_compiling_draws_nothing_from_the_default_generator(fresh_proofs):
     state = torch.get_rng_state()
     compile_block(traced.block, traced.layouts, threads=1)
     assert torch.equal(torch.get_rng_state(), state)
+
+
+@pytest.mark.skipif(
+    not (shutil.which("cc") and Path(sysconfig.get_path("include"), "Python.h").exists()),
+    reason="no C compiler or no Python headers",
+)
+def test_the_native_module_is_built_where_it_can_be():
+    assert tape.BUILT, "run `make install`"

@@ -1,16 +1,26 @@
-"""Compiles a block of calls into a runner that gives the bits of running them one by one."""
+"""Compiles a block of calls into a runner that gives the bits of running them one by one.
+
+`recipes` guesses native instructions for a step and `proof` compares them with its kernel.
+`memory` places the intermediates, and `runner` lines up `stages`: tapes and kernel calls.
+"""
 
 from farpoint.site.block import Block
-from farpoint.site.compiler.runner import Runner, StepFailed
+from farpoint.site.compiler.memory import arena
+from farpoint.site.compiler.runner import Runner
+from farpoint.site.compiler.stages import StepFailed
 from farpoint.wire.layout import Layout
 
 __all__ = ["Runner", "StepFailed", "compile_block", "release_scratch"]
 
 
 def compile_block(block: Block, layouts: tuple[Layout, ...], threads: int) -> Runner:
-    """A runner for inputs that have `layouts`, to be run with that many threads."""
-    return Runner(block)
+    """A runner for inputs that have `layouts`. PyTorch must be set to that many threads.
+
+    The caller has checked that every operand lies inside its storage, since native steps do not.
+    """
+    return Runner(block, layouts, threads)
 
 
 def release_scratch() -> None:
-    """Give back the memory that runners keep between runs. These runners keep none."""
+    """Give back the memory that runners keep between runs."""
+    arena.release()

@@ -19,7 +19,7 @@
 #define VECTORISED
 #endif
 
-enum { TILE_ELEMENTS = 2048, TILES_PER_CLAIM = 4, PARALLEL_ELEMENTS_MIN = 32768 };
+enum { TILE_ELEMENTS = 2048, PARALLEL_ELEMENTS_MIN = 32768 };
 enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
 
 /* Beyond this a number may have been rounded twice, or be one that PyTorch refuses. */
@@ -71,6 +71,7 @@ typedef struct {
     char *const *bases;
     int32_t *progress; /* For each tile of a chain, how many of its instructions are done. */
     Parallel *parallel;
+    int (*thread_number)(void);
     unsigned threads;
     int keeps_nan;
 } Machine;
@@ -122,11 +123,13 @@ static int map_tile(const Machine *machine, const Instruction *in, int64_t first
     return 1;
 }
 
+typedef struct { _Alignas(64) atomic_llong count; } Claims;
+
 typedef struct {
     const Machine *machine;
     const Instruction *first;
     int64_t tiles;
-    atomic_llong next_tile;
+    Claims *claims; /* For each thread's share, how many of its tiles are taken. */
     atomic_int declined;
 } Chain;
 
@@ -141,19 +144,28 @@ static void chain_tile(Chain *chain, int64_t tile) {
     if (done < length) chain->declined = 1;
 }
 
+/* A thread starts with the share that PyTorch would give it, which its cache may still hold, and
+ * then helps the others. */
 static void chain_worker(void *argument) {
     Chain *chain = argument;
-    for (int64_t claim; (claim = atomic_fetch_add(&chain->next_tile, TILES_PER_CLAIM)) < chain->tiles;)
-        for (int64_t tile = claim; tile < claim + TILES_PER_CLAIM && tile < chain->tiles; tile++)
-            chain_tile(chain, tile);
+    const int threads = chain->machine->threads, own = chain->machine->thread_number();
+    const int64_t share = (chain->tiles + threads - 1) / threads;
+    for (int turn = 0; turn < threads; turn++) {
+        const int owner = (own + turn) % threads;
+        for (int64_t claim; (claim = chain->claims[owner].count++) < share;)
+            if (owner * share + claim < chain->tiles) chain_tile(chain, owner * share + claim);
+    }
 }
 
 static int run_chain(const Machine *machine, const Instruction *in) {
-    Chain chain = {machine, in, (in->map.elements + TILE_ELEMENTS - 1) / TILE_ELEMENTS, 0, 0};
-    if (machine->threads > 1 && in->map.elements > PARALLEL_ELEMENTS_MIN)
+    Chain chain = {machine, in, (in->map.elements + TILE_ELEMENTS - 1) / TILE_ELEMENTS};
+    if (machine->threads > 1 && in->map.elements > PARALLEL_ELEMENTS_MIN) {
+        Claims claims[machine->threads];
+        chain.claims = memset(claims, 0, sizeof claims);
         machine->parallel(chain_worker, &chain, machine->threads, 0);
-    else
+    } else {
         for (int64_t tile = 0; tile < chain.tiles; tile++) chain_tile(&chain, tile);
+    }
     return !chain.declined;
 }
 
@@ -257,14 +269,15 @@ static int execute(const Machine *machine, const Instruction *in) {
 static PyObject *run(PyObject *module, PyObject *arguments) {
     const char *code;
     Py_ssize_t code_bytes, at;
-    unsigned long long bases, progress, parallel;
+    unsigned long long bases, progress, parallel, thread_number;
     Machine machine;
-    if (!PyArg_ParseTuple(arguments, "y#nKKKIp", &code, &code_bytes, &at, &bases, &progress,
-                          &parallel, &machine.threads, &machine.keeps_nan))
+    if (!PyArg_ParseTuple(arguments, "y#nKKKKIp", &code, &code_bytes, &at, &bases, &progress,
+                          &parallel, &thread_number, &machine.threads, &machine.keeps_nan))
         return NULL;
     machine.bases = (char **)bases;
     machine.progress = (int32_t *)progress;
     machine.parallel = (Parallel *)parallel;
+    machine.thread_number = (int (*)(void))thread_number;
     const Instruction *tape = (const Instruction *)code;
     const Py_ssize_t end = code_bytes / sizeof(Instruction);
     Py_BEGIN_ALLOW_THREADS

@@ -1,60 +1,151 @@
-"""Runs a block's steps one by one, freeing each intermediate at its last use."""
+"""Lays a block out as stages: native tapes, with kernel calls for the steps in between."""
 
+import math
+from array import array
 from collections.abc import Sequence
 
-import torch
+from torch import Tensor
 
-from farpoint.site.block import Block
+from farpoint.site.block import Block, Step
+from farpoint.site.compiler import memory, proof, tape
+from farpoint.site.compiler.memory import MemoryPlan, arena
+from farpoint.site.compiler.recipes import Recipe
+from farpoint.site.compiler.stages import (
+    ARENA,
+    FIRST_TENSOR,
+    Held,
+    Home,
+    KernelStage,
+    NativeStage,
+    Values,
+)
 from farpoint.wire.instructions import Input
-from farpoint.wire.tensors import view
+from farpoint.wire.layout import Layout
+from farpoint.wire.tensors import allocate
 
-
-class StepFailed(Exception):
-    """The step with this index raised the exception in `__cause__`."""
-
-    def __init__(self, index: int) -> None:
-        super().__init__(index)
-        self.index = index
+# The arena is held for a whole run, so it can raise the peak above that of a plain program.
+# These are tried in turn: whether to work in place, and the largest result that stays native.
+ARRANGEMENTS = ((False, math.inf), (True, math.inf), (False, 1 << 16), (False, 0))
+PEAK_RATIO_MAX = 1.05
+PEAK_SLACK_BYTES = 1 << 20
 
 
 class Runner:
-    def __init__(self, block: Block) -> None:
-        self._block = block
-        last_use = {
-            slot: index
-            for index, step in enumerate(block.steps)
-            for slot in (*step.operands, *step.results)
-        }
-        lasting = {*block.inputs, *block.outputs}
-        self._dying: list[list[int]] = [[] for _ in block.steps]
-        for slot, index in last_use.items():
-            if slot not in lasting:
-                self._dying[index].append(slot)
-        self.peak_bytes = 0
-        live_bytes: dict[int, int] = {}
-        total = 0
-        for step, dying in zip(block.steps, self._dying, strict=True):
-            for slot, layout in zip(step.results, step.kernel.results, strict=True):
-                live_bytes[slot] = 0 if slot in lasting else layout.span_bytes
-                total += live_bytes[slot]
-            self.peak_bytes = max(self.peak_bytes, total)
-            total -= sum(live_bytes.pop(slot) for slot in dying)
+    """Shared by the sessions of one executor, which runs one block at a time."""
+
+    peak_bytes: int
+    """What a run needs beyond its inputs and outputs."""
+
+    def __init__(self, block: Block, layouts: tuple[Layout, ...], threads: int) -> None:
+        dying = memory.deaths(block)
+        recipes, plan = _fit(block, dying, [_recipe(step, threads) for step in block.steps])
+        self.peak_bytes, self._arena_bytes = plan.peak_bytes, plan.arena_bytes
+        self.native_steps = sum(recipe is not None for recipe in recipes)
+        homes, base_count = _homes(block, layouts, plan)
+        self._literals = array("f")
+        self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
+        self._counts = (len(block.inputs), len(block.outputs))
+        scalars = (item for step in block.steps for item in step.scalars)
+        self._values_min = 1 + max((s.index for s in scalars if isinstance(s, Input)), default=-1)
+        first_output = FIRST_TENSOR + len(block.inputs)
+        self._outputs = slice(first_output, first_output + len(block.outputs))
+        self._blanks = (None,) * (base_count - self._outputs.stop)
+        self._zeros = array("Q", [0] * (base_count - first_output)).tobytes()
+        native = (step for step, recipe in zip(block.steps, recipes, strict=True) if recipe)
+        results = (homes[slot] for step in native for slot in step.results)
+        self._native_outputs = [(home.base, home.layout) for home in results if home.base != ARENA]
 
     def run(
-        self,
-        inputs: list[torch.Tensor],
-        outputs: list[torch.Tensor | None],
-        values: Sequence[int | float],
-    ) -> list[torch.Tensor]:
-        storages = dict(zip(self._block.inputs, inputs, strict=True))
-        for index, step in enumerate(self._block.steps):
-            places = zip(step.operands, step.kernel.operands, step.offsets, strict=True)
-            scalars = [values[s.index] if isinstance(s, Input) else s for s in step.scalars]
-            try:
-                tensors = [view(storages[slot], layout, offset) for slot, layout, offset in places]
-                storages.update(zip(step.results, step.kernel.run(tensors, scalars), strict=True))
-            except Exception as error:
-                raise StepFailed(index) from error
-            for slot in self._dying[index]:
-                del storages[slot]
-        return [storages[slot] for slot in self._block.outputs]
+        self, inputs: list[Tensor], outputs: list[Tensor | None], values: Values
+    ) -> list[Tensor]:
+        """One tensor for each of the block's outputs. Those in `outputs` may be overwritten."""
+        if (len(inputs), len(outputs)) != self._counts or len(values) < self._values_min:
+            raise ValueError("the inputs, outputs or values do not match the block")
+        numbers = array("f", values)
+        held: Held = [None, None, None, *inputs, *outputs, *self._blanks]
+        bases = array("Q", [0, tape.address(numbers), tape.address(self._literals)])
+        bases.fromlist(list(map(Tensor.data_ptr, inputs)))
+        bases.frombytes(self._zeros)
+        for base, layout in self._native_outputs:
+            tensor = held[base]
+            if tensor is None:
+                tensor = held[base] = allocate(layout)
+            bases[base] = tensor.data_ptr()
+        with arena.lock:
+            bases[ARENA] = arena.reserve(self._arena_bytes)
+            for stage in self._stages:
+                stage.run(held, bases, values)
+                for base in stage.dying:
+                    held[base] = None
+        return held[self._outputs]
+
+
+def _stages(
+    block: Block,
+    dying: Sequence[Sequence[int]],
+    recipes: Sequence[Recipe | None],
+    homes: dict[int, Home],
+    literals: "array[float]",
+    threads: int,
+) -> list[KernelStage | NativeStage]:
+    stages: list[KernelStage | NativeStage] = []
+    for index, (step, recipe) in enumerate(zip(block.steps, recipes, strict=True)):
+        last = stages[-1] if stages else None
+        if recipe is None:
+            stages.append(KernelStage(index, step, homes))
+        else:
+            if not isinstance(last, NativeStage):
+                stages.append(last := NativeStage(homes, literals))
+            last.add(index, step, recipe)
+        bases = (homes[slot].base for slot in dying[index])
+        stages[-1].dying.extend(base for base in bases if base != ARENA)
+    for stage in stages:
+        if isinstance(stage, NativeStage):
+            stage.finish(threads)
+    return stages
+
+
+def _recipe(step: Step, threads: int) -> Recipe | None:
+    recipe = proof.proven(step.kernel, step.offsets, threads)
+    if recipe is None or not step.kernel.written:
+        return recipe
+    # Leave it to the kernel to refuse, or to define, a write that overlaps what it reads.
+    written, start = step.kernel.operands[0], step.offsets[0]
+    operands = list(zip(step.operands, step.kernel.operands, step.offsets, strict=True))
+    for slot, layout, offset in operands[1:]:
+        apart = offset >= start + written.span_bytes or offset + layout.span_bytes <= start
+        same = bool(recipe.elements) and (layout, offset) == (written, start)
+        if slot == step.operands[0] and not (apart or same):
+            return None
+    return recipe
+
+
+def _fit(
+    block: Block, dying: Sequence[Sequence[int]], recipes: list[Recipe | None]
+) -> tuple[list[Recipe | None], MemoryPlan]:
+    plain = memory.plan(block, dying, [None] * len(recipes), in_place=False)
+    for in_place, size_max in ARRANGEMENTS:
+        recipes = [
+            recipe if step.kernel.result_bytes <= size_max else None
+            for step, recipe in zip(block.steps, recipes, strict=True)
+        ]
+        plan = memory.plan(block, dying, recipes, in_place)
+        if plan.peak_bytes <= plain.peak_bytes * PEAK_RATIO_MAX + PEAK_SLACK_BYTES:
+            break
+    return recipes, plan
+
+
+def _homes(
+    block: Block, layouts: tuple[Layout, ...], plan: MemoryPlan
+) -> tuple[dict[int, Home], int]:
+    """Bases count the inputs, then the outputs, then the other slots outside the arena."""
+    layout_of = dict(zip(block.inputs, layouts, strict=True))
+    for step in block.steps:
+        layout_of.update(zip(step.results, step.kernel.results or (), strict=True))
+    homes = {slot: Home(ARENA, offset, layout_of[slot]) for slot, offset in plan.offsets.items()}
+    base = FIRST_TENSOR
+    for slot in (*block.inputs, *block.outputs, *layout_of):
+        if slot not in homes:
+            homes[slot] = Home(base, 0, layout_of[slot])
+            base += 1
+    return homes, base

@@ -13,7 +13,6 @@ from farpoint.site.block import Step
 from farpoint.site.compiler import tape
 from farpoint.site.compiler.memory import arena
 from farpoint.site.compiler.recipes import Recipe, destinations
-from farpoint.site.compiler.runner import StepFailed
 from farpoint.site.compiler.tape import Instruction, Place
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
@@ -26,6 +25,14 @@ FLOAT_BYTES = 4
 Values = Sequence[int | float]
 Held = list[Any]
 """A run's tensors by base, with None for a base that has none."""
+
+
+class StepFailed(Exception):
+    """The step with this index raised the exception in `__cause__`."""
+
+    def __init__(self, index: int) -> None:
+        super().__init__(index)
+        self.index = index
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,6 +13,7 @@ import torch
 
 PLACES, PARAMETERS = 5, 9
 _FORMAT = struct.Struct(f"={1 + 2 * PLACES + PARAMETERS}q")
+_OPENMP_ROUTINES = ("GOMP_parallel", "omp_get_thread_num")
 
 try:
     _native: Any = importlib.import_module("farpoint.site.compiler._tape")
@@ -47,7 +48,7 @@ def routine(name: str) -> int:
 
 def supports(threads: int) -> bool:
     """Several threads are borrowed from PyTorch's OpenMP pool, so that no others compete."""
-    return BUILT and (threads == 1 or routine("GOMP_parallel") != 0)
+    return BUILT and (threads == 1 or all(map(routine, _OPENMP_ROUTINES)))
 
 
 def address(numbers: "array[Any]") -> int:
@@ -63,7 +64,7 @@ class Tape:
         self._code = b"".join(map(_encode, instructions))
         self.progress = array("i", [0]) * (elements_max // TILE_ELEMENTS + 1)
         """After a chain declines: for each tile, how many of the chain's instructions are done."""
-        self._machine = (address(self.progress), routine("GOMP_parallel"), threads)
+        self._machine = (address(self.progress), *map(routine, _OPENMP_ROUTINES), threads)
 
     def run(self, bases: int, start: int = 0, keeps_nan: bool = False) -> int:
         """Runs over the table of addresses at `bases`. Gives the position that declined, or -1."""
