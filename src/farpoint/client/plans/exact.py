@@ -1,10 +1,11 @@
 """Exact, hashable forms of values. `1 == 1.0 == True` and `0.0 == -0.0`, but their bits differ."""
 
+import array
 import enum
-import weakref
 from collections.abc import Hashable
 from pathlib import PurePath
 from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 import torch
@@ -15,7 +16,9 @@ PLAIN = frozenset(
     {type(None), type(...), bool, int, float, complex, str, bytes, range}
     | {torch.dtype, torch.device, torch.layout, torch.memory_format, torch.Size}
 )
+ARRAYS = frozenset({np.ndarray, bytearray, array.array})
 _PLAIN_BASES = (enum.Enum, np.generic, np.dtype, PurePath)
+_DTYPES = frozenset(tensors.DTYPES.values())
 
 
 def is_plain(value: object) -> bool:
@@ -42,8 +45,9 @@ def frozen(value: Any) -> Hashable:
     if issubclass(kind, torch.Tensor):
         layout = tensors.layout_of(value)
         return layout, bytes(tensors.value_bytes(value, layout))
-    if kind is np.ndarray:
-        return value.dtype, value.shape, value.tobytes()
+    if kind in ARRAYS:
+        contents = np.asarray(value)
+        return contents.dtype, contents.shape, contents.tobytes()
     return kind, value
 
 
@@ -68,9 +72,11 @@ class Fingerprint:
     __slots__ = ("__weakref__",)
 
 
-def fingerprint(tokens: tuple[Hashable, ...]) -> Fingerprint:
-    return _fingerprints.setdefault(tokens, Fingerprint())
+class Fingerprints:
+    """One table for each plan: a global one would keep alive whatever its tuples name."""
 
+    def __init__(self) -> None:
+        self._known: WeakValueDictionary[Hashable, Fingerprint] = WeakValueDictionary()
 
-_DTYPES = frozenset(tensors.DTYPES.values())
-_fingerprints: weakref.WeakValueDictionary[Hashable, Fingerprint] = weakref.WeakValueDictionary()
+    def of(self, tokens: list[Hashable]) -> Fingerprint:
+        return self._known.setdefault(tuple(tokens), Fingerprint())

@@ -6,7 +6,6 @@ from collections.abc import Hashable
 from itertools import chain
 
 from farpoint.client.plans import pytorch
-from farpoint.client.plans.exact import fingerprint
 from farpoint.client.plans.world import StorageKey, World, location_of, storage_key
 from farpoint.client.pointer import Pointer
 from farpoint.client.storage import Storage
@@ -22,7 +21,7 @@ class Gradients:
         self.storages: list[Storage] = []
         """Those that the world lacks."""
         self.storage_numbers: dict[StorageKey, int] = {}
-        self.fingerprint = fingerprint(tuple([self._note(each, world) for each in self.of_leaves]))
+        self.fingerprint = world.fingerprints.of([self._note(one, world) for one in self.of_leaves])
         self.held: dict[object, list[tuple[int, ...]]] = {}
         """By a variant's serial number: the ids to replay it with, for each of its sites."""
         self._locations = list(map(location_of, self.pointers))

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+import torch
 
 from farpoint.client.plans.arguments import NUMBERS, substitute
 from farpoint.client.plans.tape import TapeWriter, Value
@@ -100,8 +101,7 @@ def pinned(value: Any) -> Any:
 
 def _apply(function: Callable[..., Any], own: TrackedNumber, *operands: Any) -> Any:
     writer = own.writer
-    values = [each.value if each is own else each for each in operands]
-    if any(hasattr(type(each), "__torch_dispatch__") for each in values):
+    if any(issubclass(type(each), torch.Tensor) for each in operands):
         return NotImplemented
     on_tape = [
         Value(each.number) if is_tracked(each) and each.writer is writer else pinned(each)

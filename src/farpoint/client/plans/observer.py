@@ -39,6 +39,7 @@ class Observer(TorchFunctionMode):
         """`counters` are the CPU tensors that only an optimizer's step may touch."""
         self.is_stepping = False
         self._trace = trace
+        self._numerics = pytorch.numerics()
         self._writer = writer
         self._counters = {id(counter): counter for counter in counters}
         self._numbers: dict[int, int] = {}
@@ -141,6 +142,11 @@ class Observer(TorchFunctionMode):
         parts = items_of(result) if isinstance(result, tuple) else None
         try:
             if not (is_plain(result) or all(map(is_local_tensor, parts or [result]))):
+                raise Unsupported
+            # The tape runs under the caller's switches, not those of a `with` in the function.
+            if pytorch.numerics() != self._numerics or any(
+                writer.values[number].requires_grad for number in followed
+            ):
                 raise Unsupported
             number = writer.add(
                 result, func, *_mapped(args, self._on_tape), **_mapped(kwargs, self._on_tape)

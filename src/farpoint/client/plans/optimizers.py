@@ -27,9 +27,19 @@ _OPERATORS = ("add", "sub", "mul", "truediv", "matmul", "pow")
 
 
 def is_stock(value: object) -> bool:
-    """Others may have effects that a second run would repeat."""
-    kind = type(value)
-    return issubclass(kind, torch.optim.Optimizer) and kind.__module__.startswith("torch.optim.")
+    """PyTorch's own, but for its constructor. Other code may have effects that would repeat."""
+    return issubclass(type(value), torch.optim.Optimizer) and all(
+        base.__module__.split(".")[:2] == ["torch", "optim"]
+        or all(
+            name.startswith("__") or (name == "step" and _is_inherited(base)) for name in vars(base)
+        )
+        for base in type(value).__mro__
+    )
+
+
+def _is_inherited(kind: Any) -> bool:
+    """An optimizer's constructor puts a wrapper of the inherited `step` on its class."""
+    return bool(inspect.unwrap(kind.step).__globals__["__name__"].startswith("torch.optim."))
 
 
 def is_tunable(setting: object) -> bool:
@@ -166,14 +176,15 @@ class Shadow:
         self._groups: dict[int, tuple[dict[str, Any], dict[str, Any]]] = {}
         self._last_settings: list[Any] = []
         self._before: list[bytes | None] = []
-        vars(self._twin).update(vars(optimizer), state={})
+        states: dict[_StandIn, dict[str, Any]] = {}
+        vars(self._twin).update(vars(optimizer), state=states)
         for index, positions in cohorts:
             group = optimizer.param_groups[index]
             # The list form computes the same numbers, but only on real tensors.
             own = self._groups.setdefault(index, (group, {"params": [], "foreach": False}))[1]
             members = [group["params"][position] for position in positions]
             own["params"].append(stand_in := _StandIn(members[0], self._log))
-            self._twin.state[stand_in] = self._merge([optimizer.state.get(m, {}) for m in members])
+            states[stand_in] = self._merge([optimizer.state.get(m, {}) for m in members])
 
     def run(self) -> tuple[list[Hashable], list[int | float]] | None:
         """The next step's operations and numbers. None if they cannot be worked out."""

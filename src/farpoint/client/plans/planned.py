@@ -12,17 +12,16 @@ from farpoint import errors
 from farpoint.client.plans import pytorch, reach
 from farpoint.client.plans.arguments import Arguments, holds_a_batch
 from farpoint.client.plans.call import Call
-from farpoint.client.plans.gradients import Gradients
 from farpoint.client.plans.program import TooLarge
 from farpoint.client.plans.recorder import Recorder, Recording, recorders, watch_optimizers
-from farpoint.client.plans.repertoire import Repertoire, remember
+from farpoint.client.plans.repertoire import Repertoire
+from farpoint.client.plans.scopes import SCOPES_MAX, Scopes, remember
 from farpoint.client.plans.trace import Refusal
-from farpoint.client.plans.variant import MISS, Scope
+from farpoint.client.plans.variant import MISS
 
 P = ParamSpec("P")
 R = TypeVar("R")
 
-_SCOPES_MAX = 64
 _REFUSALS_TOLERATED = 3
 """A first call often builds state, such as an optimizer's, and is refused only for that."""
 _RECORDINGS_TOLERATED = 12
@@ -63,9 +62,9 @@ class Plan(Generic[P, R]):
         self.reason: str | None = None
         """Why the last recording could not be replayed, with the line and the cure."""
         self._function = function
-        self._line, self._package = _definition_of(function)
+        self._line, package = _definition_of(function)
         self._repertoire = Repertoire()
-        self._scopes: dict[Hashable, Scope] = {}
+        self._scopes = Scopes(function, package)
         self._patience: dict[Hashable, _Patience] = {}
         self._busy = threading.Lock()
         self._has_warned = False
@@ -101,7 +100,8 @@ class Plan(Generic[P, R]):
     def reset(self) -> None:
         """Forget every recording, and let go of what the function captured."""
         with self._busy:
-            self._repertoire, self._scopes, self._patience = Repertoire(), {}, {}
+            self._repertoire, self._patience = Repertoire(), {}
+            self._scopes.clear()
 
     def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any], thread: int) -> Any:
         arguments = Arguments(args, kwargs)
@@ -110,7 +110,7 @@ class Plan(Generic[P, R]):
         patience = self._patience.get(key)
         is_paused = patience is not None and patience.calls_to_skip > 0
         if self._repertoire or not is_paused:
-            scope = self._scope(key, arguments)
+            scope = self._scopes.current(key, arguments.roots)
             arguments.locate(scope.world, scope.gradients)
             call = Call(scope.world, scope.gradients, arguments, pytorch.ambient())
             if (result := self._repertoire.replay(call, scope)) is not MISS:
@@ -124,16 +124,6 @@ class Plan(Generic[P, R]):
         patience.calls_to_skip -= 1
         return self._function(*args, **kwargs)
 
-    def _scope(self, key: Hashable, arguments: Arguments) -> Scope:
-        scope = self._scopes.get(key)
-        if scope is None or not scope.world.is_current():
-            scope = Scope(reach.snapshot(self._function, arguments.roots, self._package))
-            if key is not None:
-                remember(self._scopes, key, scope, _SCOPES_MAX)
-        elif not scope.gradients.is_current(scope.world):
-            scope.gradients = Gradients(scope.world)
-        return scope
-
     def _record(
         self, call: Call, key: Hashable, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
@@ -144,26 +134,26 @@ class Plan(Generic[P, R]):
         try:
             result, outcome = Recorder(call, varying, self._line).run(self._function, args, kwargs)
         except TypeError as error:
-            if not varying or "Tracked" not in str(error):
+            if not varying:
                 raise
             self._tracks_numbers = False
             raise errors.PlanError(
-                f"{self._line}: a number argument went to code that takes only the built-in type. "
-                "Write float(x) or int(x) there"
+                f"{self._line}: {error}. If a number argument went to code that takes only the "
+                "built-in type, write float(x) or int(x) there"
             ) from error
         self._learn(call, key, outcome)
         return result
 
     def _learn(self, call: Call, key: Hashable, outcome: Recording | Refusal) -> None:
+        self.reason = None
         if isinstance(outcome, Recording):
             try:
                 if self._repertoire.learn(call, outcome):
-                    self.reason = None
                     return
             except TooLarge as error:
                 outcome = Refusal(self._line, f"it is too large, with {error}. Plan a part of it")
         is_refusal = isinstance(outcome, Refusal)
-        patience = remember(self._patience, key, self._patience.get(key, _Patience()), _SCOPES_MAX)
+        patience = remember(self._patience, key, self._patience.get(key, _Patience()), SCOPES_MAX)
         has_run_out = patience.has_run_out(is_refusal=is_refusal)
         if isinstance(outcome, Refusal):
             self.reason = str(outcome)

@@ -13,7 +13,6 @@ from farpoint.client.plans.exact import frozen
 
 increment_versions: Callable[[Any], None] = torch._C._increment_version
 use_count: Callable[[torch.Tensor], int] = vars(torch._C.TensorBase)["_use_count"]
-without_modes: Any = torch._C.DisableTorchFunction
 redispatch: Any = getattr(torch.overrides, "redispatch_function", None)
 """Calls a function with the current mode still active inside it. Not in every release."""
 
@@ -36,20 +35,20 @@ def version_of(tensor: torch.Tensor) -> Hashable:
     return frozen(tensor) if tensor.is_cpu else None
 
 
-def ambient() -> tuple[Any, ...]:
-    """The switches that change which operations a function issues."""
-    casts = (
+def numerics() -> Hashable:
+    """The switches that change what an operation computes."""
+    return (
+        torch.get_default_dtype(),
         torch.is_autocast_enabled(DEVICE_TYPE) and torch.get_autocast_dtype(DEVICE_TYPE),
         torch.is_autocast_enabled("cpu") and torch.get_autocast_dtype("cpu"),
-    )
-    return (
-        torch.is_grad_enabled(),
-        torch.is_inference_mode_enabled(),
-        torch.get_default_dtype(),
-        torch.is_anomaly_enabled(),
         torch._C._get_deterministic_algorithms(),
-        casts,
     )
+
+
+def ambient() -> Hashable:
+    """The switches that change which operations a function issues."""
+    modes = torch.is_grad_enabled(), torch.is_inference_mode_enabled(), torch.is_anomaly_enabled()
+    return modes, numerics()
 
 
 def is_intercepted() -> bool:
@@ -65,9 +64,12 @@ def is_spent(tensor: torch.Tensor) -> bool:
     """Whether a backward pass has released part of the graph behind a tensor."""
     for node in _nodes(tensor.grad_fn):
         try:
-            for name in dir(node):
-                if name.startswith("_raw_saved_") or name == "saved_tensors":
-                    getattr(node, name.removeprefix("_raw"), None)
+            for name in filter(lambda name: name.startswith("_raw_saved_"), dir(node)):
+                raw = getattr(node, name)
+                # Unpacking what a hook still holds could run checkpointed code.
+                if not any(each.unpack_hook for each in (raw if type(raw) is tuple else [raw])):
+                    is_custom = isinstance(node, torch.autograd.function.FunctionCtx)
+                    getattr(node, "saved_tensors" if is_custom else name.removeprefix("_raw"))
         except RuntimeError:
             return True
     return False

@@ -21,15 +21,16 @@ import torch
 
 from farpoint.client.plans import pytorch, source
 from farpoint.client.plans.exact import (
+    ARRAYS,
     PLAIN,
+    Fingerprints,
     Identity,
-    fingerprint,
     frozen,
     is_local_tensor,
     is_plain,
 )
 from farpoint.client.plans.optimizers import is_stock, is_tunable
-from farpoint.client.plans.world import MISSING, World, storage_key
+from farpoint.client.plans.world import MAPPINGS, MISSING, World, storage_key
 from farpoint.client.pointer import Pointer
 
 OWN_ATTRIBUTE = "_farpoint_plans"
@@ -50,15 +51,17 @@ class _Namespace:
     taken: set[str] = field(default_factory=set)
 
 
-def snapshot(function: Any, roots: Iterable[Any], package: str) -> World:
+def snapshot(
+    function: Any, roots: Iterable[Any], package: str, fingerprints: Fingerprints
+) -> World:
     """`package` counts as the user's code even if it is installed."""
-    return _Walk(package).run([function, *roots, *pytorch.GLOBAL_HOOK_TABLES])
+    return _Walk(package, World(fingerprints)).run([function, *roots, *pytorch.GLOBAL_HOOK_TABLES])
 
 
 class _Walk:
-    def __init__(self, package: str) -> None:
+    def __init__(self, package: str, world: World) -> None:
         self._package = package
-        self._world = World()
+        self._world = world
         self._tokens: list[Hashable] = []
         self._pending: deque[Any] = deque()
         self._seen: dict[int, tuple[int, Any]] = {}
@@ -82,7 +85,7 @@ class _Walk:
             for optimizer in self._world.optimizers:
                 for group in optimizer.param_groups:
                     self._tokens += map(repr, self._world.watch_items(group, _tunables(group)))
-        self._world.seal(fingerprint(tuple(self._tokens)))
+        self._world.seal(self._tokens)
         return self._world
 
     def _visit(self, value: Any) -> None:
@@ -105,9 +108,9 @@ class _Walk:
     def _enter(self, value: Any, kind: type) -> None:
         if kind is Pointer:
             self._enter_pointer(value)
-        elif issubclass(kind, torch.Tensor | np.ndarray):
+        elif issubclass(kind, torch.Tensor | np.ndarray) or kind in ARRAYS:
             self._enter_local_data(value)
-        elif issubclass(kind, dict | list | set | deque | tuple):
+        elif issubclass(kind, MAPPINGS | list | set | deque | tuple):
             self._take_whole(value)
             if not source.is_runtime(kind.__module__):
                 self._enter_instance(value, kind)
@@ -128,7 +131,7 @@ class _Walk:
     def _take_whole(self, container: Any, *, is_fixed: bool = False) -> None:
         values = self._world.watch_whole(container, is_fixed=is_fixed)
         self._tokens.append(len(values))
-        if isinstance(container, dict):
+        if isinstance(container, MAPPINGS):
             self._pending += container
         self._pending += values
 
@@ -154,11 +157,11 @@ class _Walk:
     def _enter_local_data(self, value: Any) -> None:
         if is_local_tensor(value):
             self._world.local_tensors.append(value)
-        elif type(value) is np.ndarray and value.nbytes <= _ARRAY_BYTES_MAX:
+        elif type(value) in ARRAYS and np.asarray(value).nbytes <= _ARRAY_BYTES_MAX:
             self._world.arrays.append(value)
             self._tokens.append(frozen(value))
-        elif type(value) is np.ndarray:
-            self._world.obstacle = "it can reach a large NumPy array (use torch.from_numpy)"
+        elif type(value) in ARRAYS:
+            self._world.obstacle = "it can reach a large array that is no tensor"
         else:
             self._world.obstacle = f"it can reach a local {type(value).__name__} of an unusual kind"
 

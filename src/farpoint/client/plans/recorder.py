@@ -70,7 +70,7 @@ class Recorder:
         self._call, self._varying, self._line = call, varying, line
         world = call.world
         self._writer = TapeWriter(call.arguments.values + world.local_tensors)
-        self._trace = Trace(call, self._writer)
+        self._trace = Trace(call, self._writer, line)
         counters = [each for one in world.optimizers for each in optimizers.local_state_of(one)]
         self._observer = Observer(self._trace, self._writer, counters)
         self._steps: list[OptimizerStep] = []
@@ -132,15 +132,15 @@ class Recorder:
 
     def after_step(self, optimizer: torch.optim.Optimizer) -> None:
         if optimizers.is_stock(optimizer):
-            self._observer.is_stepping = False
             if not (self._shadow and self._shadow.agrees()):
                 name = type(optimizer).__name__
                 self._trace.refuse(f"the numbers of this {name} step cannot be worked out locally")
             self._shadow = None
             optimizers.bring_counters_home(optimizer)
+            self._observer.is_stepping = False
 
     def _refuse(self, cause: str) -> None:
-        self._trace.refuse(cause, self._line)
+        self._trace.refuse_function(cause)
 
     def _refuse_settings(self) -> None:
         self._refuse("it changes an optimizer's settings. Step the scheduler after the call")
@@ -175,7 +175,7 @@ class Recorder:
         if self._trace.refusal:
             return None
         world = self._call.world
-        describer = Describer(self._call, self._trace, self._observer, self._line)
+        describer = Describer(self._call, self._trace, self._observer)
         stores = tuple(self._stores(describer))
         returned = describer.describe(result)
         kept_slots = describer.take_slots()
@@ -210,11 +210,12 @@ class Recorder:
         if not (self._varying or self._call.arguments.moving):
             return
         for watch in self._call.world.watches:
-            if watch.size is not None:
+            values = watch.read()
+            if values is None and watch.is_whole:
                 substitute((watch.target,), _ordinary)
-                continue
-            for position, value in enumerate(watch.read() or ()):
-                if (cleaned := substitute((value,), _ordinary)[0]) is not value:
+            for position, (now, before) in enumerate(zip(values or (), watch.values, strict=False)):
+                cleaned = now if now is before else substitute((now,), _ordinary)[0]
+                if cleaned is not now and watch.is_writable:
                     watch.write(position, cleaned)
 
     def _check_unchanged(self, after: Arguments) -> None:
@@ -225,6 +226,8 @@ class Recorder:
             self._refuse_settings()
         if world.has_altered_tensors() or gradients.has_moved():
             self._refuse("it replaces a tensor's data or flags, or writes an array. Use copy_")
+        if any(not each.is_leaf and self._trace.uses(each._location[0]) for each in world.pointers):
+            self._refuse("it uses a graph from outside. Compute that inside, or detach it")
         if pytorch.ambient() != ambient:
             self._refuse("it leaves a global PyTorch setting changed. Change that outside")
         if (
@@ -262,8 +265,7 @@ def watch_optimizers() -> None:
     def hook(method: Callable[[Recorder, torch.optim.Optimizer], None]) -> Callable[..., None]:
         def on_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
             if recorder := recorders.get(threading.get_ident()):
-                with pytorch.without_modes():
-                    method(recorder, optimizer)
+                method(recorder, optimizer)
 
         return on_step
 

@@ -1,31 +1,21 @@
 """The recordings and variants of one plan. Each table is bounded, and forgets its oldest."""
 
 from collections.abc import Hashable
-from typing import Any, TypeVar
+from typing import Any
 
 from farpoint.client.plans.arguments import NUMBERS, Arguments
 from farpoint.client.plans.call import Call
 from farpoint.client.plans.exact import frozen
 from farpoint.client.plans.recorder import Recording
 from farpoint.client.plans.scalars import Rule, Sample, have_same_sources, infer_rule
-from farpoint.client.plans.variant import MISS, Scope, Variant
+from farpoint.client.plans.scopes import Scope, remember
+from farpoint.client.plans.variant import MISS, Variant
 
 VARIANTS_MAX = 128
 _VARIANTS_TRIED_MAX = 16
 """For calls with one key, which differ only in their numbers and CPU tensors."""
 _FAMILIES_MAX = 256
 _SAMPLES_MAX = 8
-
-T = TypeVar("T")
-
-
-def remember(table: dict[Any, T], key: Hashable, value: T, size_max: int) -> T:
-    """Set an entry, as the newest."""
-    table.pop(key, None)
-    table[key] = value
-    if len(table) > size_max:
-        del table[next(iter(table))]
-    return value
 
 
 class Repertoire:

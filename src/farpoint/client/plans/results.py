@@ -111,8 +111,8 @@ class Results(NamedTuple):
 
 
 class Describer:
-    def __init__(self, call: Call, trace: Trace, observer: Observer, line: str) -> None:
-        self._call, self._trace, self._observer, self._line = call, trace, observer, line
+    def __init__(self, call: Call, trace: Trace, observer: Observer) -> None:
+        self._call, self._trace, self._observer = call, trace, observer
         self._serials: dict[int, int] = {}
         self._containers = call.world.containers | set(map(id, call.arguments.containers))
         self._slots: set[int] = set()
@@ -151,7 +151,9 @@ class Describer:
         if origin := self._call.origin_of_pointer(pointer):
             self.names_old_gradients |= origin[0] is Table.GRADIENTS
             return OldPointer(origin)
-        if pointer.requires_grad and (pointer.is_leaf or not pytorch.is_spent(pointer)):
+        if pointer.requires_grad and (
+            pointer.is_leaf or pointer.retains_grad or not pytorch.is_spent(pointer)
+        ):
             return self._refuse(
                 "a result requires grad. Call backward inside, detach it, or use torch.no_grad"
             )
@@ -165,7 +167,7 @@ class Describer:
         return NewPointer(serial, slot, layout, moving, pointer.requires_grad)
 
     def _refuse(self, cause: str) -> Node:
-        self._trace.refuse(cause, self._line)
+        self._trace.refuse_function(cause)
         return Constant(None, None)
 
 

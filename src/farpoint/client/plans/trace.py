@@ -64,7 +64,7 @@ class MovingStorage(Storage):
 class Trace:
     """An `issue.Tracer`. It holds no storage, so it changes no object's lifetime."""
 
-    def __init__(self, call: Call, writer: TapeWriter) -> None:
+    def __init__(self, call: Call, writer: TapeWriter, line: str) -> None:
         self.token = object()
         self.places: list[Place] = []
         self.slots: list[Slot] = []
@@ -80,13 +80,18 @@ class Trace:
         """The CPU tensors on the tape, by address and layout."""
         self.recent_uploads: list[int | None] = []
         self._call = call
+        self._line = line
         self._writer = writer
         self._thread = threading.get_ident()
         self._sites: dict[object, int] = {}
         self._slot_numbers: dict[StorageKey, int] = {}
 
-    def refuse(self, cause: str, line: str | None = None) -> None:
-        self.refusal = self.refusal or Refusal(line or users_line(), cause)
+    def refuse(self, cause: str) -> None:
+        """For the line that is running now. The first cause stands."""
+        self.refusal = self.refusal or Refusal(users_line(), cause)
+
+    def refuse_function(self, cause: str) -> None:
+        self.refusal = self.refusal or Refusal(self._line, cause)
 
     def issued(
         self, place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
@@ -95,7 +100,7 @@ class Trace:
             return
         if threading.get_ident() != self._thread:
             if any(self._is_ours(storage_key(storage)) for storage in storages):
-                self.refuse("another thread uses its tensors. Call the plan from that thread")
+                self.refuse_function("another thread uses its tensors. Plan each thread's part")
         elif len(self.events) >= limits.PLAN_INSTRUCTIONS_MAX:
             self.refuse(f"it has over {limits.PLAN_INSTRUCTIONS_MAX} operations. Plan a part of it")
         elif isinstance(instruction, ins.Call):
@@ -127,6 +132,9 @@ class Trace:
                 self.refuse("it uses a pointer that no guard covers. Pass that as an argument")
             self._add_slot(storage, origin)
         return self._slot_numbers[key]
+
+    def uses(self, storage: Storage) -> bool:
+        return storage_key(storage) in self._slot_numbers
 
     def offset_of(self, storage: Storage, offset: int) -> int | ins.Input:
         number = self.number_behind(storage)

@@ -1,8 +1,6 @@
 """One way in which a function has been seen to run, ready to be replayed."""
 
 import contextlib
-import weakref
-from dataclasses import dataclass
 from typing import Any
 
 from farpoint.client.plans import pytorch
@@ -13,30 +11,12 @@ from farpoint.client.plans.program import programs_of
 from farpoint.client.plans.recorder import Recording
 from farpoint.client.plans.results import Materials, NewPointer
 from farpoint.client.plans.scalars import Rule
-from farpoint.client.plans.world import World
-from farpoint.client.pointer import Pointer
+from farpoint.client.plans.scopes import Binding, Scope
 from farpoint.client.storage import Storage
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 
 MISS = object()
-
-
-@dataclass(slots=True)
-class _Binding:
-    """What a variant has looked up in one world."""
-
-    shadows: list[Shadow]
-    written: list[Pointer]
-
-
-class Scope:
-    """A world, and what is cached for as long as it is current."""
-
-    def __init__(self, world: World) -> None:
-        self.world = world
-        self.gradients = Gradients(world)
-        self.bindings: weakref.WeakKeyDictionary[Variant, _Binding] = weakref.WeakKeyDictionary()
 
 
 class Variant:
@@ -115,9 +95,9 @@ class Variant:
         places, known = self._places, self._slots
         return {slot: Storage(places[known[slot].site], known[slot].size_bytes) for slot in slots}
 
-    def _bind(self, scope: Scope) -> _Binding:
+    def _bind(self, scope: Scope) -> Binding:
         world = scope.world
-        binding = scope.bindings[self] = _Binding(
+        binding = scope.bindings[self] = Binding(
             [Shadow(world.optimizers[step.optimizer], step.cohorts) for step in self._steps],
             [world.pointers[n] for table, n in self._results.written if table is Table.WORLD],
         )
@@ -138,7 +118,7 @@ class Variant:
             scope.gradients.mark_unshared()
         scope.gradients.held[self._token] = ids
 
-    def _inputs(self, values: list[Any], binding: _Binding, undo: Undo) -> list[Any] | None:
+    def _inputs(self, values: list[Any], binding: Binding, undo: Undo) -> list[Any] | None:
         sources = [values[number] for number in self._source_numbers]
         for shadow, calls in zip(binding.shadows, self._step_calls, strict=True):
             outcome = shadow.run()

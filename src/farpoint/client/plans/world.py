@@ -8,16 +8,18 @@ import operator
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain
+from types import MappingProxyType
 from typing import Any
 
 import torch
 
 from farpoint.client.plans import pytorch
-from farpoint.client.plans.exact import Fingerprint, frozen
+from farpoint.client.plans.exact import Fingerprint, Fingerprints, frozen
 from farpoint.client.pointer import Pointer
 from farpoint.client.storage import Storage
 
 MISSING = object()
+MAPPINGS = dict | MappingProxyType
 location_of = operator.attrgetter("_location")
 _requires_grad = operator.attrgetter("requires_grad")
 
@@ -53,7 +55,7 @@ class Watch:
             return None
         if not self.is_whole:
             return [target.get(key, MISSING) for key in self.keys]
-        if isinstance(target, dict):
+        if isinstance(target, MAPPINGS):
             return list(target.values()) if are_same(list(target), self.keys) else None
         return list(target)
 
@@ -83,6 +85,7 @@ def _attribute(target: Any, name: str) -> Any:
 
 @dataclass(slots=True, eq=False)
 class World:
+    fingerprints: Fingerprints
     fingerprint: Fingerprint = field(default_factory=Fingerprint)
     pointers: list[Pointer] = field(default_factory=list)
     pointer_numbers: dict[int, int] = field(default_factory=dict)
@@ -118,7 +121,7 @@ class World:
 
     def watch_whole(self, container: Any, *, is_fixed: bool = False) -> list[Any]:
         """`is_fixed` spares the keys and the length, for tables that PyTorch manages."""
-        is_dict = isinstance(container, dict)
+        is_dict = isinstance(container, MAPPINGS)
         values = list(container.values() if is_dict else container)
         keys = list(container) if is_dict else list(range(len(values)))
         self.watches.append(Watch(container, keys, values, len(values), is_whole=True))
@@ -161,8 +164,8 @@ class World:
         self._attributes[0].append(target)
         self._attributes[1].append(name)
 
-    def seal(self, fingerprint: Fingerprint) -> None:
-        self.fingerprint = fingerprint
+    def seal(self, tokens: list[Hashable]) -> None:
+        self.fingerprint = self.fingerprints.of(tokens)
         self.probe_attribute(*pytorch.HOOK_COUNTER)
         self._expected = list(self._probe())
         self._sizes = list(map(len, self._sized))

@@ -1,0 +1,79 @@
+"""The snapshots that a plan keeps between calls: one for each set of object arguments."""
+
+import weakref
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from farpoint.client.plans import reach
+from farpoint.client.plans.exact import Fingerprints
+from farpoint.client.plans.gradients import Gradients
+from farpoint.client.plans.optimizers import Shadow
+from farpoint.client.plans.world import World
+from farpoint.client.pointer import Pointer
+
+SCOPES_MAX = 64
+
+T = TypeVar("T")
+
+
+def remember(table: dict[Any, T], key: Hashable, value: T, size_max: int) -> T:
+    """Set an entry as the newest, and forget the oldest beyond a limit."""
+    table.pop(key, None)
+    table[key] = value
+    if len(table) > size_max:
+        del table[next(iter(table))]
+    return value
+
+
+@dataclass(slots=True)
+class Binding:
+    """What a variant has looked up in one world."""
+
+    shadows: list[Shadow]
+    written: list[Pointer]
+
+
+class Scope:
+    """A world, and what is cached for as long as it is current."""
+
+    def __init__(self, world: World, roots: list[Any]) -> None:
+        self.world = world
+        self.gradients = Gradients(world)
+        self.bindings: weakref.WeakKeyDictionary[object, Binding] = weakref.WeakKeyDictionary()
+        self.roots = roots
+        """Its key has their ids, so it must hold them or go when they do."""
+
+
+class Scopes:
+    def __init__(self, function: Callable[..., Any], package: str) -> None:
+        self._function, self._package = function, package
+        self._fingerprints = Fingerprints()
+        self._scopes: dict[Hashable, Scope] = {}
+
+    def current(self, key: Hashable, roots: list[Any]) -> Scope:
+        """With a key of None, the scope is not kept."""
+        scope = self._scopes.get(key)
+        if scope is None or not scope.world.is_current():
+            self._scopes.pop(key, None)
+            world = reach.snapshot(self._function, roots, self._package, self._fingerprints)
+            scope = Scope(world, [self._tie(root, key) for root in roots])
+            if key is not None:
+                remember(self._scopes, key, scope, SCOPES_MAX)
+        elif not scope.gradients.is_current(scope.world):
+            scope.gradients = Gradients(scope.world)
+        return scope
+
+    def clear(self) -> None:
+        self._scopes.clear()
+
+    def _tie(self, root: Any, key: Hashable) -> object:
+        own = weakref.ref(self)
+
+        def forget(_: object) -> None:
+            if scopes := own():
+                scopes._scopes.pop(key, None)
+
+        # PyTorch refuses to move a module whose parameters have weak references.
+        is_weak = type(root).__weakrefoffset__ and type(root) is not Pointer
+        return weakref.ref(root, forget) if is_weak else root

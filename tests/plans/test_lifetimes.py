@@ -1,0 +1,204 @@
+"""Outputs never change, and a plan keeps alive only what it should."""
+
+import copy
+import time
+
+import pytest
+import torch
+from torch import optim
+
+import farpoint as fp
+from farpoint.client.plans.repertoire import VARIANTS_MAX
+from tests.conftest import RECLAIM_S
+from tests.plans.twins import compare, dataset, draw_rows, network, trainer
+
+
+@pytest.fixture
+def settles_at(cluster, session):
+    def wait(objects):
+        deadline = time.monotonic() + RECLAIM_S
+        while True:
+            session.synchronize()
+            found = cluster.stats("site-00").objects
+            if found == objects or time.monotonic() > deadline:
+                return found == objects
+            time.sleep(0.02)
+
+    return wait
+
+
+def test_race_25_outputs_kept_or_fed_back_never_change(device):
+    def program(plan):
+        step = plan(lambda x: {"next": (y := x * 2 + 1), "same": y, "part": y[1:], "given": x})
+        results = [step(torch.ones(3, device=device))]
+        for _ in range(8):
+            results.append(step(results[-1]["next"]))
+        pairs = zip(results, results[1:], strict=False)
+        identities = [(b["given"] is a["next"], b["same"] is b["next"]) for a, b in pairs]
+        results[-1]["part"].zero_()
+        return results, identities
+
+    assert compare(program).replays == 7
+
+
+def _held_by_another_leaf(gradient):
+    leaf = torch.zeros_like(gradient, requires_grad=True)
+    leaf.grad = gradient
+    return lambda: leaf.grad
+
+
+def _held_as_data(gradient):
+    other = torch.zeros_like(gradient)
+    other.data = gradient
+    return lambda: other
+
+
+def _held_by_a_graph(gradient):
+    leaf = torch.ones_like(gradient, requires_grad=True)
+    product = (leaf * gradient).sum()
+    return lambda: torch.autograd.grad(product, leaf)
+
+
+@pytest.mark.parametrize(
+    "hold",
+    [
+        lambda gradient: lambda: gradient,
+        lambda gradient: (lambda view: lambda: view)(gradient[0]),
+        lambda gradient: (lambda alias: lambda: alias)(gradient.detach()),
+        lambda gradient: fp.fetch(gradient).result,
+        _held_by_another_leaf,
+        _held_as_data,
+        _held_by_a_graph,
+    ],
+)
+def test_race_25_a_gradient_that_is_held_in_any_way_never_changes(device, hold):
+    def program(plan):
+        model = network(device)
+        step = plan(trainer(model, optim.SGD(model.parameters(), 0.1), *dataset(device)))
+        held = []
+        for number in range(14):
+            step(draw_rows())
+            if number % 3 == 0:
+                held.append(hold(model[0].weight.grad))
+        return [get() for get in held], model[0].weight.grad
+
+    assert compare(program).replays == 12
+
+
+def test_gradients_that_nobody_holds_keep_their_ids(device):
+    model = network(device)
+    step = fp.plan(trainer(model, optim.SGD(model.parameters(), 0.1), *dataset(device)))
+    ids = []
+    for _ in range(8):
+        step(draw_rows())
+        ids.append(model[0].weight.grad._location[0].id)
+    assert len(set(ids[2:])) == 1
+
+
+def test_a_returned_loss_still_has_its_spent_graph(device):
+    def program(plan):
+        model, (scans, _) = network(device), dataset(device)
+
+        @plan
+        def step():
+            model.zero_grad()
+            loss = model(scans).square().mean()
+            loss.backward()
+            return loss
+
+        losses = [step() for _ in range(5)]
+        with pytest.raises((RuntimeError, fp.PlanError), match=r"backward through"):
+            losses[-1].backward()
+        return losses, sum(losses), losses[-1].is_leaf
+
+    assert compare(program).replays == 3
+
+
+def test_a_graph_saved_before_a_replay_that_writes_its_tensors_raises(device):
+    model, (scans, labels) = network(device), dataset(device)
+    step = fp.plan(trainer(model, optim.SGD(model.parameters(), 0.1), scans, labels))
+    for _ in range(3):
+        step(draw_rows())
+    outside = model(scans).sum()
+    step(draw_rows())
+    assert step.replays == 2
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        outside.backward()
+
+
+def test_race_26_a_free_during_a_recording_is_no_part_of_the_plan(device, settles_at):
+    x = torch.ones(3, device=device)
+    unrelated = [torch.ones(3, device=device) for _ in range(2)]
+    drop = unrelated.pop
+    survivor = unrelated[0]
+    # Out of the guards' reach, like a collection or another thread.
+    torch.farpoint.drop_one = lambda: unrelated and drop()
+    try:
+        step = fp.plan(lambda: (torch.farpoint.drop_one() is None, x + 1)[1])
+        assert [step().sum().item() for _ in range(6)] == [6] * 6
+    finally:
+        del torch.farpoint.drop_one
+    assert step.replays == 4
+    assert survivor.tolist() == [1, 1, 1]
+    assert settles_at(3)
+
+
+def test_race_26_captured_tensors_outlive_every_replay_that_is_queued(device, settles_at):
+    def make():
+        captured = torch.full((3,), 2.0, device=device)
+        return fp.plan(lambda x: x * captured)
+
+    step, x = make(), torch.ones(3, device=device)
+    for _ in range(20):
+        x = step(x)
+    del step
+    assert x.tolist() == [2.0**20] * 3
+    assert settles_at(1)
+
+
+def test_arguments_and_outputs_are_not_held(device, settles_at):
+    step = fp.plan(lambda model, x: model(x[:4]).detach())
+    for _ in range(5):
+        step(network(device), torch.ones(8, 6, device=device)[2:])
+    assert step.replays == 3
+    assert settles_at(1)
+    step.reset()
+    assert settles_at(0)
+
+
+def test_a_new_model_in_place_of_a_dead_one(device):
+    def program(plan):
+        x, model = torch.ones(8, 6, device=device), network("cpu")
+        step = plan(lambda model: model(x).detach())
+        results = []
+        for _ in range(10):
+            model[0].reset_parameters()
+            results.append(step(copy.deepcopy(model).to(device)))
+        return results
+
+    assert compare(program).replays == 8
+
+
+def test_variants_are_bounded_and_reclaimed(device, settles_at):
+    step = fp.plan(lambda size: torch.ones(len(size), device=device))
+    for size in range(VARIANTS_MAX + 10):
+        for _ in range(3):
+            step("x" * size)
+    assert settles_at(VARIANTS_MAX)
+
+
+def test_a_plan_goes_on_after_its_site_is_reopened(session, device):
+    step = fp.plan(lambda: torch.ones(2, device=device) * 2)
+    for _ in range(2):
+        assert [step().sum().item() for _ in range(4)] == [4] * 4
+        session.reopen("site-00")
+    assert step.replays == 4
+
+
+def test_a_failure_in_a_replay_poisons_its_outputs_only(device):
+    x = torch.arange(8, device=device)
+    step = fp.plan(lambda rows: x[rows])
+    results = [step(torch.tensor([row])) for row in (0, 1, 2, 99, 3)]
+    with pytest.raises(fp.OperationFailed):
+        results[3].item()
+    assert (results[4].item(), step.replays) == (3, 3)
