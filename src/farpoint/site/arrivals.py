@@ -1,7 +1,6 @@
 """Pairs a session's receives with the parcels from other sites, in whichever order they come."""
 
 from collections import deque
-from collections.abc import Sized
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -36,8 +35,12 @@ class Arrivals:
         self._marks: deque[tuple[int, int]] = deque()
 
     def __len__(self) -> int:
-        books: tuple[Sized, ...] = (self._awaited, self._early, self._cancelled, self._lost_sources)
-        return sum(map(len, books)) + len(self._marks)
+        return self.pending + len(self._lost_sources)
+
+    @property
+    def pending(self) -> int:
+        """Receives, parcels, cancellations and marks that wait for their counterparts."""
+        return len(self._awaited) + len(self._early) + len(self._cancelled) + len(self._marks)
 
     def expect(self, cell: Cell, layout: Layout, source: str, ticket: int) -> None:
         """A cell that is poisoned already takes nothing, but its ticket is used up."""

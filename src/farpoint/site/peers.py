@@ -44,6 +44,10 @@ class Peers:
         self._site_name = site_name
         self._links: dict[str, _Link] = {}
 
+    @property
+    def undelivered(self) -> int:
+        return sum(len(link.undelivered) for link in self._links.values())
+
     def send(self, transfer: Transfer) -> None:
         link = self._links.get(transfer.site)
         if link is None:

@@ -1,0 +1,61 @@
+"""Run many seeds: `python -m tests.simulation --seeds 100000 --jobs 10`.
+
+`--first N --seeds 1` repeats one seed, with its traceback.
+"""
+
+import argparse
+import collections
+import gc
+import multiprocessing
+import sys
+import time
+import traceback
+
+import torch
+
+from tests.simulation.checkers import Violation
+from tests.simulation.run import run_seed
+
+_SEEDS_A_TASK = 50
+
+
+def _run(seeds):
+    counts, failures = collections.Counter(), []
+    began_s = time.process_time()
+    for seed in seeds:
+        try:
+            counts.update(run_seed(seed))
+        except (Violation, Exception) as error:
+            failures.append(f"seed {seed}: {error!r:.300}")
+            if len(seeds) == 1:
+                traceback.print_exc()
+    counts["cpu_s"] = time.process_time() - began_s
+    return counts, failures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--seeds", type=int, default=1000)
+    parser.add_argument("--jobs", type=int, default=1)
+    arguments = parser.parse_args()
+    torch.set_num_threads(1)
+    seeds = range(arguments.first, arguments.first + arguments.seeds)
+    tasks = [seeds[at : at + _SEEDS_A_TASK] for at in range(0, len(seeds), _SEEDS_A_TASK)]
+    # The first run imports half of PyTorch, which the workers then inherit.
+    _run(range(2))
+    gc.freeze()
+    totals, failed, began_s = collections.Counter(), 0, time.monotonic()
+    with multiprocessing.get_context("fork").Pool(arguments.jobs) as pool:
+        for counts, failures in pool.imap_unordered(_run, tasks):
+            totals.update(counts)
+            failed += len(failures)
+            for failure in failures:
+                print(failure, flush=True)
+    print(", ".join(f"{name} {count:.0f}" for name, count in sorted(totals.items())))
+    print(f"{len(seeds)} seeds, {failed} failed, in {time.monotonic() - began_s:.0f} s")
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,106 @@
+"""One seed: a random world, random programs and random faults, held against every checker."""
+
+import collections
+import contextlib
+import random
+import types
+
+import torch
+
+import farpoint as fp
+from farpoint.client import stream
+from farpoint.site import orders, replies
+from farpoint.wire import channel, limits
+from tests.simulation import checkers, program
+from tests.simulation.client import Died
+from tests.simulation.faults import Faults
+from tests.simulation.world import World
+
+SMALL_LIMITS = (
+    [(limits, "UPLOAD_PIECE_BYTES", 24)],
+    [(channel, "CHUNK_BYTES", 200), (channel, "_WINDOW_BYTES_MIN", 800)],
+    [(stream, "WORK_MIN", 8)],
+    [(limits, "CREDIT_BYTES", 1500)],
+    [(replies, "CREDIT_BYTES", 400), (orders, "DRAINED_EVERY_BYTES", 100)],
+    [(limits, "DEFINITIONS_MAX", 6)],
+)
+"""With these, tensors of 64 bytes go in pieces, fill windows and run out of credit."""
+
+
+def run_seed(seed):
+    """Raises a `Violation`, or gives counts of what happened."""
+    rng = random.Random(seed)
+    world = World(
+        seed,
+        sites=rng.choice((2, 2, 3)),
+        one_way_s=rng.choice((0.001, 0.01, 0.04)),
+        jitter_s=rng.choice((0.0, 0.01, 0.05)),
+        split_share=rng.choice((0.0, 0.1, 0.4)),
+        sessions_per_executor=rng.choice((1, 8)),
+    )
+    shared = types.SimpleNamespace(tokens=[], saves={}, counts=collections.Counter())
+    with world:
+        began = world.now
+        for group in SMALL_LIMITS:
+            for module, name, value in group if rng.random() < 0.3 else ():
+                world.patch(module, name, value)
+        world.patch(channel, "_ACK_EVERY_BYTES", channel.CHUNK_BYTES // 2)
+        world.patch(torch, "initial_seed", lambda: seed)
+        names = ["ada", "ada#2", "ada#3"][: rng.choice((1, 1, 2, 2, 3))]
+        programs = {
+            client: program.Program(world, client, rng, shared)
+            for client in map(world.connect, names)
+        }
+        faults = Faults(world, random.Random(f"faults {seed}"), lambda c: set(programs[c].streams))
+        world.observers.append(
+            checkers.EarlyFrees(lambda: [key for each in programs.values() for key in each.named()])
+        )
+        _play(world, list(programs.values()), faults, rng)
+        _finish(world, list(programs.values()), shared)
+    shared.counts.update(faults.injected, seconds=world.now - began, events=world.clock.events)
+    return shared.counts
+
+
+def _play(world, programs, faults, rng):
+    mixture = dict(program.COMMON)
+    for group in program.OPTIONAL:
+        mixture.update(group if rng.random() < 0.5 else {})
+    mixture.update(program.ON_DISK if rng.random() < 0.12 else {})
+    fault_share = rng.choice((0.0, 0.04, 0.08, 0.15))
+    for action in rng.choices(list(mixture), list(mixture.values()), k=rng.randrange(10, 60)):
+        if rng.random() < fault_share:
+            faults.schedule()
+        actor = rng.choice(programs)
+        if actor.client.is_running:
+            with contextlib.suppress(Died):
+                actor.step(action)
+
+
+def _finish(world, programs, shared):
+    for actor in programs:
+        world.wait(lambda client=actor.client: client.is_running or client.is_dead)
+        if actor.client.is_running:
+            with contextlib.suppress(Died):
+                actor.finish()
+    while world.now < world.calm_at:
+        world.run(world.calm_at - world.now + 0.001)
+    streams = set()
+    for actor in programs:
+        actor.values.clear()
+        actor.plans.clear()
+        if not actor.client.is_dead:
+            stays = actor.stays.values()
+            streams |= {
+                each.stream for each in stays if not world.excuses.excuse(each.dependencies)
+            }
+    checkers.check_dropped_objects_go(world, streams)
+    world.close_sessions()
+    checkers.check_nothing_is_left(world)
+    for name, versions in shared.saves.items():
+        site = world.sites[name]
+        site.lose_power()
+        try:
+            found = site.store.open("d").fields["x"]
+        except (fp.AccessDenied, fp.ObjectLost):
+            found = None
+        versions.check(found)

@@ -1,0 +1,273 @@
+"""A site in the simulation: the production door and executors, with no process and no socket."""
+
+import functools
+import shutil
+from concurrent.futures import Future
+from pathlib import Path
+
+import torch
+
+from farpoint.config import Address, Credentials, SiteConfig
+from farpoint.site import orders
+from farpoint.site.door import Door
+from farpoint.site.executor import Executor
+from farpoint.site.host import Host
+from farpoint.site.ledger import Ledger
+from farpoint.site.share_folder import ShareFolder
+from farpoint.site.shares import Shares
+from farpoint.site.store import Store
+from farpoint.trust.tls import Identity
+from farpoint.wire import frames
+from farpoint.wire.limits import GIB, TICK_S
+from tests.simulation.clock import Process
+from tests.simulation.disk import Disk
+
+_UNUSED = Path("unused")
+_PIPE_S = 0.0005
+_SLOTS = 16
+
+
+class _Killed(BaseException):
+    """The executor died in a kernel."""
+
+
+class _Lazy:
+    """Most runs touch no file, and making the folders would be a large part of their cost."""
+
+    def __init__(self, make):
+        self._make = make
+
+    def __getattr__(self, name):
+        return getattr(self._make(), name)
+
+
+class _NoSteward:
+    """Grants and audit log of a site with no protected data."""
+
+    def find(self, *_, **__):
+        return None
+
+    def record(self, *_, **__):
+        pass
+
+    tally = record
+
+
+class ExecutorProcess(Process):
+    """It is the door's pipe and the host's lock too."""
+
+    pid = None
+
+    def __init__(self, site, worker):
+        super().__init__(site.world.clock, site.name)
+        self.worker, self._site, self._door = worker, site, site.process
+        self._is_in_turn = self._is_turn_due = False
+        ledger = Ledger(site.ledger, worker.slot, site.config.memory_bytes)
+        self.executor = Executor(
+            Host(
+                config=site.config,
+                now=self.clock.now,
+                report=self._report,
+                offload=self._offload,
+                lock=self,
+                ledger=ledger,
+                grants=_NoSteward(),
+                audit=_NoSteward(),
+                store=_Lazy(lambda: site.store),
+                shares=_Lazy(lambda: Shares(site.share_folder)),
+            )
+        )
+        self.every(TICK_S, self._tick)
+
+    def send(self, order):
+        encoded = frames.encode(order)
+        self.after(_PIPE_S, lambda: self._handle(orders.decode_order(encoded)), True)
+
+    def release(self):
+        pass
+
+    def acquire(self):
+        """A kernel's time passes here, after its work, since all share one default generator."""
+        if duration_s := self._site.kernel_s():
+            self._site.world.expect_delay(duration_s)
+            self.clock.run(duration_s, lambda: self.is_dead)
+        if self.is_dead:
+            raise _Killed
+        return True
+
+    def exit(self):
+        site, door = self._site, self._site.door
+
+        def notice():
+            site.ledger[self.worker.slot] = 0
+            site.world.excuses.lose(self.worker.streams, self.clock.time)
+            door.worker_exited(self.worker)
+
+        self.kill()
+        site.executors.remove(self)
+        self._door.after(_PIPE_S, notice, True)
+
+    def _report(self, report):
+        encoded, door = frames.encode(report), self._site.door
+        self._door.after(_PIPE_S, lambda: door.report(orders.decode_report(encoded)), True)
+
+    def _offload(self, work):
+        site, future = self._site, Future()
+
+        def finish():
+            try:
+                future.set_result(work())
+            except Exception as error:
+                future.set_exception(error)
+            site.finish_disk_work()
+            self._wake()
+
+        duration_s = site.disk_s()
+        site.world.expect_delay(duration_s)
+        self.after(duration_s, finish)
+        return future
+
+    def _handle(self, order):
+        self.executor.handle(order)
+        self._wake()
+
+    def _tick(self):
+        if self.executor.sessions:
+            self.executor.tick()
+            self._site.world.observe(self.executor)
+            self._turn()
+
+    def _wake(self):
+        self._site.world.observe(self.executor)
+        if not self._is_turn_due:
+            self._is_turn_due = True
+            self.after(0, self._turn)
+
+    def _turn(self):
+        self._is_turn_due = False
+        if self._is_in_turn:
+            return
+        self._is_in_turn = True
+        try:
+            with torch.inference_mode():
+                has_run = self.executor.run_turn()
+        except _Killed:
+            return
+        self._is_in_turn = False
+        if self.executor.is_finished:
+            self.exit()
+        elif has_run:
+            self._wake()
+
+
+class Site:
+    def __init__(self, world, name, peers, settings):
+        self.world, self.name = world, name
+        self.config = SiteConfig(
+            name=name,
+            listen=Address(name, 1),
+            credentials=Credentials(_UNUSED, _UNUSED, _UNUSED),
+            stores=[_UNUSED],
+            state=_UNUSED,
+            peers={peer: Address(peer, 1) for peer in peers},
+            **{"memory_bytes": GIB, "executors_max": 2, "threads_max": 1, **settings},
+        )
+        self.kernel_s = lambda: 0.0
+        """How long the next kernel takes."""
+        self.disk_s = lambda: 0.002
+        self.on_power_loss = self.lose_power
+        """Called when the disk's `syncs_left` runs out."""
+        self.disk = self._share_folder = None
+        self.start()
+
+    @property
+    def is_up(self):
+        return not self.process.is_dead
+
+    @property
+    def sessions(self):
+        """The executors' sessions, by stream."""
+        return {key: each for ex in self.executors for key, each in ex.executor.sessions.items()}
+
+    @property
+    def objects(self):
+        return sum(session.objects for session in self.sessions.values())
+
+    @functools.cached_property
+    def store(self):
+        root = self.world.folder / self.name
+        self.disk = self.disk or Disk(root / "disk")
+        store = Store([self.disk.root / "a", self.disk.root / "b"], root / "run")
+        if any(self.disk.root.iterdir()):
+            store.recover()
+        return store
+
+    @property
+    def share_folder(self):
+        if self._share_folder is None:
+            run_dir = self.world.folder / self.name / "run"
+            run_dir.mkdir(parents=True, exist_ok=True)
+            folder = self._share_folder = ShareFolder(run_dir)
+            self.process.every(1.0, lambda: folder.sweep(self.now()))
+        return self._share_folder
+
+    @property
+    def share_files(self):
+        return (
+            list(self.world.folder.glob(f"{self.name}/run/shares/*")) if self._share_folder else []
+        )
+
+    def now(self):
+        return self.world.clock.time
+
+    def dial(self, site, handler):
+        return self.world.network.dial(self.process, site, handler)
+
+    def start(self):
+        if self._share_folder or self.disk:
+            shutil.rmtree(self.world.folder / self.name / "run", ignore_errors=True)
+        self._share_folder = None
+        vars(self).pop("store", None)
+        self.process = Process(self.world.clock, self.name)
+        self.executors = []
+        self.ledger = memoryview(bytearray(8 * _SLOTS)).cast("q")
+        self.door = Door(self.config, self, self._identify, self._spawn)
+        self.world.network.listeners[self.name] = (self.process, self.door)
+        self.process.every(TICK_S, self.door.tick)
+
+    def crash(self):
+        self._stop(silently=False)
+
+    def lose_power(self):
+        self._stop(silently=True)
+        self.world.network.listeners.pop(self.name, None)
+        if self.disk:
+            self.disk.lose_power()
+            vars(self).pop("store", None)
+
+    def finish_disk_work(self):
+        if self.disk and self.disk.syncs_left < 0:
+            self.on_power_loss()
+
+    def pause(self):
+        for process in (self.process, *self.executors):
+            process.pause()
+
+    def resume(self, input_first=False):
+        for process in (self.process, *self.executors):
+            process.resume(input_first)
+
+    def _stop(self, *, silently):
+        for process in (self.process, *self.executors):
+            process.kill()
+        self.executors = []
+        self.world.network.drop(self.process, silently=silently)
+
+    def _spawn(self, worker):
+        self.executors.append(ExecutorProcess(self, worker))
+        return self.executors[-1]
+
+    def _identify(self, connection):
+        if connection.remote in self.world.sites:
+            return Identity("site", connection.remote)
+        return Identity("researcher", connection.remote.partition("#")[0])
