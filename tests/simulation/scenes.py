@@ -10,7 +10,7 @@ FOUR = Layout.contiguous("float32", (4,))
 
 def ones(client, site="a", elements=4):
     """A pointer whose object is known to be at its site."""
-    pointer = torch.ones(elements).to(client.device(site))
+    pointer = torch.ones(elements, device=client.device(site))
     assert pointer[0].item() == 1
     return pointer
 

@@ -30,6 +30,7 @@ class Executor:
         self._host = host
         self._is_stopping = False
         self._fair_s = 0.0
+        self._running: Session | None = None
 
     @property
     def is_finished(self) -> bool:
@@ -60,13 +61,14 @@ class Executor:
         self._fair_s = max(self._fair_s, session.used_s)
         if torch.get_num_threads() != session.threads:
             torch.set_num_threads(session.threads)
-        began = self._host.now()
+        began, self._running = self._host.now(), session
         try:
             session.run(began if self._is_stopping else began + _TURN_S)
             if not session.is_ended:
                 session.report()
         except Exception as error:
             self._abort(session, error)
+        self._running = None
         session.used_s += self._host.now() - began
         return True
 
@@ -75,7 +77,8 @@ class Executor:
         for session in list(self.sessions.values()):
             try:
                 session.tick(now)
-                session.heap.give_back_room()
+                is_busy = session is self._running or session.requests.is_on_disk
+                session.heap.give_back_room(is_busy=is_busy)
             except Exception as error:
                 self._abort(session, error)
 

@@ -11,7 +11,8 @@ from farpoint.wire.limits import MIB
 from farpoint.wire.replies import Failure
 
 _RESERVE_BYTES = 8 * MIB
-"""A session takes the site's memory in steps of this size."""
+"""A session takes the site's memory in steps of this size, or less at a small site."""
+_RESERVE_STEPS_MIN = 4096
 _VIEWS_MAX = 8
 _NOTHING = torch.empty(0)
 
@@ -80,11 +81,13 @@ class Heap:
         """Charged to the quota, but not objects: plans' instructions and unexpired shares."""
         self.quota_bytes = quota_bytes
         self.reserved_bytes = 0
+        self._asked_bytes = 0
         self._site_name = site_name
         self._ledger = ledger
 
     def make_room(self, size_bytes: int) -> None:
         """Raises unless the session may allocate this much more."""
+        self._asked_bytes = size_bytes
         needed = self.size_bytes + self.other_bytes + size_bytes
         if needed <= self.reserved_bytes:
             return
@@ -93,7 +96,8 @@ class Heap:
                 f"{size_bytes} more bytes would pass the session's quota of {self.quota_bytes} "
                 f"at {self._site_name}: drop pointers, or use smaller tensors"
             )
-        for wanted in (min(needed + _RESERVE_BYTES, self.quota_bytes), needed):
+        step_bytes = min(_RESERVE_BYTES, self._ledger.limit_bytes // _RESERVE_STEPS_MIN)
+        for wanted in (min(needed + step_bytes, self.quota_bytes), needed):
             if self._ledger.change(wanted - self.reserved_bytes):
                 self.reserved_bytes = wanted
                 return
@@ -102,8 +106,9 @@ class Heap:
             f"sessions at {self._site_name} share: drop pointers, or try again later"
         )
 
-    def give_back_room(self) -> None:
-        used = self.size_bytes + self.other_bytes
+    def give_back_room(self, *, is_busy: bool = False) -> None:
+        """A session that is in a kernel, or on the disk, keeps the room that it last asked for."""
+        used = self.size_bytes + self.other_bytes + (self._asked_bytes if is_busy else 0)
         if used < self.reserved_bytes:
             self._ledger.change(used - self.reserved_bytes)
             self.reserved_bytes = used
