@@ -17,7 +17,7 @@ from farpoint.client.stream import Note, Stream, Waiter
 from farpoint.wire import instructions as ins
 from farpoint.wire.limits import TICK_S
 from farpoint.wire.network import Network
-from farpoint.wire.replies import Answer, Failure, Undelivered
+from farpoint.wire.replies import Answer, Failure, Reached, Undelivered
 
 _FLUSH_DELAY_S = 0.004
 _UNSEEN_MAX = 10_000
@@ -210,6 +210,10 @@ class Courier:
         if target := self.streams.get(report.stream):
             self.failed(report.failure)
             target.cancel(source.id, report.ticket, report.failure)
+
+    def reached(self, report: Reached) -> None:
+        if target := self.streams.get(report.stream):
+            target.caller.require_incarnation(report.incarnation)
 
     def lost(self, stream: Stream, failure: Failure, had_work: bool) -> None:
         self.streams = {key: other for key, other in self.streams.items() if other is not stream}

@@ -18,7 +18,7 @@ from farpoint.wire import frames, limits
 from farpoint.wire import instructions as ins
 from farpoint.wire.caller import Caller
 from farpoint.wire.network import Network
-from farpoint.wire.replies import Answer, Done, Failed, Failure, Reply, Undelivered
+from farpoint.wire.replies import Answer, Done, Failed, Failure, Reached, Reply, Undelivered
 
 WORK_MIN = 4096
 """Calls that may be unexecuted, however slow the site."""
@@ -79,6 +79,8 @@ class Watcher(Protocol):
     def failed(self, failure: Failure) -> None: ...
 
     def undelivered(self, source: "Stream", report: Undelivered) -> None: ...
+
+    def reached(self, report: Reached) -> None: ...
 
     def lost(self, stream: "Stream", failure: Failure, had_work: bool) -> None: ...
 
@@ -192,6 +194,8 @@ class Stream:
                     self._watcher.failed(reply.failure)
                 case Undelivered():
                     self._watcher.undelivered(self, reply)
+                case Reached():
+                    self._watcher.reached(reply)
 
     def ended(self, failure: Failure) -> None:
         failure = replace(failure, origin=self.id)

@@ -17,7 +17,7 @@ from farpoint.site.pool import Pipe, Pool, Worker
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames, limits
 from farpoint.wire.network import Connection, Network
-from farpoint.wire.replies import Failure, Undelivered, Usage
+from farpoint.wire.replies import Failure, Reached, Undelivered, Usage
 
 _HELLO_TIMEOUT_S = 20.0
 _ENDINGS_REMEMBERED = 65_536
@@ -42,6 +42,8 @@ class Tenancy:
     forwarded_bytes: int = 0
     drained_bytes: int = 0
     reply_sizes: deque[int] = field(default_factory=deque)
+    reached: dict[str, Reached] = field(default_factory=dict)
+    """By site: what the client was last told of its transfers there."""
 
     @property
     def backlog_bytes(self) -> int:
@@ -279,13 +281,17 @@ class Door:
         session = self.sessions[stream]
         self._drain(session, session.reply_sizes.popleft())
 
-    def _settle_transfer(self, transfer: orders.Transfer, failure: Failure | None) -> None:
+    def _settle_transfer(self, transfer: orders.Transfer, outcome: Failure | str) -> None:
         session = self.sessions.get(transfer.stream)
-        if session and session.ending is None:
-            self._drain(session, len(transfer.parcel))
-            if failure:
-                report = Undelivered(transfer.target, transfer.ticket, failure)
-                self._reply(session, frames.encode([report]), 0)
+        if session is None or session.ending:
+            return
+        self._drain(session, len(transfer.parcel))
+        if isinstance(outcome, Failure):
+            report = Undelivered(transfer.target, transfer.ticket, outcome)
+            self._reply(session, frames.encode([report]), 0)
+        elif (reached := Reached(transfer.target, outcome)) != session.reached.get(transfer.site):
+            session.reached[transfer.site] = reached
+            self._reply(session, frames.encode([reached]), 0)
 
     def _drain(self, session: Tenancy, size_bytes: int) -> None:
         session.drained_bytes += size_bytes

@@ -12,7 +12,8 @@ from farpoint.wire.replies import Failure
 _IDLE_S = 120.0
 _PEER_FORGOT = (errors.ObjectLost.__name__, errors.LeaseExpired.__name__)
 
-Outcome = Callable[[Transfer, Failure | None], None]
+Outcome = Callable[[Transfer, Failure | str], None]
+"""Takes why a transfer was not delivered, or else the incarnation of the site that has it."""
 
 
 class _Link:
@@ -30,7 +31,8 @@ class _Link:
         raise errors.ProtocolError("a peer sent a message against the flow of its link")
 
     def delivered(self) -> None:
-        self._peers.settle(self.undelivered.popleft(), None)
+        assert self.caller.incarnation
+        self._peers.settle(self.undelivered.popleft(), self.caller.incarnation)
 
     def ended(self, failure: Failure) -> None:
         self._peers.lose(self, failure)

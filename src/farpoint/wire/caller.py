@@ -40,6 +40,8 @@ class Caller:
     def __init__(self, network: Network, site: str, owner: Owner, threads: int = 1) -> None:
         self.id = secrets.token_hex(16)
         self.round_trip_s: float | None = None
+        self.incarnation: str | None = None
+        """The run of the site that accepted the stream."""
         self._network = network
         self._site = site
         self._owner = owner
@@ -51,7 +53,7 @@ class Caller:
         self._is_accepted = False
         self._is_closing = False
         self._is_ended = False
-        self._incarnation: str | None = None
+        self._required_incarnation: str | None = None
         self._attempt = 0
         self._hang_ups = 0
         self._heard_at = network.now()
@@ -64,6 +66,14 @@ class Caller:
     def send_urgent(self, message: bytes) -> None:
         if self._is_accepted:
             self._write(frames.Urgent(message))
+
+    def require_incarnation(self, incarnation: str) -> None:
+        """End unless the stream is, or will be, accepted by that run of the site."""
+        if (self.incarnation or self._required_incarnation or incarnation) == incarnation:
+            self._required_incarnation = incarnation
+        else:
+            message = f"{self._site} has restarted, and what was sent to it is lost"
+            self.end(Failure.of(errors.ObjectLost, message))
 
     def close(self) -> None:
         """Ask the site to end the stream. The owner hears `ended` when it has."""
@@ -89,7 +99,7 @@ class Caller:
             return
         now = self._network.now()
         if now - self._heard_at >= LEASE_S:
-            kind = errors.SilentForLease if self._incarnation else errors.SiteUnreachable
+            kind = errors.SilentForLease if self.incarnation else errors.SiteUnreachable
             self.end(
                 Failure.of(kind, f"{self._site} was silent for {LEASE_S:.0f} s, a whole lease")
             )
@@ -113,7 +123,7 @@ class Caller:
         self._is_lagging = False
         self._attempt += 1
         opening = frames.Opening(
-            self.id, self._attempt, self._incarnation, self._channel.received, self._threads
+            self.id, self._attempt, self.incarnation, self._channel.received, self._threads
         )
         self._write(frames.Hello(VERSION, frames.raw(opening)))
         if self._is_closing:
@@ -135,7 +145,7 @@ class Caller:
         if was_current:
             self._hang_up()
             self._hang_ups += 1
-        if failure is None and self._incarnation is None and self._hang_ups >= _HANG_UPS_MAX:
+        if failure is None and self.incarnation is None and self._hang_ups >= _HANG_UPS_MAX:
             # TLS 1.3 tells a client nothing when the server rejects its certificate.
             failure = Failure.of(
                 errors.AccessDenied,
@@ -167,16 +177,18 @@ class Caller:
         )
         if self._is_accepted:
             self._channel.acknowledge(beat.ack, now)
-        elif not self._is_closing:
+            return
+        self.require_incarnation(beat.incarnation)
+        if not self._is_closing and not self._is_ended:
             # Chunks wait for this, so that none ever reaches a site that has restarted.
             self._is_accepted = True
-            self._incarnation = beat.incarnation
+            self.incarnation = beat.incarnation
             self.round_trip_s = now - self._opened_at
             self._channel.attach(connection, beat.ack, now)
             self._owner.connected()
 
     def _redial(self, now: float) -> None:
-        is_first = self._incarnation is None and self._dials
+        is_first = self.incarnation is None and self._dials
         if now - self._dialled_at >= (_FIRST_REDIAL_S if is_first else _REDIAL_S):
             self._dialled_at = now
             self._dials[self._network.dial(self._site, self)] = now

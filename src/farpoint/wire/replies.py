@@ -89,4 +89,11 @@ class Undelivered(_Reply, tag=3):
     failure: Failure
 
 
-Reply = Answer | Failed | Done | Undelivered
+class Reached(_Reply, tag=4):
+    """Transfers for a stream went to this run of its site. They are lost if it has another."""
+
+    stream: str
+    incarnation: str
+
+
+Reply = Answer | Failed | Done | Undelivered | Reached

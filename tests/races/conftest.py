@@ -1,0 +1,3 @@
+from tests.simulation.conftest import ada, world
+
+__all__ = ["ada", "world"]
