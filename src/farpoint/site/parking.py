@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from farpoint import errors
 from farpoint.wire import frames
-from farpoint.wire.limits import LEASE_S, MESSAGE_BYTES_MAX
+from farpoint.wire.limits import LEASE_S, MESSAGE_BYTES_MAX, TICK_S
 from farpoint.wire.replies import Failure
 
-_WAIT_S = 2 * LEASE_S
+_WAIT_S = LEASE_S + 4 * TICK_S
 """A client gives up on opening a stream after one lease, so no parcel is wanted later."""
 _PARCELS_MAX = 1_000_000
 _PARCEL_OVERHEAD_BYTES = 256

@@ -10,7 +10,6 @@ from farpoint.wire.network import Network
 from farpoint.wire.replies import Failure
 
 _IDLE_S = 120.0
-_PEER_FORGOT = (errors.ObjectLost.__name__, errors.LeaseExpired.__name__)
 
 Outcome = Callable[[Transfer, Failure | str], None]
 """Takes why a transfer was not delivered, or else the incarnation of the site that has it."""
@@ -69,7 +68,7 @@ class Peers:
     def lose(self, link: _Link, failure: Failure) -> None:
         del self._links[link.site]
         # A peer that has restarted is up, and may hold new sessions. A repeated parcel is dropped.
-        is_retried = failure.kind in _PEER_FORGOT and link.caller.round_trip_s is not None
+        is_retried = failure.kind == errors.ObjectLost.__name__ and link.caller.incarnation
         message = f"{self._site_name} cannot send a tensor to {link.site}: {failure.message}"
         for transfer in link.undelivered:
             if is_retried:
