@@ -16,7 +16,7 @@ from farpoint.wire.replies import Failure
 
 _QUIET_S = 3.0
 _RENEWAL_LAG_S_MAX = 10.0
-"""Renewals this late are stuck in the connection's buffers, or lost on a one-way link."""
+"""Renewals or beats this late are stuck in the connection's buffers, or on a one-way link."""
 _REDIAL_S = 0.45
 _FIRST_REDIAL_S = 2.0
 """Slower, since no lease is at stake yet and the site may be facing a stampede."""
@@ -57,7 +57,7 @@ class Caller:
         self._attempt = 0
         self._hang_ups = 0
         self._heard_at = network.now()
-        self._opened_at = self._dialled_at = float("-inf")
+        self._opened_at = self._dialled_at = self._beaten_at = float("-inf")
         self._is_lagging = False
 
     def send(self, message: bytes | memoryview) -> None:
@@ -108,7 +108,8 @@ class Caller:
             del self._dials[dial]
             dial.close()
         is_quiet = now - max(self._heard_at, self._opened_at) > _QUIET_S
-        if self._connection is None or is_quiet or self._is_lagging:
+        lacks_beats = now - max(self._beaten_at, self._opened_at) > _RENEWAL_LAG_S_MAX
+        if self._connection is None or is_quiet or lacks_beats or self._is_lagging:
             self._redial(now)
         else:
             self._cancel_dials()
@@ -172,6 +173,7 @@ class Caller:
                 self.end(frame.failure)
 
     def _beat(self, connection: Connection, beat: frames.Beat, now: float) -> None:
+        self._beaten_at = now
         self._is_lagging = (
             beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S
         )
