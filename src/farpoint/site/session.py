@@ -10,7 +10,6 @@ from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass
 
 import msgspec
-import numpy as np
 
 from farpoint import errors
 from farpoint.site import orders
@@ -305,8 +304,7 @@ class Session:
         is_next_piece = cell.layout is None and cell.size_bytes == upload.start
         if not is_next_piece or (upload.start and tensors.layout_of(cell.tensor) != layout):
             raise errors.ProtocolError("an upload's pieces are out of order")
-        memory = np.asarray(tensors.memory(cell.tensor))
-        memory[upload.start : end] = np.frombuffer(upload.data, np.uint8)
+        tensors.memory(cell.tensor)[upload.start : end] = upload.data
         cell.size_bytes = end
         if end == layout.span_bytes:
             cell.layout, cell.label = layout, UPLOADED

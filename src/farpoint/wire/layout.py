@@ -5,6 +5,7 @@ view operations stay on the client, and poison and labels cover every alias by c
 """
 
 import math
+from functools import cached_property
 from typing import Annotated
 
 import msgspec
@@ -33,7 +34,7 @@ Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Extents = Annotated[tuple[Count, ...], msgspec.Meta(max_length=DIMENSIONS_MAX)]
 
 
-class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, gc=False):
+class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, dict=True):
     """Element type, shape and strides (in elements), with PyTorch's lazy sign bits."""
 
     dtype: str
@@ -53,15 +54,15 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, gc=F
         sizes = [max(size, 1) for size in shape]
         return cls(dtype, shape, tuple(math.prod(sizes[axis + 1 :]) for axis in range(len(shape))))
 
-    @property
+    @cached_property
     def item_bytes(self) -> int:
         return ITEM_BYTES[self.dtype]
 
-    @property
+    @cached_property
     def elements(self) -> int:
         return math.prod(self.shape)
 
-    @property
+    @cached_property
     def span_bytes(self) -> int:
         """Bytes from the first element to the end of the last: the least storage that holds it."""
         if 0 in self.shape:
@@ -69,7 +70,7 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, gc=F
         last = sum((size - 1) * step for size, step in zip(self.shape, self.stride, strict=True))
         return (last + 1) * self.item_bytes
 
-    @property
+    @cached_property
     def is_dense(self) -> bool:
         """Whether the elements fill their span with no gap or overlap, in any axis order."""
         expected = 1

@@ -1,13 +1,16 @@
 """Conversions between CPU tensors and their wire form: a layout and raw bytes."""
 
+import ctypes
 import functools
+import sys
+from typing import Any
 
-import numpy as np
 import torch
 
 from farpoint.wire.layout import ITEM_BYTES, Layout
 
 DTYPES: dict[str, torch.dtype] = {name: getattr(torch, name) for name in ITEM_BYTES}
+_Window: Any = ctypes.c_char * sys.maxsize
 
 
 @functools.lru_cache(maxsize=1 << 16)
@@ -45,6 +48,7 @@ def allocate(layout: Layout) -> torch.Tensor:
     )
 
 
+@functools.lru_cache(maxsize=1 << 16)
 def packed(layout: Layout) -> Layout:
     """The layout in which a tensor's value travels: its own if dense, else contiguous."""
     if layout.is_dense:
@@ -54,18 +58,23 @@ def packed(layout: Layout) -> Layout:
 
 def memory(tensor: torch.Tensor) -> memoryview:
     """The bytes of a dense CPU tensor, in storage order and without a copy."""
-    flat = tensor.detach().as_strided((tensor.numel(),), (1,))
-    return flat.view(torch.uint8).numpy().data
+    if not tensor.is_cpu or not (tensor.is_contiguous() or layout_of(tensor).is_dense):
+        raise TypeError("only a dense CPU tensor is one run of bytes")
+    # A tenth of the cost of going through NumPy, which also lacks some of the types.
+    window = _Window.from_address(tensor.data_ptr() or 1)
+    window.owner = tensor
+    return memoryview(window).cast("B")[: tensor.nbytes]
 
 
 def value_bytes(tensor: torch.Tensor, layout: Layout) -> memoryview:
     """The value of a tensor that has `layout`, as `packed(layout)`. It may share memory."""
     target = packed(layout)
-    return memory(tensor if target == layout else allocate(target).copy_(tensor.detach()))
+    is_plain = target == layout and not tensor._is_zerotensor()
+    return memory(tensor if is_plain else allocate(target).copy_(tensor.detach()))
 
 
 def from_bytes(layout: Layout, data: bytes | memoryview) -> torch.Tensor:
     """A new tensor of a dense layout, holding a copy of `data`."""
     tensor = allocate(layout)
-    np.asarray(memory(tensor))[:] = np.frombuffer(data, np.uint8).reshape(layout.span_bytes)
+    memory(tensor)[:] = data
     return tensor
