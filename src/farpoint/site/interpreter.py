@@ -63,7 +63,6 @@ class Interpreter:
                 errors.ObjectLost,
                 f"the random generator at {host.config.name} was lost with the earlier session: "
                 "call site.manual_seed",
-                "unseeded",
             )
         )
         self._site_name = host.config.name
@@ -71,6 +70,7 @@ class Interpreter:
         self._heap = heap
         self._threads = threads
         self._fail = fail
+        self._reported: tuple[Failure, Failure] | None = None
 
     def unlocked(self, work: Callable[..., T], *arguments: Any) -> T:
         """Do something that may take long, while frees and teardown go on."""
@@ -104,7 +104,7 @@ class Interpreter:
     ) -> Failure:
         """PyTorch's messages quote values, so one is passed on only if no operand is protected."""
         if isinstance(error, Poisoned):
-            return error.failure
+            return error.failure if error.failure.origin else self._report_once(error.failure)
         if isinstance(error, errors.ProtocolError | Awaited):
             raise error
         kind, text = errors.OperationFailed, str(error)[:_MESSAGE_CHARACTERS_MAX]
@@ -117,6 +117,12 @@ class Interpreter:
             )
         message = f"{name} at {self._site_name}: {type(error).__name__}: {text}"
         return self._fail(kind, message, definition)
+
+    def _report_once(self, failure: Failure) -> Failure:
+        """Poison that no instruction caused, such as a lost generator's, fails its first reader."""
+        if self._reported is None or self._reported[0] is not failure:
+            self._reported = failure, self._fail(type(failure.error()), failure.message, None)
+        return self._reported[1]
 
     def call(
         self,

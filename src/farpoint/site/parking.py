@@ -31,7 +31,7 @@ class Parking:
             if self.size_bytes > MESSAGE_BYTES_MAX + _PARCELS_MAX * _PARCEL_OVERHEAD_BYTES:
                 return
             message = f"{self._site_name} has no room for tensors sent ahead of their sessions"
-            failure = Failure.of(errors.QuotaExceeded, message, f"{parcel.stream}/parking")
+            failure = Failure.of(errors.QuotaExceeded, message)
             encoded = frames.encode(replace(parcel, data=None, failure=failure))
         if key not in self._parcels:
             self._deadlines.append((now + _WAIT_S, key))
