@@ -3,6 +3,7 @@
 import torch
 from monai import losses
 from monai.networks import nets
+from monai.networks.layers import DropPath
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
@@ -232,6 +233,31 @@ def assorted_losses(ward):
         )
 
     return model, loss
+
+
+@family
+def swin_tversky(ward):
+    model = nets.swin_unetr.SwinTransformer(
+        1, 4, (3, 3), (2, 2), (2,) * 4, (1,) * 4, spatial_dims=2
+    )
+    model.layers1[0].blocks[1].drop_path = DropPath(0.5)
+
+    def loss(rows):
+        scores = F.interpolate(model(ward.data["images"][rows])[1][:, :3], size=32, mode="bicubic")
+        return losses.TverskyLoss(to_onehot_y=True, softmax=True)(scores, ward.data["masks"][rows])
+
+    return ward.put(model), loss
+
+
+@family
+def bilinear_prototypes(ward):
+    model = nn.ModuleList([nn.Bilinear(16, 8, 5), nn.Embedding(4, 5)])
+
+    def loss(rows):
+        hidden = model[0](ward.data["x"][rows], ward.data["series"][rows].mean(1))
+        return F.cross_entropy(-torch.cdist(hidden, model[1].weight), ward.data["y"][rows])
+
+    return ward.put(model), loss
 
 
 def survival(criterion):

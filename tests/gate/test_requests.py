@@ -8,6 +8,7 @@ from farpoint.errors import ReleaseRefused
 from tests.gate.wards import fields
 
 PLAIN = fields()
+SKEWED = torch.tensor([0] * 100 + list(range(1, 10)))
 
 ALLOWED = """
 x.mean(0)
@@ -50,7 +51,7 @@ torch.bincount(y * 4 + x[:, :4].argmax(1), minlength=16)
 x.histc(5, -2, 2)
 x.new_zeros(4, 16).index_add(0, y, x)
 x.new_zeros(4, 4).index_put((y, y), x.new_ones(96), accumulate=True)
-x.new_zeros(4).scatter_add(0, y, x[:, 0])
+x.new_zeros(4).scatter_add(0, y, x.new_ones(96))
 x.isfinite().all()
 torch.linalg.inv(x.t() @ x)
 """
@@ -84,7 +85,7 @@ x[:1].repeat(32, 1).mean(0)
 x[:3].repeat(32, 1).mean(0)
 x[:3].repeat_interleave(32, 0).mean(0)
 x[[0] * 32].mean(0)
-x[[0] * 100 + list(range(1, 10))].mean(0)
+x[SKEWED].mean(0)
 x[[0, -96, 1, -95, 2, -94, 3, -93, 4, -92]].mean(0)
 x[put(torch.arange(96) < 3)].mean(0)
 x[y * 0].mean(0)
@@ -151,6 +152,22 @@ written(x.mean(0), (0, x[0, 0]))
 written(x.new_zeros(2, 16), (0, x[0]), (1, 1.0))
 scaled_in_place(x.clone(), slice(1, None)).sum(0)
 through_foreach_alias(x)
+torch.ops.aten.any.dims(x > 0, [])
+(x * first[put(torch.ones(96).bool())]).sum(0)
+x[put(torch.eye(96, 16).bool())].sum()
+x.new_zeros(10, 16).index_add(0, put(SKEWED), x[SKEWED]).sum(0)
+(x.new_zeros(10, 16).index_add(0, put(SKEWED), x[SKEWED]) * x[:10].ne(0)).sum(0)
+x.new_ones(96, 16).index_add(0, x[:, 0].argsort(), x)
+x.new_zeros(96, 16).index_add(0, x[:, 0].argsort() + 0, x)
+x.new_zeros(96).scatter_add(0, x[:, 0].argsort() + 0, x[:, 1])
+torch.bincount(x[:, 0].argsort(), x[:, 1])
+x.gather(0, x[:, :1].sort(0).values.nonzero()[:, 1:].expand(96, 16)).mean(0)
+x[0] + torch.cat([x[1:10], x.new_zeros(1000, 16)]).mean(0)
+x[[0] * 50].sum(0) + x[list(range(1, 10)) * 50].mean(0)
+x[0].view(torch.int32) + x[1:10].sum(0)
+(torch.cat([x[:1], x[1:] * 0]) @ eye(16)).sum(0)
+F.dropout(x.new_ones(96, 96)) @ x
+(x[:, None] * torch.randn(96, 96, 1, device=x.device)).sum(0)
 x.amax(0)
 x.max()
 x.min(0).values
@@ -231,3 +248,20 @@ def test_an_aggregate_leaves(ward, expression):
 def test_what_singles_records_out_is_refused(ward, expression):
     with pytest.raises(ReleaseRefused):
         ward.fetch(evaluate(expression, ward.data, ward.put))
+
+
+@pytest.mark.parametrize(
+    ("upload", "is_even"),
+    [
+        (torch.zeros(96, 16), True),
+        (torch.full((96, 1), 0.5), True),
+        (torch.arange(16.0).repeat(96, 1), True),
+        (torch.arange(16.0).repeat(96, 1).t().contiguous().t(), True),
+        (torch.arange(96.0)[:, None].repeat(1, 16), False),
+        (written(torch.zeros(96, 16), ((95, 15), 1.0)), False),
+        (written(torch.zeros(96, 1), (50, -0.0)), False),
+    ],
+)
+def test_an_upload_seals_only_if_it_varies_along_the_records(local_ward, upload, is_even):
+    weighted = local_ward.data["x"] * local_ward.put(upload)
+    assert local_ward.may_leave(weighted.sum(0)) == is_even

@@ -17,6 +17,7 @@ SETTINGS = [(name, {}) for name in OPTIMIZERS] + [(name, {"foreach": True}) for 
 SETTINGS += [
     ("SGD", {"momentum": 0.9, "nesterov": True, "weight_decay": 0.1}),
     ("Adam", {"amsgrad": True, "weight_decay": 0.1}),
+    ("AdamW", {"fused": True}),
     ("RMSprop", {"centered": True, "momentum": 0.9}),
 ]
 # These two read a norm of the weights at every step, which a short batch does not allow.
@@ -130,6 +131,38 @@ def test_norm_statistics_recover_from_a_short_batch(ward, norm):
         ward.fetch(model[0].running_mean)
     step(optimizer, loss_of, rows(3, 16))
     assert fetch_state(ward, model)
+
+
+@pytest.mark.parametrize(
+    "loss_of",
+    [
+        lambda losses, first: losses[0],
+        lambda losses, first: losses[:3].square().sum(),
+        lambda losses, first: losses[[5] * 32].square().mean(),
+        lambda losses, first: (losses * first).sum(),
+        lambda losses, first: losses.square().mean() + 1e6 * losses[0].square(),
+        lambda losses, first: 0 * losses[1:].square().sum() + losses[:1].square().sum(),
+        lambda losses, first: sum(
+            w * p.square().sum() for w, p in zip((1, 0), losses.split([1, 31]), strict=True)
+        ),
+        lambda losses, first: torch.cat([losses[:1], 0 * losses[1:]]).square().sum(),
+    ],
+)
+def test_a_loss_that_singles_records_out_keeps_its_gradient_in(ward, loss_of):
+    model, data = ward.put(mlp_of(nn.Tanh())), ward.data
+    losses = nn.functional.cross_entropy(model(data["x"][:32]), data["y"][:32], reduction="none")
+    loss = loss_of(losses, ward.put(torch.eye(32)[0].clone()))
+    loss.backward()
+    for value in (loss, model[0].weight.grad, model[0].bias.grad):
+        with pytest.raises(ReleaseRefused):
+            ward.fetch(value)
+
+
+def test_predictions_are_joined_and_scored_with_a_short_last_batch(ward):
+    model = ward.put(mlp_of(nn.Tanh()))
+    with torch.no_grad():
+        predicted = torch.cat([model(batch).argmax(1) for batch in ward.data["x"].split(31)])
+    assert 0 < ward.fetch((predicted == ward.data["y"]).float().mean()) < 1
 
 
 def test_a_loss_over_the_records_that_a_mask_selects(ward):

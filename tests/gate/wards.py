@@ -7,14 +7,14 @@ for the CPU, such as its fused LSTM, and can compare a block's labels with its s
 import itertools
 
 import torch
-from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes
 
 from farpoint.errors import ReleaseRefused
 from farpoint.site.kernel_results import flatten
-from farpoint.site.labels import OPEN, Kind, Source, rule_for
+from farpoint.site.labels import OPEN, Kind, Source, of_upload, rule_for
 from farpoint.site.labels.label import of_field
 from farpoint.wire.operations import lookup
-from farpoint.wire.tensors import layout_of
+from farpoint.wire.tensors import layout_of, memory
 from tests.operations.calls import Call
 
 DATASET, RECORDS, MIN_RECORDS = "ward", 96, 10
@@ -43,6 +43,10 @@ def fields():
         "times": normal().exp(),
         "events": whole(4).bool().float(),
     }
+
+
+def is_releasable(label):
+    return label.is_open or label.form.kind is Kind.AGGREGATE or label.form.is_ripe
 
 
 class SiteWard:
@@ -75,18 +79,21 @@ class LocalWard(TorchDispatchMode):
 
     def put(self, value):
         is_module = isinstance(value, torch.nn.Module)
-        for tensor in (
-            itertools.chain(value.parameters(), value.buffers()) if is_module else [value]
-        ):
-            self.relabel(tensor, OPEN)
+        tensors = itertools.chain(value.parameters(), value.buffers()) if is_module else [value]
+        with _disable_current_modes():
+            for tensor in tensors:
+                self.relabel(tensor, of_upload(layout_of(tensor), memory(tensor)))
         return value
 
     def fetch(self, tensor):
         self._release(self.label(tensor))
         return tensor.detach()
 
+    def may_leave(self, tensor):
+        return is_releasable(self.label(tensor))
+
     def _release(self, label):
-        if not (label.is_open or label.form.kind is Kind.AGGREGATE or label.form.is_ripe):
+        if not is_releasable(label):
             raise ReleaseRefused(f"{label.form.kind.value}: {label.form.cause}")
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):

@@ -9,5 +9,16 @@ trace, rule     memoisation, for one call and for a block
 
 from farpoint.site.labels.label import OPEN, UPLOADED, Kind, Label, Source
 from farpoint.site.labels.rule import BlockRule, Rule, rule_for
+from farpoint.site.labels.uploads import of_upload
 
-__all__ = ["OPEN", "UPLOADED", "BlockRule", "Kind", "Label", "Rule", "Source", "rule_for"]
+__all__ = [
+    "OPEN",
+    "UPLOADED",
+    "BlockRule",
+    "Kind",
+    "Label",
+    "Rule",
+    "Source",
+    "of_upload",
+    "rule_for",
+]

@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from farpoint.site.labels.call import Call, NoRule
 from farpoint.site.labels.flow import LAYER, PLAIN, Axes, Manner, Operands, broadcast, flow
-from farpoint.site.labels.label import OPEN, ZEROS, Kind
+from farpoint.site.labels.label import OPEN, ZEROS
 from farpoint.site.labels.view import View, sealed, whole_axes
 
 Results = Sequence[View | None]
@@ -47,7 +47,9 @@ def constant(call: Call) -> Results:
 
 def noise(call: Call) -> Results:
     """Independent draws. Tensors other than the one that gives the shape are parameters."""
-    drawn_from_self = call.family in ("bernoulli", "poisson") and "p" not in call.arguments
+    drawn_from_self = call.family in ("poisson", "native_dropout") or (
+        call.family == "bernoulli" and "p" not in call.arguments
+    )
     operands = call.tensors() if drawn_from_self else call.tensors("self")
     source = View(OPEN.form.but(noisy=True), call.shape, even=whole_axes(call.shape))
     return _pointwise(call, [*operands.values(), source])
@@ -63,34 +65,33 @@ def elementwise(call: Call) -> Results:
 
 
 def overwrite(call: Call) -> Results:
-    """`copy_` and `fill_`, whose results owe nothing to `self`. A copy may update state."""
-    [result] = _pointwise(call, list(call.tensors("self").values()))
-    assert result is not None
-    form = result.form
-    if (
-        form.kind is Kind.PARTIAL
-        and form.modelled
-        and form.support > 1
-        and not call["self"].form.zero
-    ):
-        return [result.but(form=form.but(weights=True))]
-    return [result]
+    """`copy_` and `fill_`, whose results owe nothing to `self`."""
+    return _pointwise(call, list(call.tensors("self").values()))
 
 
-def reduced_axes(call: Call, dimensions: int) -> Axes:
-    """The names of the axes that a reduction's result has."""
-    dim = call.arguments.get("dim")
-    dims = [dim] if isinstance(dim, int) else dim or range(dimensions)
-    gone = {call.axis(item, dimensions) for item in dims}
-    if call.arguments.get("keepdim"):
-        return [None if axis in gone else axis for axis in range(dimensions)]
-    return [axis for axis in range(dimensions) if axis not in gone]
+def lookup(name: str) -> RuleFunction:
+    """Elementwise in this argument, whose values are looked up in the other."""
+
+    def rule(call: Call) -> Results:
+        axes = range(len(call.shape))
+        return each(
+            call, [(v, axes if n == name else ()) for n, v in call.tensors().items()], [axes]
+        )
+
+    return rule
 
 
 def _reduce(call: Call, manner: Manner) -> Results:
-    dimensions = len(call["self"].shape)
-    operands = named(call, self=range(dimensions))
-    return each(call, operands, [reduced_axes(call, dimensions)], manner)
+    shape, dim = call["self"].shape, call.arguments.get("dim")
+    dims = [dim] if isinstance(dim, int) else dim or range(len(shape))
+    gone = {call.axis(item, len(shape)) for item in dims}
+    axes = all_but(len(shape), list(gone))
+    if not call.arguments.get("keepdim"):
+        axes = [axis for axis in axes if axis is not None]
+    # An empty `dim` means every axis to most kernels, but none to `any` and `all`.
+    if call.shape != tuple(shape[axis] if isinstance(axis, int) else 1 for axis in axes):
+        raise NoRule
+    return each(call, named(call, self=range(len(shape))), [axes], manner)
 
 
 def reduction(call: Call) -> Results:
@@ -111,8 +112,7 @@ def _is_low_order(order: float | None) -> bool:
 
 
 def histogram(call: Call) -> Results:
-    views = call.tensors().values()
-    return each(call, [(view, range(len(view.shape))) for view in views], [()])
+    return each(call, named(call, self=range(len(call["self"].shape))), [()])
 
 
 def scan(call: Call) -> Results:
@@ -171,6 +171,28 @@ def product(result: str, **factors: str) -> RuleFunction:
     return rule
 
 
+def trilinear(call: Call) -> Results:
+    """`nn.Bilinear` and its gradients: each factor lacks the axes that it is expanded along."""
+    every = range(len(call["i1"].shape) + len(call["expand1"]))
+
+    def without(argument: str) -> Axes:
+        gone = {call.axis(dim, len(every)) for dim in call[argument]}
+        return [axis for axis in every if axis not in gone]
+
+    operands = [(call[f"i{number}"], without(f"expand{number}")) for number in (1, 2, 3)]
+    return each(call, operands, [without("sumdim")], LAYER)
+
+
+def distances(call: Call) -> Results:
+    """From each point `p` to each point `r`."""
+    batch = list(range(len(call.shape) - 2))
+    if any(len(view.shape) != len(call.shape) for view in call.tensors().values()):
+        raise NoRule
+    pairs = [*batch, "p", "r"]
+    operands = named(call, x1=[*batch, "p"], x2=[*batch, "r"], grad=pairs, cdist=pairs)
+    return each(call, operands, [[*batch, "p"] if "grad" in call.arguments else pairs], LAYER)
+
+
 def count_of(call: Call, views: Sequence[View]) -> View:
     """The label of a number that all these views' elements decide, such as a result's size."""
     counts = [flow(call, [(view, range(len(view.shape)))], (), ()) for view in views]
@@ -183,4 +205,4 @@ def fused_update(call: Call) -> Results:
     for name, view in call.tensors().items():
         call.target = view
         call.updates[name] = flow(call, operands, (), view.shape)
-    return []
+    return [call.updates["self"]]

@@ -140,13 +140,17 @@ def _with_recipe(call: Call, views: Sequence[View], result: View) -> View:
     form = result.form
     if result.rows is None or form.modelled or form.shuffled or result.peers or None in recipes:
         return result
+    uneven_rows = any(v.factor and v.form.support < v.factor.length for v in views)
+    if uneven_rows and not result.factor and call.family != "sum":
+        # A mean over repeats or blanks weighs each record less than its rows say.
+        return result
     sizes = [view.elements_per_row for view in views] + [result.elements_per_row]
     dtype = call.arguments.get("dtype") or (call.target and call.target.dtype)
     recipe = recipes[0]
     if len(views) > 1 or call.family not in _MOVES or sizes[0] != sizes[1] or dtype:
         settings = call.settings()
         others = [step for other in recipes[1:] for step in other or ()]
-        step = f"{call.family} {sizes} {dtype} {settings}"
+        step = f"{call.family} {sizes} {[view.dtype for view in views]} {dtype} {settings}"
         recipe = None if settings is None else extended(recipe, *others, step)
     return result.but(form=result.form.but(recipe=recipe))
 
@@ -196,12 +200,22 @@ def _aligned(call: Call, records: Sequence[View]) -> Value:
         elif call.family not in pooling.UPDATES:
             value = trace.rows(form, rows.overlap, value.rows, view.rows)
         elif (form.blanks or view.form.blanks) and form.modelled and view.form.modelled:
-            value = trace.rows(form, rows.overlay, value.rows, view.rows)
+            value = _overlaid(call, Value(form, value.rows), Value(view.form, view.rows))
         else:
             return Value(form)
         if value.rows is None:
             break
     return value
+
+
+def _overlaid(call: Call, a: Value, b: Value) -> Value:
+    """Gradients for different rows of a batch add up as the losses on those rows do."""
+    small, large = sorted((a, b), key=lambda value: value.form.support)
+    needed = max(a.form.min_records, b.form.min_records)
+    if small.form.support < needed <= large.form.support and not large.form.pooled:
+        return small
+    pooled = large.form.pooled or large.form.support < needed
+    return call.trace.rows(a.form.but(pooled=pooled), rows.overlay, a.rows, b.rows)
 
 
 def _with_foreign_partial(
@@ -242,7 +256,7 @@ def _records_form(
         return sealed(views, (), f"{call.name} sums records with random weights").form
     modelled = modelled or (manner.layer and bool(others) and not summed)
     thinned = call.family != "add" and any(
-        math.prod(view.shape) < math.prod(records[0].shape) for view in noise
+        math.prod(view.shape) != math.prod(records[0].shape) for view in noise
     )
     return derived(
         Kind.RECORDS,
@@ -250,6 +264,8 @@ def _records_form(
         support=common.support,
         cause=call.name,
         blanks=common.blanks,
+        pooled=common.pooled,
+        rescaled=pooling.rescales(call, views, manner.layer),
         shuffled=common.shuffled,
         positions=common.positions and call.family == "clone",
         modelled=modelled,

@@ -1,6 +1,7 @@
 """Rules for indexing. Which records an index selects is read from its values, at every call."""
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 
 import torch
@@ -13,8 +14,7 @@ from farpoint.site.labels.geometry import Factor
 from farpoint.site.labels.label import Kind
 from farpoint.site.labels.view import Shape, View, derived, sealed, selected
 
-INDEX_ELEMENTS_MAX = 1 << 24
-"""A longer index along the records seals its result."""
+_MASK_TYPES = frozenset({torch.bool, torch.uint8})
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,7 +69,7 @@ class Indexing:
         if is_mask(index):
             return len(self.new_axes) - 1
         long = [axis for axis, size in enumerate(index.shape) if size != 1]
-        if len(long) != 1 or index.shape[long[0]] > INDEX_ELEMENTS_MAX:
+        if len(long) != 1 or index.shape[long[0]] > rows.ROWS_MAX:
             raise NoRule
         return len(self.new_axes) - len(index.shape) + long[0]
 
@@ -82,6 +82,8 @@ def _index_list(call: Call) -> list[View | None]:
     if "indices" in call.arguments:
         return list(call["indices"])
     if call.family == "masked_select":
+        if call["mask"].shape != call["self"].shape:
+            raise NoRule
         return [call["mask"]]
     index: View = call["index"]
     axis = call.axis(call["dim"], len(call["self"].shape))
@@ -89,7 +91,7 @@ def _index_list(call: Call) -> list[View | None]:
 
 
 def _positions(index: torch.Tensor, mask_axis: int) -> list[int]:
-    if index.dtype in (torch.bool, torch.uint8):
+    if index.dtype in _MASK_TYPES:
         return index.nonzero()[:, mask_axis].tolist()
     return index.tolist() if index.dim() == 1 else index.flatten().tolist()
 
@@ -98,6 +100,9 @@ def _taken(source: rows.Rows, index: torch.Tensor, mask_axis: int, inner: int) -
     """An index out of range makes the kernel fail, so the label that it gets here is never used."""
     entries, positions = source.entries, _positions(index, mask_axis)
     count = len(entries)
+    if inner == 1 and entries == range(count) and positions and min(positions) >= 0:
+        # A batch from a whole dataset, which is on every training step's path.
+        return rows.Rows(tuple(positions), distinct=len(set(positions)) == len(positions))
     return rows.Rows(tuple([entries[position // inner % count] for position in positions]))
 
 
@@ -107,7 +112,23 @@ def _placed(
     positions = [position % count for position in _positions(index, mask_axis)]
     if len(positions) != len(source.entries):
         return None
-    return rows.placed(source, positions, count, accumulate)
+    if index.dtype in _MASK_TYPES:
+        # Each true element has an address of its own, so a row's records are not repeated.
+        pairs = dict.fromkeys(zip(positions, source.entries, strict=True))
+        positions, source = [at for at, _ in pairs], rows.Rows(tuple(entry for _, entry in pairs))
+    if not accumulate and len(set(positions)) < len(positions):
+        return None
+    return rows.placed(source, positions, count)
+
+
+def _has_small_group(source: rows.Rows, index: torch.Tensor, min_records: int) -> bool:
+    """Whether an accumulating index adds up too few records in some place."""
+    if index.numel() != len(source.entries):
+        return True
+    groups = defaultdict(list)
+    for position, entry in zip(index.flatten().tolist(), source.entries, strict=True):
+        groups[position].append(entry)
+    return any(rows.Rows(tuple(group)).support < min_records for group in groups.values())
 
 
 def _as_selector(call: Call, index: View, chosen_from: View) -> View:
@@ -125,18 +146,18 @@ def index(call: Call) -> Results:
     plan = Indexing.of(call, call.shape)
     if len(plan.axes) != len(call.shape):
         raise NoRule
-    if base.factor is None and base.kind is not Kind.PARTIAL:
-        base = _spread_under_mask(call, base, plan)
+    base = _under_masks(call, base, plan)
     if base.factor is None or plan.base_axes[base.factor.axis] is not None:
-        return each(call, [(base, plan.base_axes), *plan.others()], [plan.axes])
+        masked = any(map(is_mask, plan.indices.values()))
+        kept = [None if masked and name in plan.new_axes else name for name in plan.axes]
+        return each(call, [(base, plan.base_axes), *plan.others()], [kept])
     chooser, mask_axis = plan.covering(base.factor.axis)
     if math.prod(chooser.shape) == 1 and not is_mask(chooser):
         name, length = None, 1
     else:
         along = plan.axis_along(chooser)
         name, length = plan.new_axes[along], plan.new_shape[along]
-    if length > INDEX_ELEMENTS_MAX:
-        raise NoRule
+    rows.check_count(length)
     arguments = (base.rows, chooser.tensor, mask_axis, base.factor.inner)
     value = call.trace.rows(base.form, _taken, *arguments)
     shape, axes = list(base.shape), list(plan.base_axes)
@@ -151,13 +172,13 @@ def index(call: Call) -> Results:
     return each(call, operands, [plan.axes])
 
 
-def _spread_under_mask(call: Call, base: View, plan: Indexing) -> View:
-    """A value without records, indexed by a mask of records, is first lined up with that mask."""
+def _under_masks(call: Call, base: View, plan: Indexing) -> View:
+    """Lines the base up with a mask that does more than choose whole records of it."""
+    axes = range(len(base.shape))
     for start, mask in plan.indices.items():
-        if is_mask(mask) and mask.factor:
-            axes = range(len(base.shape))
+        if is_mask(mask) and (len(mask.shape) > 1 or (mask.factor and not base.factor)):
             operands = [(base, axes), (mask, axes[start : start + len(mask.shape)])]
-            return flow(call, operands, axes, base.shape)
+            base = flow(call, operands, axes, base.shape)
     return base
 
 
@@ -166,8 +187,9 @@ def nonzero(call: Call) -> Results:
     source: View = call["self"]
     if source.factor is None:
         return each(call, [(source, ())], [()])
+    rows.check_count(call.shape[0])
     found = call.trace.compute(torch.Tensor.bool, source.tensor)
-    form = source.form.but(recipe=None, positions=True)
+    form = source.form.but(recipe=None, positions=not source.form.shuffled)
     value = call.trace.rows(form, _taken, source.rows, found, *source.factor[:2])
     result = View(form, call.shape, factor=Factor(0, 1, call.shape[0]))
     result = selected(result, value, source.factor.length, call.name)
@@ -205,6 +227,13 @@ def index_put(call: Call) -> Results:
         return [_place(call, plan, values, placers[0], accumulate)]
     if not accumulate:
         raise NoRule
+    if (
+        scans := next((v for v, _ in values if v.factor and not v.form.modelled), None)
+    ) is not None:
+        [chooser] = plan.indices.values()
+        if call.trace.ask(_has_small_group, scans.rows, chooser.tensor, scans.form.min_records):
+            cause = f"{call.name} adds up a group that has too few records"
+            return [sealed(call.tensors().values(), base.shape, cause)]
     total = flow(call, [*values, *plan.others()], plan.base_axes, base.shape)
     return each(call, [(base, plan.base_axes), (total, plan.base_axes)], [plan.base_axes])
 
@@ -273,7 +302,7 @@ def scatter(call: Call) -> Results:
         return each(call, [(view, shared) for view in (base, *written)], [shared])
     if source is not None and positions.form.positions and base.form.zero:
         return [_permuted(call, source, positions, axis)]
-    if call.family != "scatter_add":
+    if call.family != "scatter_add" or (source and source.factor and not source.form.modelled):
         raise NoRule
     axes = [*shared[:axis], axis, *shared[axis + 1 :]]
     total = flow(call, [(view, axes) for view in written], shared, base.shape)

@@ -70,6 +70,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     chose. Values with equal recipes weigh their records equally."""
     uneven: bool = False
     """The rows were prepared in different ways, so only a model may reduce them."""
+    rescaled: bool = False
+    """Something that the researcher chose has been applied since the last layer."""
     blanks: bool = False
     shuffled: bool = False
     """The rows hold these records in an order that depends on their values."""
@@ -79,7 +81,7 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     weights: bool = False
     """State that training updates: a parameter, an optimizer's moment, a running total."""
     pooled: bool = False
-    """An aggregate that partials added up to, and to which more may be added."""
+    """What partials have added up to, and to which more may be added."""
     owing: bool = False
     """Records, or their aggregate, computed with weights that a short batch left partial. Such an
     aggregate makes those weights an aggregate again when it updates them."""

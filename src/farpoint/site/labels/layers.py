@@ -11,6 +11,8 @@ from farpoint.site.labels.view import View, derived
 
 _STATISTICS = ("running_mean", "running_var")
 _NO_REDUCTION = 0
+_REDUCTIONS = range(3)
+"""Some kernels take any other number as no reduction."""
 _PADDING_MASK = 1
 _WORKSPACE = "the workspace of mkldnn_rnn_layer is of use to its backward pass only"
 
@@ -142,6 +144,8 @@ def pointwise_loss(call: Call) -> Results:
     shape = call["self"].shape
     axes = range(len(shape))
     kept = "grad_output" in call.arguments or call["reduction"] == _NO_REDUCTION
+    if call["reduction"] not in _REDUCTIONS:
+        raise NoRule
     operands = [broadcast(view, axes, shape) for view in call.tensors().values()]
     return each(call, operands, [axes if kept else ()])
 
@@ -150,5 +154,7 @@ def class_loss(call: Call) -> Results:
     """Scores have a class axis after the batch's. Class weights are looked up, so they mix."""
     batch = "n" if len(call["self"].shape) > 1 else ""
     losses = batch if call["reduction"] == _NO_REDUCTION else ""
+    if call["reduction"] not in _REDUCTIONS:
+        raise NoRule
     operands = named(call, self=batch, target=batch, grad_output=losses, weight="", total_weight="")
     return each(call, operands, [batch] if "grad_output" in call.arguments else [losses, ""])

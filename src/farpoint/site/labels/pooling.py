@@ -30,6 +30,12 @@ def ripened(view: View) -> View:
     return view
 
 
+def rescales(call: Call, views: Sequence[View], layer: bool) -> bool:
+    return not layer and (
+        call.settings() is None or any(view.rows is None or view.form.rescaled for view in views)
+    )
+
+
 def raw_sum(call: Call, views: Sequence[View], shape: Shape) -> View | None:
     """The plain sum of partials with one recipe, if that is what the call computes."""
     terms = [view for view in views if not view.form.zero]
@@ -45,7 +51,9 @@ def raw_sum(call: Call, views: Sequence[View], shape: Shape) -> View | None:
 
 def _has_recipe_of(first: View, terms: Sequence[View], shape: Shape) -> bool:
     return first.form.recipe is not None and all(
-        term.kind is Kind.PARTIAL and term.form.recipe == first.form.recipe and _spans(term, shape)
+        term.kind is Kind.PARTIAL
+        and (term.form.recipe, term.dtype) == (first.form.recipe, first.dtype)
+        and _spans(term, shape)
         for term in terms
     )
 
@@ -66,8 +74,10 @@ def combine(call: Call, views: Sequence[View], shape: Shape, layer: bool) -> Vie
     """The label of a result of these views. `layer` says that the call applies weights."""
     partials = [view for view in views if view.kind is Kind.PARTIAL]
     aggregates = [view for view in views if view.kind is Kind.AGGREGATE]
+    # Weights that were drawn at the site do not make a layer's output vary from row to row.
+    noisy = any(view.form.noisy for view in (views[:1] if layer else views))
     if not partials and not aggregates:
-        return View(derived(Kind.OPEN, views, noisy=any(v.form.noisy for v in views)), shape)
+        return View(derived(Kind.OPEN, views, noisy=noisy), shape)
     updates = call.family in UPDATES and all(_spans(view, shape) for view in partials)
     weights = any(view.form.weights for view in views) or (
         updates and _updates_state(call, views, shape)
@@ -80,7 +90,7 @@ def combine(call: Call, views: Sequence[View], shape: Shape, layer: bool) -> Vie
             pooled=agree(view.form.pooled for view in aggregates),
             owing=agree(view.form.owing for view in aggregates),
             weights=weights,
-            noisy=any(view.form.noisy for view in views),
+            noisy=noisy,
         )
         return View(form, shape)
     if not layer and any(_repays(call, aggregate, partials) for aggregate in aggregates):
@@ -123,7 +133,8 @@ def _repays(call: Call, aggregate: View, partials: Sequence[View]) -> bool:
 
 def _is_forward(call: Call, views: Sequence[View], shape: Shape) -> bool:
     """Whether weights are added to a record's activations or a loss, not a gradient to weights."""
-    return any(view.form.weights for view in views) and any(
+    accumulates = call.family == "add" or call.target is not None
+    return (not accumulates or any(view.form.weights for view in views)) and any(
         view.kind is Kind.PARTIAL
         and (view.form.support <= 1 or not shape)
         and not view.form.weights
@@ -163,12 +174,15 @@ def _narrowest(call: Call, views: Sequence[View], shape: Shape, layer: bool) -> 
             "way or are not simply added. Put the records in one batch and reduce that"
         )
         return sealed(views, shape, cause)
+    modelled = weighted or any(view.form.modelled for view in data)
+    scales_state = call.family == "mul" and call.target is not None and call.target not in data
     form = derived(
         Kind.PARTIAL,
         views,
         support=lead.form.support,
         cause=lead.form.cause,
-        modelled=weighted or any(view.form.modelled for view in data),
-        weights=lead.form.weights,
+        modelled=modelled,
+        rescaled=rescales(call, views, layer),
+        weights=lead.form.weights or (modelled and scales_state),
     )
     return View(form, shape, lead.rows)

@@ -10,7 +10,7 @@ from farpoint.site.labels.geometry import Factor
 from farpoint.site.labels.label import Kind
 from farpoint.site.labels.trace import Ref
 from farpoint.site.labels.view import Shape, View, sealed
-from farpoint.site.labels.write import joint_form
+from farpoint.site.labels.write import joint_form, may_join
 
 PADDED_ROWS_MAX = 4096
 """One record's gradient is followed into an axis of zeros up to this long."""
@@ -61,7 +61,8 @@ def _joins_records(call: Call, pieces: list[View], axis: int) -> bool:
 
 def _joined(call: Call, pieces: list[View], axis: int) -> View:
     first, trace = pieces[0], call.trace
-    form = joint_form([piece for piece in pieces if not piece.form.zero])
+    filled = [piece for piece in pieces if not piece.form.zero]
+    form = joint_form(filled)
     if first.factor and all(
         piece.factor == first.factor and trace.holds(rows.same_order, first.rows, piece.rows)
         for piece in pieces
@@ -69,6 +70,12 @@ def _joined(call: Call, pieces: list[View], axis: int) -> View:
         uneven = any(piece.form.uneven for piece in pieces)
         form = form.but(support=first.form.support, blanks=first.form.blanks, uneven=uneven)
         return View(form, call.shape, first.rows, first.factor)
+    if not may_join(filled):
+        cause = (
+            f"{call.name} joins a few records to others that were prepared in another way. "
+            "Join them first, and then prepare them"
+        )
+        return sealed(pieces, call.shape, cause)
     inner = math.gcd(*(p.factor.inner if p.factor else p.shape[axis] for p in pieces))
     value = trace.rows(form, rows.joined, *(_rows_of(call, p, axis, inner) for p in pieces))
     return View(value.form, call.shape, value.rows, Factor(axis, inner, call.shape[axis] // inner))
@@ -162,3 +169,8 @@ def scatter_slice(call: Call) -> Results:
     if call.family == "select_scatter":
         call.arguments["src"] = _with_new_axis(call["src"], call.axis(call["dim"], len(call.shape)))
     return along_dim(call)
+
+
+def unfold_backward(call: Call) -> Results:
+    axes = all_but(len(call.shape), [call.axis(call["dim"], len(call.shape))])
+    return each(call, [(call["grad_in"], axes)], [axes])

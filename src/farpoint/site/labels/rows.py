@@ -17,18 +17,22 @@ BLANK: Entry = ()
 REPEATS_FORGIVEN = 2
 """A record may weigh less than this many times its fair share of the records that count."""
 
+ROWS_MAX = 1 << 22
+"""Only a dataset's own rows may be more. A result that would need more is sealed."""
+
 
 class Rows:
     """Immutable. `support` is the number of records that a sum of all the rows hides among."""
 
     __slots__ = ("_counted", "entries", "has_blanks", "support")
 
-    def __init__(self, entries: range | tuple[Entry, ...]) -> None:
+    def __init__(self, entries: range | tuple[Entry, ...], distinct: bool = False) -> None:
+        """`distinct` promises that the entries are different single records."""
         self.entries = entries
         self.support = len(entries)
         self.has_blanks = False
         self._counted: frozenset[int] | None = None
-        if isinstance(entries, range):
+        if distinct or isinstance(entries, range):
             return
         if tuple in set(map(type, entries)):
             self.has_blanks = BLANK in entries
@@ -51,6 +55,11 @@ class Rows:
         if self._counted is None:
             self._counted = frozenset(records_in(self.entries))
         return self._counted
+
+
+def check_count(count: int) -> None:
+    if count > ROWS_MAX:
+        raise ValueError("too many rows to follow")
 
 
 def records_in(entries: Iterable[Entry]) -> Iterator[int]:
@@ -90,6 +99,7 @@ def reversed_order(rows: Rows) -> Rows:
 
 def stretched(rows: Rows, each: int, whole: int) -> Rows:
     """Every row `each` times over, and all of that `whole` times."""
+    check_count(len(rows.entries) * each * whole)
     return Rows(tuple([entry for entry in rows.entries for _ in range(each)]) * whole)
 
 
@@ -99,10 +109,12 @@ def as_one_row(rows: Rows) -> Rows:
 
 
 def blank(count: int) -> Rows:
+    check_count(count)
     return Rows((BLANK,) * count)
 
 
 def joined(*pieces: Rows) -> Rows:
+    check_count(sum(len(piece.entries) for piece in pieces))
     return Rows(tuple([entry for piece in pieces for entry in piece.entries]))
 
 
@@ -122,18 +134,17 @@ def replaced(rows: Rows, new: Rows, start: int, step: int) -> Rows:
     return Rows(tuple(entries))
 
 
-def placed(rows: Rows, positions: Sequence[int], count: int, accumulate: bool) -> Rows | None:
-    """Rows written into `count` blank ones. None if one record would overwrite another."""
+def placed(rows: Rows, positions: Sequence[int], count: int) -> Rows:
+    """Rows added to `count` blank ones."""
+    check_count(count)
     groups: list[list[int]] = [[] for _ in range(count)]
     for position, entry in zip(positions, rows.entries, strict=True):
         groups[position].extend(records_in((entry,)))
-    if not accumulate and any(len(set(group)) > 1 for group in groups):
-        return None
     return Rows(tuple(_entry(group) for group in groups))
 
 
 def _entry(records: Sequence[int]) -> Entry:
-    return records[0] if len(set(records)) == 1 else tuple(records)
+    return records[0] if len(records) == 1 else tuple(records)
 
 
 def _row_sets(rows: Rows) -> Iterator[set[int]]:
@@ -142,10 +153,13 @@ def _row_sets(rows: Rows) -> Iterator[set[int]]:
 
 def overlap(a: Rows, b: Rows) -> Rows | None:
     """The rows of a product, in which a blank wins. None if some row mixes unrelated records."""
-    pairs = list(zip(_row_sets(a), _row_sets(b), strict=True))
-    if not all(left <= right or right <= left for left, right in pairs):
-        return None
-    return Rows(tuple(_entry(sorted(left & right)) for left, right in pairs))
+    entries = []
+    for pair in zip(a.entries, b.entries, strict=True):
+        left, right = (list(records_in((entry,))) for entry in pair)
+        if not (set(left) <= set(right) or set(right) <= set(left)):
+            return None
+        entries.append(_entry(min(left, right, key=lambda group: (len(set(group)), -len(group)))))
+    return Rows(tuple(entries))
 
 
 def overlay(a: Rows, b: Rows) -> Rows:

@@ -130,7 +130,7 @@ class Rule:
                 layouts = [None if result is None else layout_of(result) for result in results]
             except (RuntimeError, IndexError, ValueError):
                 pass  # The real call fails in the same way.
-        elif self._family == "bincount":
+        elif self._family == "bincount" and len(labels) == 1:
             return [self.shape_label(labels, offsets, sizes, scalars, tensors)]
         else:
             call = step.call()

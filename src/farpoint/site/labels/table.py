@@ -10,13 +10,17 @@ def _both_ways(*names: str) -> str:
     return " ".join(f"{name} {name}_backward" for name in names)
 
 
-def _spatial(axes: int) -> str:
+def _resampling(axes: int) -> str:
+    patterns = "reflection_pad{}d replication_pad{}d upsample_nearest{}d _upsample_nearest_exact{}d"
+    return _both_ways(*patterns.replace("{}", str(axes)).split())
+
+
+def _pooling(axes: int) -> str:
     patterns = (
         "avg_pool{}d _adaptive_avg_pool{}d adaptive_max_pool{}d max_pool{}d_with_indices "
-        "max_unpool{}d reflection_pad{}d replication_pad{}d upsample_nearest{}d "
-        "_upsample_nearest_exact{}d"
+        "fractional_max_pool{}d"
     )
-    return _both_ways(*(pattern.format(axes) for pattern in patterns.split()))
+    return f"max_unpool{axes}d " + _both_ways(*patterns.replace("{}", str(axes)).split())
 
 
 def family_of(packet: str) -> str:
@@ -34,8 +38,10 @@ _READING: list[tuple[str, RuleFunction]] = [
 _TABLE: list[tuple[str, RuleFunction]] = [
     # Later rows win, so the general ones come first.
     (" ".join(map(family_of, allow_list.ELEMENTWISE)), arithmetic.elementwise),
-    ("native_dropout log_sigmoid_forward log_sigmoid_backward", arithmetic.elementwise),
+    ("log_sigmoid_forward log_sigmoid_backward", arithmetic.elementwise),
     ("_prelu_kernel _prelu_kernel_backward lift_fresh_copy alias_copy", arithmetic.elementwise),
+    ("bucketize", arithmetic.lookup("self")),
+    ("isin", arithmetic.lookup("elements")),
     ("copy fill", arithmetic.overwrite),
     # Factories and noise.
     ("zeros zeros_like new_zeros zero empty empty_like empty_permuted", arithmetic.zeros),
@@ -43,13 +49,14 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("full full_like new_full ones ones_like new_ones scalar_tensor", arithmetic.constant),
     ("rand rand_like randn randn_like randint randint_like random uniform", arithmetic.noise),
     ("normal log_normal bernoulli poisson cauchy exponential geometric", arithmetic.noise),
+    ("native_dropout", arithmetic.noise),
     # Reductions and scans.
     ("sum nansum mean prod var std var_mean std_mean logsumexp", arithmetic.reduction),
     ("all any _is_all_true _is_any_true count_nonzero", arithmetic.reduction),
     ("max min amax amin aminmax argmax argmin", arithmetic.selection),
     ("median nanmedian kthvalue mode", arithmetic.selection),
     ("norm linalg_vector_norm powsum linalg__powsum", arithmetic.norm),
-    ("histc bincount", arithmetic.histogram),
+    ("histc", arithmetic.histogram),
     ("_softmax _safe_softmax _log_softmax cumsum cumprod", arithmetic.scan),
     ("_softmax_backward_data _log_softmax_backward_data", arithmetic.scan),
     ("logcumsumexp _logcumsumexp", arithmetic.scan),
@@ -64,6 +71,9 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("addmm _addmm_activation", product("ij", mat1="ik", mat2="kj")),
     ("bmm", product("bij", self="bik", mat2="bkj")),
     ("baddbmm", product("bij", batch1="bik", batch2="bkj")),
+    ("_trilinear", arithmetic.trilinear),
+    ("_cdist_forward _euclidean_dist _cdist_backward", arithmetic.distances),
+    ("tril triu linalg_inv_ex linalg_cholesky_ex linalg_matrix_exp", mixing_last(2)),
     # Layers.
     ("convolution", layer("n", input="n", weight="", bias="")),
     ("convolution_backward", layer("n", "", grad_output="n", input="n", weight="")),
@@ -78,11 +88,13 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("mkldnn_rnn_layer", layers.lstm),
     ("mkldnn_rnn_layer_backward", layers.lstm_backward),
     # Pooling, resampling and padding.
-    (_spatial(1) + " " + _both_ways("upsample_linear1d"), mixing_last(1)),
-    (_spatial(2) + " tril triu", mixing_last(2)),
+    *((_pooling(axes), mixing_last(axes)) for axes in (2, 3)),
+    *((_resampling(axes), mixing_last(axes)) for axes in (1, 2, 3)),
+    (_both_ways("upsample_linear1d"), mixing_last(1)),
     (_both_ways("upsample_bilinear2d", "_upsample_bilinear2d_aa"), mixing_last(2)),
     (_both_ways("upsample_bicubic2d", "_upsample_bicubic2d_aa"), mixing_last(2)),
-    (_spatial(3) + " " + _both_ways("upsample_trilinear3d"), mixing_last(3)),
+    (_both_ways("_upsample_lanczos2d_aa"), mixing_last(2)),
+    (_both_ways("upsample_trilinear3d"), mixing_last(3)),
     ("pixel_shuffle pixel_unshuffle", mixing_last(3)),
     ("im2col", mixing_last(2)),
     ("col2im", mixing_last(3)),
@@ -106,6 +118,7 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("constant_pad_nd", rearranging.pad),
     ("slice_backward select_backward", rearranging.into_zeros),
     ("slice_scatter select_scatter", rearranging.scatter_slice),
+    ("unfold_backward", rearranging.unfold_backward),
     ("gather", indexing.gather),
     ("scatter scatter_add scatter_reduce", indexing.scatter),
     *_READING,
@@ -115,12 +128,19 @@ _TABLE: list[tuple[str, RuleFunction]] = [
 
 _GENERAL = (
     *(arithmetic.elementwise, arithmetic.overwrite, arithmetic.zeros, arithmetic.constant),
-    *(arithmetic.reduction, arithmetic.norm, arithmetic.scan, layers.pointwise_loss),
+    *(
+        arithmetic.reduction,
+        arithmetic.norm,
+        arithmetic.scan,
+        arithmetic.noise,
+        layers.pointwise_loss,
+    ),
 )
 
 RULES: dict[str, RuleFunction] = {name: rule for names, rule in _TABLE for name in names.split()}
 TAKES_PAIRS = frozenset(
-    {name for name, rule in RULES.items() if rule in _GENERAL} | {"mm", "addmm", "mv", "addmv"}
+    {name for name, rule in RULES.items() if rule in _GENERAL}
+    | {"mm", "addmm", "mv", "addmv", "_cdist_backward"}
 )
 """The only families whose operands may have two record axes, as a matrix of risk sets has."""
 READS_VALUES = frozenset(name for names, _ in _READING for name in names.split())

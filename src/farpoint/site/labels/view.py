@@ -55,7 +55,12 @@ class View:
     def without_axis(self, cause: str) -> "View":
         """Records as the partial that holds them, wherever they lie."""
         form = self.form.but(
-            kind=Kind.PARTIAL, cause=cause, blanks=False, shuffled=False, positions=False
+            kind=Kind.PARTIAL,
+            cause=cause,
+            blanks=False,
+            shuffled=False,
+            positions=False,
+            pooled=False,
         )
         return self.but(form=form, factor=None, peers=None)
 

@@ -44,7 +44,11 @@ def write(trace: Trace, name: str, to: Destination, new: View) -> Value:
         )
         level = () if new.factor or new.form.zero else new.even
         even = geometry.merged([geometry.tiling_of(layout, factor) for factor in level])
-        return Value(new.form.but(tiling=tiling, peers=peers, even=even), new.rows)
+        form = new.form.but(tiling=tiling, peers=peers, even=even)
+        if name == "copy_" and form.kind is Kind.PARTIAL and form.modelled and form.support > 1:
+            # This is how InstanceNorm, for one, updates its running statistics.
+            form = form.but(weights=True)
+        return Value(form, new.rows)
     call = Call(trace, name, "cat", {}, [])
     old = View(axisless(to.old.form), (), to.old.rows)
     if Kind.SEALED in (old.kind, new.kind) or new.peers or to.old.form.peers:
@@ -135,6 +139,9 @@ def _write_some_rows(
     form = joint_form([old, new] if old.factor else [new])
     if covered.form.support and (call.name != "copy_" or form.modelled):
         return None
+    unlike = covered.form.support and not _are_alike([old, new])
+    if new.factor and old.factor and (unlike or not may_join([old, new])):
+        return None
     incoming = new.rows if new.factor else trace.compute(rows.as_one_row, new.rows)
     form = form.but(tiling=tiling)
     return trace.rows(form, rows.replaced, before, incoming, place.first, step)
@@ -142,17 +149,36 @@ def _write_some_rows(
 
 def joint_form(pieces: list[View]) -> Form:
     """The form of records put side by side along their axis, before they are counted."""
-    recipes = {piece.form.recipe for piece in pieces}
-    recipe = recipes.pop() if len(recipes) == 1 else None
-    modelled = all(piece.form.modelled for piece in pieces)
-    alike = recipe is not None or modelled or len(pieces) == 1
+    alike = _are_alike(pieces)
     return derived(
         Kind.RECORDS,
         pieces,
         cause="joining records",
-        recipe=recipe,
-        modelled=modelled,
+        recipe=pieces[0].form.recipe if alike and not pieces[0].form.modelled else None,
+        modelled=all(piece.form.modelled for piece in pieces),
+        rescaled=any(piece.form.rescaled for piece in pieces),
         uneven=not alike or any(piece.form.uneven for piece in pieces),
         shuffled=any(piece.form.shuffled for piece in pieces),
         owing=any(piece.form.owing for piece in pieces),
     )
+
+
+def _are_alike(pieces: list[View]) -> bool:
+    if len(pieces) == 1 or all(piece.form.modelled for piece in pieces):
+        return True
+    dtypes = {piece.dtype for piece in pieces if piece.dtype}
+    recipes = {piece.form.recipe for piece in pieces}
+    return len(dtypes) <= 1 and len(recipes) == 1 and None not in recipes
+
+
+def may_join(pieces: list[View]) -> bool:
+    """Whether no piece could have been weighted up to stand out from a batch.
+
+    Raw pieces that were prepared in different ways must be single records, as in augmentation, or
+    each large enough to hide in, as when datasets are mixed. A model's outputs for short batches
+    may be joined, as they may be added, but to a full batch only as the last layer gave them.
+    """
+    short = [piece.form.support < piece.form.min_records for piece in pieces]
+    if all(piece.form.modelled for piece in pieces):
+        return all(short) or not any(short) or not any(piece.form.rescaled for piece in pieces)
+    return _are_alike(pieces) or not any(piece.factor for piece in pieces) or not any(short)
