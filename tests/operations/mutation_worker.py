@@ -21,8 +21,8 @@ from pathlib import Path
 import numpy as np
 import torch
 
+from farpoint.errors import OperationFailed
 from farpoint.site import argument_checks
-from farpoint.site.kernels import prepare
 from farpoint.wire.tensors import layout_of, view
 from tests.operations.calls import Call, load_calls, raw_bytes
 from tests.operations.mutations import single_mutations
@@ -82,7 +82,7 @@ def examine(call, guard):
     """What was wrong with the call, if anything, and whether it gave results."""
     try:
         kernel, tensors, scalars = call.prepare()
-    except (RuntimeError, OverflowError):
+    except (OperationFailed, OverflowError):  # The second is msgpack, for a huge integer.
         return None, False
     guard.enabled.value = 1
     try:
@@ -166,7 +166,6 @@ def main():
     options = parser.parse_args()
     if options.unchecked:
         argument_checks.check_signature = lambda operation, arguments: None
-        prepare.cache_clear()
     warnings.simplefilter("ignore")
     torch.set_num_threads(1)
     torch.set_grad_enabled(False)

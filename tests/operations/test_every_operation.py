@@ -5,6 +5,7 @@ import collections
 import pytest
 import torch
 
+from farpoint.site import kernels
 from farpoint.site.kernel_internals import zeroed_allocations
 from farpoint.wire import allow_list
 from farpoint.wire.operations import allowed_names, lookup
@@ -71,8 +72,8 @@ def _differences(call):
     if kernel.operation.shapes_depend_on_values(kernel.signature.arguments, kernel.operands):
         layouts = None
     expected = [tensor for tensor in fresh if tensor is not None]
-    # The last rounds run the specialised call.
-    for _ in range(5):
+    # The last round runs the specialised call.
+    for _ in range(3):
         kernel, tensors, scalars = call.map_tensors(snapshot).prepare(layouts)
         torch.manual_seed(0)
         with torch.inference_mode():
@@ -87,7 +88,8 @@ def _differences(call):
             yield "operands"
 
 
-def test_kernels_give_the_bits_of_pytorch_in_training(harvested):
+def test_kernels_give_the_bits_of_pytorch_in_training(harvested, monkeypatch):
+    monkeypatch.setattr(kernels, "CALLS_BEFORE_SPECIALISING", 2)
     calls = [call for found in harvested[0].values() for call in found]
     wrong = [f"{faults} {call}" for call in calls if (faults := set(_differences(call)))]
     assert not wrong, "\n".join(wrong)

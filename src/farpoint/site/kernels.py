@@ -23,20 +23,31 @@ from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Operand, Scalar, Signature
 from farpoint.wire.tensors import interned, layout_of
 
+SMALL_SIGNATURE_BYTES_MAX = 1024
 KERNELS_CACHED_MAX = 16_384
-CALLS_BEFORE_SPECIALISING = 3
+LARGE_KERNELS_CACHED_MAX = 128
+CALLS_BEFORE_SPECIALISING = 32
 """Specialising costs as much as some tens of careful calls, and many signatures are used once."""
 
 _decode = msgspec.msgpack.Decoder(Signature).decode
 
 
-@functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
 def prepare(encoded_signature: bytes) -> "Kernel":
+    """The kernel for a signature: the same object for the same bytes, while it stays cached."""
+    is_small = len(encoded_signature) <= SMALL_SIGNATURE_BYTES_MAX
+    return (_build_small if is_small else _build_large)(encoded_signature)
+
+
+def _build(encoded_signature: bytes) -> "Kernel":
     try:
         signature = _decode(encoded_signature)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise OperationFailed(f"the signature is malformed: {error}") from None
     return Kernel(signature)
+
+
+_build_small = functools.lru_cache(KERNELS_CACHED_MAX)(_build)
+_build_large = functools.lru_cache(LARGE_KERNELS_CACHED_MAX)(_build)
 
 
 class Kernel:

@@ -1,5 +1,6 @@
 """Integer division, linear algebra, distances and Fourier transforms."""
 
+import itertools
 import math
 
 import torch
@@ -9,6 +10,7 @@ from farpoint.wire import allow_list
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
 
+_DEGREE_MAX = 1 << 16
 _FOURIER_LENGTH_MAX = 1 << 31
 
 
@@ -69,7 +71,9 @@ def _ldl_pivots(a: Arguments) -> ValueCheck:
 def _cdist_backward(a: Arguments) -> None:
     a.require(min(len(a.x1.shape), len(a.x2.shape)) >= 2, "x1 and x2 must be matrices")
     a.require(a.x1.shape[-1] == a.x2.shape[-1], "x1 and x2 must have equally long rows")
-    batch = torch.broadcast_shapes(a.x1.shape[:-2], a.x2.shape[:-2])
+    pairs = list(itertools.zip_longest(a.x1.shape[-3::-1], a.x2.shape[-3::-1], fillvalue=1))
+    a.require(all(1 in pair or pair[0] == pair[1] for pair in pairs), "x1 and x2 must broadcast")
+    batch = [other if one == 1 else one for one, other in reversed(pairs)]
     a.shaped("grad cdist", (*batch, a.x1.shape[-2], a.x2.shape[-2]))
 
 
@@ -119,6 +123,8 @@ def _polynomial(a: Arguments) -> ValueCheck:
 
     def check(call: Arguments) -> None:
         a.require(not torch.as_tensor(call.x).isnan().any(), "x must not be NaN")
+        too_high = (torch.as_tensor(call.n).double() > _DEGREE_MAX).any()
+        a.require(not too_high, f"n must be at most {_DEGREE_MAX}")
 
     return check
 

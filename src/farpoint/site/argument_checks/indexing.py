@@ -70,6 +70,8 @@ def _embedding_bag(a: Arguments) -> ValueCheck:
     a.typed("indices offsets", *INDEX_TYPES)
     a.contiguous("indices offsets")
     a.between("mode", 0, _BAG_MODE_MAX)
+    bags = a.offsets.elements - a.include_last_offset
+    a.require(bags > 0 or not a.indices.elements, "offsets must name a bag for the indices")
 
     def check(call: Arguments) -> None:
         call.values_between("indices", 0, a.weight.shape[0] - 1)

@@ -80,6 +80,12 @@ def _randomised_relu(a: Arguments) -> None:
         a.typed("noise out", a.self.dtype)
 
 
+@rule("gelu_backward")
+def _gelu_backward(a: Arguments) -> None:
+    """Unlike its peers, it goes to oneDNN, which does not broadcast."""
+    a.shaped("grad_output", a.self.shape)
+
+
 @rule("_softmax_backward_data _log_softmax_backward_data")
 def _softmax_backward(a: Arguments) -> None:
     a.shaped("grad_output", a.output.shape)

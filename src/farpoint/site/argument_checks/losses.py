@@ -4,6 +4,7 @@ import torch
 
 from farpoint.site.argument_checks.arguments import (
     INDEX_TYPES,
+    LOW_PRECISION_TYPES,
     Arguments,
     ValueCheck,
     is_contiguous,
@@ -17,6 +18,8 @@ _NO_REDUCTION = 0
 @rule(" ".join(allow_list.LOSSES))
 def _reduction(a: Arguments) -> None:
     a.between("reduction", 0, 2)
+    if a.grad_output is not None:
+        a.typed("self", "float32", "float64", *LOW_PRECISION_TYPES)
 
 
 def _gradient_fits(a: Arguments, unreduced_elements: int) -> None:

@@ -2,12 +2,13 @@
 
 import math
 
-from farpoint.site.argument_checks.arguments import Arguments, ValueCheck, rule
+from farpoint.site.argument_checks.arguments import LOW_PRECISION_TYPES, Arguments, ValueCheck, rule
 
 WINDOW_OPTION_MAX = 1 << 20
 """For a kernel size, stride, dilation or padding."""
 EXTENT_MAX = 1 << 30
 
+_LOW_PRECISION_STRIDE_MAX = 32
 _PAD_WITH_ZEROS = 0
 _GRID_POSITION_MAX = 1e18
 
@@ -52,6 +53,11 @@ def _window_options(a: Arguments) -> None:
 def _padding(a: Arguments) -> None:
     a.counted("padding", 2 * _spatial_axes(a))
     a.between("padding", -EXTENT_MAX // 2, EXTENT_MAX // 2)
+    sizes = a.self.shape[::-1]
+    for size, before, after in zip(sizes, a.padding[::2], a.padding[1::2], strict=False):
+        a.require(size, "the padded axes must not be empty")
+        if "reflection" in a.operation:
+            a.require(max(before, after) < size, "padding must be less than the input's size")
 
 
 @rule(_backward(f"{_POOLS} {_PADS}"))
@@ -61,7 +67,7 @@ def _gradient_matches_input(a: Arguments) -> ValueCheck | None:
     a.ranked("grad_output", len(a.self.shape))
     a.shaped("grad_output indices", a.self.shape[:-axes] + a.grad_output.shape[-axes:])
     a.typed("grad_output", a.self.dtype)
-    a.require(0 not in a.self.shape[-axes:] or "pad" in a.operation, "self must not be empty")
+    a.require(0 not in a.self.shape[-axes:], "self must not be empty")
     if a.indices is None:
         return None
     a.dense("indices")
@@ -95,6 +101,10 @@ def _antialiasing(a: Arguments) -> None:
         a.require(fits, f"{name} is too small for the sizes of the input and the output")
 
 
+def _by_axis(a: Arguments, option: list[int]) -> list[int]:
+    return option * (len(a.input.shape) - 2) if len(option) == 1 else option
+
+
 @rule("convolution convolution_backward")
 def _convolution(a: Arguments) -> None:
     a.ranked("input", 3, 4, 5)
@@ -104,7 +114,7 @@ def _convolution(a: Arguments) -> None:
     a.between("groups", 1, WINDOW_OPTION_MAX)
     a.require(0 not in a.weight.shape[2:], "the kernel must not be empty")
     options = (a.stride, a.padding, a.dilation, a.output_padding)
-    per_axis = (option * axes if len(option) == 1 else option for option in options)
+    per_axis = (_by_axis(a, option) for option in options)
     extents = []
     for size, kernel, stride, padding, dilation, extra in zip(
         a.input.shape[2:], a.weight.shape[2:], *per_axis, strict=True
@@ -117,6 +127,31 @@ def _convolution(a: Arguments) -> None:
     if a.input.shape[1]:
         a.shaped("grad_output", (a.input.shape[0], channels, *extents))
     a.typed("grad_output weight", a.input.dtype)
+
+
+@rule("convolution convolution_backward")
+def _low_precision_convolution(a: Arguments) -> None:
+    """oneDNN's 16-bit kernels crash on these strides and paddings, though the calls are valid."""
+    if a.input.dtype not in LOW_PRECISION_TYPES:
+        return
+    longest = WINDOW_OPTION_MAX
+    if a.transposed == (a.grad_output is None):
+        longest = _LOW_PRECISION_STRIDE_MAX
+    strided = a.grad_output if a.transposed else a.input
+    if strided is not None and strided.shape:
+        axes = (
+            strided.shape[2:],
+            a.weight.shape[2:],
+            _by_axis(a, a.padding),
+            _by_axis(a, a.dilation),
+        )
+        for width, kernel, padding, dilation in zip(*axes, strict=False):
+            first_tap_inside = -(-padding // dilation)
+            touches = first_tap_inside < kernel and first_tap_inside * dilation < padding + width
+            a.require(width > 2 or touches, "a window of nothing but padding needs float32")
+        if a.grad_output is not None:
+            longest = min(longest, max(strided.shape[-1], 2))
+    a.require(a.stride[-1] <= longest, f"a last stride above {longest} needs float32 here")
 
 
 @rule(_both_ways("grid_sampler_2d grid_sampler_3d"))
