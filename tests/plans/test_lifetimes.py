@@ -1,6 +1,7 @@
 """Outputs never change, and a plan keeps alive only what it should."""
 
 import copy
+import itertools
 import time
 
 import pytest
@@ -33,7 +34,7 @@ def test_race_25_outputs_kept_or_fed_back_never_change(device):
         results = [step(torch.ones(3, device=device))]
         for _ in range(8):
             results.append(step(results[-1]["next"]))
-        pairs = zip(results, results[1:], strict=False)
+        pairs = itertools.pairwise(results)
         identities = [(b["given"] is a["next"], b["same"] is b["next"]) for a, b in pairs]
         results[-1]["part"].zero_()
         return results, identities

@@ -110,9 +110,9 @@ class Plan(Generic[P, R]):
         patience = self._patience.get(key)
         is_paused = patience is not None and patience.calls_to_skip > 0
         if self._repertoire or not is_paused:
-            scope = self._scopes.current(key, arguments.roots)
-            arguments.locate(scope.world, scope.gradients)
-            call = Call(scope.world, scope.gradients, arguments, pytorch.ambient())
+            scope, gradients = self._scopes.current(key, arguments.roots)
+            arguments.locate(scope.world, gradients)
+            call = Call(scope.world, gradients, arguments, pytorch.ambient())
             if (result := self._repertoire.replay(call, scope)) is not MISS:
                 self.replays += 1
                 if patience:

@@ -128,8 +128,8 @@ class _Walk:
         else:
             self._enter_instance(value, kind)
 
-    def _take_whole(self, container: Any, *, is_fixed: bool = False) -> None:
-        values = self._world.watch_whole(container, is_fixed=is_fixed)
+    def _take_whole(self, container: Any) -> None:
+        values = self._world.watch_whole(container)
         self._tokens.append(len(values))
         if isinstance(container, MAPPINGS):
             self._pending += container
@@ -220,31 +220,31 @@ class _Walk:
 
     def _take_module(self, module: torch.nn.Module) -> None:
         attributes = vars(module)
-        self._world.watch_whole(attributes, is_fixed=True)
+        self._world.watch_whole(attributes)
         self._tokens.append(tuple(attributes))
         for name, value in attributes.items():
             if name in pytorch.HOOK_TABLES and not value:
                 self._world.watch_hook_table(value)
             elif name in ("_parameters", "_buffers", "_modules") and type(value) is dict:
                 self._tokens.append(tuple(value))
-                self._pending += self._world.watch_whole(value, is_fixed=True)
+                self._pending += self._world.watch_whole(value)
             elif name not in (OWN_ATTRIBUTE, "_non_persistent_buffers_set"):
                 self._pending.append(value)
 
     def _take_optimizer(self, optimizer: torch.optim.Optimizer) -> None:
         """All but its settings and local counters, which `optimizers.Shadow` reads each time."""
         world, attributes = self._world, vars(optimizer)
-        world.watch_whole(attributes, is_fixed=True)
+        world.watch_whole(attributes)
         apart = ("param_groups", "state", "defaults")
         self._pending += [value for name, value in attributes.items() if name not in apart]
-        world.watch_whole(optimizer.state, is_fixed=True)
+        world.watch_whole(optimizer.state)
         for group in world.watch_whole(optimizer.param_groups):
             tunables = _tunables(group)
             self._take_items(group, [key for key in group if key not in tunables])
             for parameter in group["params"]:
                 state = optimizer.state.get(parameter, {})
                 self._tokens.append(tuple(state))
-                for value in world.watch_whole(state, is_fixed=True):
+                for value in world.watch_whole(state):
                     if type(value) is Pointer and id(value) not in self._seen:
                         self._seen[id(value)] = len(self._seen), value
                         self._enter_pointer(value, follows_grad=False)

@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from farpoint.client.plans import reach
+from farpoint.client.plans import pytorch, reach
 from farpoint.client.plans.exact import Fingerprints
 from farpoint.client.plans.gradients import Gradients
 from farpoint.client.plans.optimizers import Shadow
@@ -32,6 +32,8 @@ class Binding:
 
     shadows: list[Shadow]
     written: list[Pointer]
+    held: list[tuple[int, ...]] | None = None
+    """The ids to replay with, if it leaves the gradients alone."""
 
 
 class Scope:
@@ -39,7 +41,8 @@ class Scope:
 
     def __init__(self, world: World, roots: list[Any]) -> None:
         self.world = world
-        self.gradients = Gradients(world)
+        self.gradients: Gradients | None = None
+        """Kept only after a replay that uses them, since it holds them."""
         self.bindings: weakref.WeakKeyDictionary[object, Binding] = weakref.WeakKeyDictionary()
         self.roots = roots
         """Its key has their ids, so it must hold them or go when they do."""
@@ -51,8 +54,19 @@ class Scopes:
         self._fingerprints = Fingerprints()
         self._scopes: dict[Hashable, Scope] = {}
 
-    def current(self, key: Hashable, roots: list[Any]) -> Scope:
+    def current(self, key: Hashable, roots: list[Any]) -> tuple[Scope, Gradients]:
         """With a key of None, the scope is not kept."""
+        with pytorch.plain_access():
+            scope = self._scope(key, roots)
+            gradients, scope.gradients = scope.gradients, None
+            if gradients is None or not gradients.is_current(scope.world):
+                gradients = Gradients(scope.world)
+        return scope, gradients
+
+    def clear(self) -> None:
+        self._scopes.clear()
+
+    def _scope(self, key: Hashable, roots: list[Any]) -> Scope:
         scope = self._scopes.get(key)
         if scope is None or not scope.world.is_current():
             self._scopes.pop(key, None)
@@ -60,12 +74,7 @@ class Scopes:
             scope = Scope(world, [self._tie(root, key) for root in roots])
             if key is not None:
                 remember(self._scopes, key, scope, SCOPES_MAX)
-        elif not scope.gradients.is_current(scope.world):
-            scope.gradients = Gradients(scope.world)
         return scope
-
-    def clear(self) -> None:
-        self._scopes.clear()
 
     def _tie(self, root: Any, key: Hashable) -> object:
         own = weakref.ref(self)

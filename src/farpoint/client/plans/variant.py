@@ -40,13 +40,17 @@ class Variant:
         self._new_results = list(
             filter(self._is_created, results.kept_slots - results.gradient_slots)
         )
+        reads_gradients = results.names_old_gradients or any(
+            slot.origin and slot.origin[0] is Table.GRADIENTS for slot in trace.slots
+        )
+        self._ignores_gradients = not reads_gradients and not results.gradients
         self._can_refill_gradients = (
-            all(isinstance(node, NewPointer) for _, node in results.gradients)
+            not reads_gradients
+            and all(isinstance(node, NewPointer) for _, node in results.gradients)
             and len(self._new_gradients) == len(results.gradient_slots)
             and results.kept_slots.isdisjoint(results.gradient_slots)
-            and not results.names_old_gradients
-            and not any(slot.origin and slot.origin[0] is Table.GRADIENTS for slot in trace.slots)
         )
+        self._uploaded = {number: None for each in self._programs for number, _ in each.uploads}
 
     def is_lost(self) -> bool:
         return any(place.stream.failure for place in self._places)
@@ -57,7 +61,7 @@ class Variant:
         if not self._tape.run(values):
             return MISS
         binding = scope.bindings.get(self) or self._bind(scope)
-        held = self._reusable_ids(call)
+        held = self._reusable_ids(call, binding)
         storages = self._allocate(self._new_results)
         if held is None:
             storages |= self._allocate(self._new_gradients)
@@ -85,7 +89,9 @@ class Variant:
         if held is None:
             materials.made.clear()
             storages.clear()
-            self._remember_ids(scope, ids)
+            scope.gradients = self._remember_ids(call, binding, ids)
+        elif not (self._ignores_gradients and call.gradients.pointers):
+            scope.gradients = call.gradients
         return result
 
     def _is_created(self, slot: int) -> bool:
@@ -103,20 +109,28 @@ class Variant:
         )
         return binding
 
-    def _reusable_ids(self, call: Call) -> list[tuple[int, ...]] | None:
-        """The last replay's held ids, if this one may write its gradients over that one's."""
-        held = call.gradients.held.get(self._token)
+    def _reusable_ids(self, call: Call, binding: Binding) -> list[tuple[int, ...]] | None:
+        """The last replay's held ids, if this one may write any gradients over that one's."""
+        held = binding.held or call.gradients.held.get(self._token)
         if held is None or not self._results.gradients:
             return held
         return held if call.gradients.is_unshared() else None
 
-    def _remember_ids(self, scope: Scope, ids: list[tuple[int, ...]]) -> None:
+    def _remember_ids(
+        self, call: Call, binding: Binding, ids: list[tuple[int, ...]]
+    ) -> Gradients | None:
+        """Gives the gradients that the next call will find, if the ids depend on them."""
+        if self._ignores_gradients:
+            binding.held = ids
+            return None
+        gradients = call.gradients
         if self._results.gradients:
             if not self._can_refill_gradients:
-                return
-            scope.gradients = Gradients(scope.world)
-            scope.gradients.mark_unshared()
-        scope.gradients.held[self._token] = ids
+                return None
+            gradients = Gradients(call.world)
+            gradients.mark_unshared()
+        gradients.held[self._token] = ids
+        return gradients
 
     def _inputs(self, values: list[Any], binding: Binding, undo: Undo) -> list[Any] | None:
         sources = [values[number] for number in self._source_numbers]
@@ -133,10 +147,11 @@ class Variant:
         self, held: list[tuple[int, ...]], storage_of: Any, values: list[Any], inputs: list[Any]
     ) -> None:
         entries = []
+        data = {number: _bytes_of(values[number]) for number in self._uploaded}
         for program, ids in zip(self._programs, held, strict=True):
             courier, stream, _ = program.place
             passed = [storage_of(slot).id for slot in program.passed]
-            uploads = [_bytes_of(values[number]) for number, _ in program.uploads]
+            uploads = [data[number] for number, _ in program.uploads]
             replay = ins.Replay(program.registered(), ids, passed, uploads, inputs, 0)
             entries.append((stream, replay, program.note))
             courier.reserve(stream, program.note)

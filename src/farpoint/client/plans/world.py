@@ -59,6 +59,10 @@ class Watch:
             return list(target.values()) if are_same(list(target), self.keys) else None
         return list(target)
 
+    def is_same(self) -> bool:
+        values = self.read()
+        return values is not None and are_same(values, self.values)
+
     def write(self, position: int, value: Any) -> None:
         if self.size is None:
             object.__setattr__(self.target, self.keys[position], value)
@@ -107,6 +111,9 @@ class World:
     """Something reachable that no guard can cover."""
     looks_at_types: bool = False
 
+    _versioned: list[Watch] = field(default_factory=list)
+    _dictionaries: list[dict[Any, Any]] = field(default_factory=list)
+    _versions: list[int] = field(default_factory=list)
     _views: list[Any] = field(default_factory=list)
     _empties: list[Any] = field(default_factory=list)
     _sized: list[Any] = field(default_factory=list)
@@ -119,21 +126,21 @@ class World:
     _flags: list[bool] = field(default_factory=list)
     _contents: list[Hashable] = field(default_factory=list)
 
-    def watch_whole(self, container: Any, *, is_fixed: bool = False) -> list[Any]:
-        """`is_fixed` spares the keys and the length, for tables that PyTorch manages."""
+    def watch_whole(self, container: Any) -> list[Any]:
         is_dict = isinstance(container, MAPPINGS)
         values = list(container.values() if is_dict else container)
         keys = list(container) if is_dict else list(range(len(values)))
         self.watches.append(Watch(container, keys, values, len(values), is_whole=True))
         self.containers.add(id(container))
-        if not values:
-            self._empties.append(container)
-            return values
-        self._views.append(container.values() if is_dict else container)
-        if not is_fixed:
+        if pytorch.dict_version and type(container) is dict:
+            self._versioned.append(self.watches[-1])
+            self._dictionaries.append(container)
+            self._versions.append(pytorch.dict_version(container))
+        elif values:
             self._sized.append(container)
-            if is_dict:
-                self._views.append(container)
+            self._views += (container, container.values()) if is_dict else (container,)
+        else:
+            self._empties.append(container)
         return values
 
     def watch_hook_table(self, table: dict[Any, Any]) -> None:
@@ -178,6 +185,7 @@ class World:
             return (
                 list(map(len, self._sized)) == self._sizes
                 and not any(self._empties)
+                and self._are_dictionaries_same()
                 and are_same(list(self._probe()), self._expected)
                 and not self.has_altered_tensors()
                 and all(_attribute(*absent) is MISSING for absent in self._absent)
@@ -192,6 +200,17 @@ class World:
             or list(map(_requires_grad, self.leaves)) != self._flags
             or list(map(frozen, self.arrays)) != self._contents
         )
+
+    def _are_dictionaries_same(self) -> bool:
+        if pytorch.dict_version is None:
+            return True
+        versions = list(map(pytorch.dict_version, self._dictionaries))
+        if versions != self._versions:
+            for watch, now, before in zip(self._versioned, versions, self._versions, strict=True):
+                if now != before and not watch.is_same():
+                    return False
+            self._versions = versions
+        return True
 
     def _probe(self) -> Iterator[Any]:
         return chain(
