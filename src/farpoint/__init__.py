@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from farpoint.client.session import Session, connect, fetch, share
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
-    from farpoint.training import average, replicate
+    from farpoint.training import SiteLost, SiteReturned, StepDone, Trainer, average, replicate
 
 __all__ = [
     "AccessDenied",
@@ -36,7 +36,11 @@ __all__ = [
     "Session",
     "SetupError",
     "Site",
+    "SiteLost",
+    "SiteReturned",
     "SiteUnreachable",
+    "StepDone",
+    "Trainer",
     "average",
     "connect",
     "fetch",
@@ -50,6 +54,9 @@ _MODULES = {
     "LocalCluster": "farpoint.cluster",
     "Session": "farpoint.client.session",
     "Site": "farpoint.client.site",
+    "SiteLost": "farpoint.training",
+    "SiteReturned": "farpoint.training",
+    "StepDone": "farpoint.training",
     "Trainer": "farpoint.training",
     "average": "farpoint.training",
     "connect": "farpoint.client.session",

@@ -1,6 +1,8 @@
 """Training across sites, written on Farpoint's public names only."""
 
 from farpoint.training.averaging import average
+from farpoint.training.events import SiteLost, SiteReturned, StepDone
 from farpoint.training.replication import replicate
+from farpoint.training.trainer import Trainer
 
-__all__ = ["average", "replicate"]
+__all__ = ["SiteLost", "SiteReturned", "StepDone", "Trainer", "average", "replicate"]

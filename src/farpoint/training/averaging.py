@@ -29,7 +29,9 @@ AHEAD_BYTES = 16 << 20
 
 
 @overload
-def average(values: Mapping[K, V], weights: Mapping[K, float] | Weights = None) -> dict[K, V]: ...
+def average(  # type: ignore[overload-overlap]
+    values: Mapping[K, V], weights: Mapping[K, float] | Weights = None
+) -> dict[K, V]: ...
 @overload
 def average(values: Iterable[V], weights: Weights = None) -> list[V]: ...
 @torch.no_grad()
@@ -81,7 +83,7 @@ def _checked_weights(weights: Any, keys: list[Any]) -> Weights:
         if weights.keys() != set(keys):
             raise ValueError(f"the weights are for {list(weights)}, but the values for {keys}")
         weights = [weights[key] for key in keys]
-    plain = [each.tolist() if isinstance(each, Tensor) else each for each in weights]
+    plain: list[Any] = [each.tolist() if isinstance(each, Tensor) else each for each in weights]
     if len(plain) != len(keys):
         raise ValueError(f"there are {len(plain)} weights for {len(keys)} values: give one each")
     if not all(isinstance(each, numbers.Real) for each in plain):

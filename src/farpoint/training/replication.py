@@ -14,7 +14,7 @@ M = TypeVar("M", bound=nn.Module)
 
 
 @overload
-def replicate(module: M, sites: "Mapping[K, fp.Site]") -> dict[K, M]: ...
+def replicate(module: M, sites: "Mapping[K, fp.Site]") -> dict[K, M]: ...  # type: ignore[overload-overlap]
 @overload
 def replicate(module: M, sites: "Iterable[fp.Site]") -> list[M]: ...
 def replicate(module: nn.Module, sites: Any) -> Any:

@@ -1,0 +1,35 @@
+"""What a Trainer reports."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class StepDone:
+    step: int
+    """How many steps have been taken, this one included."""
+    losses: dict[str, float]
+    """Each site's, on its own batch."""
+
+
+@dataclass(frozen=True)
+class SiteLost:
+    site: str
+    step: int
+    """The others go on from here. Later steps are taken, and reported, again."""
+    cause: str
+
+    def __str__(self) -> str:
+        return f"lost {self.site}, and going on without it from step {self.step}: {self.cause}"
+
+
+@dataclass(frozen=True)
+class SiteReturned:
+    site: str
+    step: int
+    """The last step taken without it."""
+
+    def __str__(self) -> str:
+        return f"{self.site} is back, and takes part after step {self.step}"
+
+
+Event = StepDone | SiteLost | SiteReturned

@@ -1,0 +1,129 @@
+"""Training at a fixed set of sites. When the set changes, a new one goes on from a snapshot."""
+
+import functools
+from collections import deque
+from collections.abc import Mapping, Sequence
+
+import torch
+from torch import Tensor, nn
+
+import farpoint as fp
+from farpoint.training import steps
+from farpoint.training.averaging import Weights, average
+from farpoint.training.batches import Batches, derived_seed
+from farpoint.training.member import Member, Recipe
+from farpoint.training.replication import copy_on
+from farpoint.training.state import Frozen, Snapshot
+
+_STATISTICS = ("running_mean", "running_var")
+
+
+class Federation:
+    def __init__(
+        self,
+        recipe: Recipe,
+        sites: "Sequence[fp.Site]",
+        batches: Mapping[str, Batches],
+        start: Snapshot | None,
+    ) -> None:
+        settings = self._settings = recipe.settings
+        self.step = start.step if start else 0
+        self.members = [Member(recipe, site) for site in sites]
+        self.names = [site.name for site in sites]
+        self._batches = [batches[name] for name in self.names]
+        records = [each.records for each in self._batches]
+        self._weights: Weights = None
+        if settings.weighting == "records" and len(set(records)) > 1:
+            # Shares, since a count times a half-precision value could overflow.
+            self._weights = [count / sum(records) for count in records]
+        self._underway: deque[steps.Underway] = deque()
+        for site in sites:
+            site.manual_seed(derived_seed(settings.seed, site.name, "step", self.step))
+        if start:
+            self._load(start)
+        learners = [member.learner for member in self.members]
+        self._local_step = fp.plan(functools.partial(steps.local_step, learners))
+        everyone = (learners, self._weights)
+        self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
+        self._delayed_step = fp.plan(functools.partial(steps.delayed_step, *everyone))
+        self._average_parameters = fp.plan(functools.partial(steps.average_parameters, *everyone))
+
+    @property
+    def is_between_rounds(self) -> bool:
+        """Whether the parameters are equal at every site."""
+        return self.step % self._settings.average_every == 0
+
+    def advance(self) -> list[Tensor]:
+        """Issue one step, and give each site's loss."""
+        settings = self._settings
+        rows = [each.at(self.step) for each in self._batches]
+        if settings.delay:
+            due = self._underway.popleft() if self.step >= settings.delay else None
+            losses, sent = self._delayed_step(rows, due)
+            self._underway.append(sent)
+        else:
+            losses = (self._local_step if settings.average_every > 1 else self._shared_step)(rows)
+        for member in self.members:
+            if member.scheduler and self.step >= settings.delay:
+                member.scheduler.step()
+        self.step += 1
+        if settings.average_every > 1 and self.is_between_rounds:
+            self._average_parameters()
+        return losses
+
+    def snapshot(self) -> Snapshot:
+        """A copy of each site's state, which stays at that site. Nothing waits."""
+        underway = [(each.is_used, each.means(self._weights)) for each in self._underway]
+        parts = {}
+        for number, member in enumerate(self.members):
+            state = member.state()
+            state["underway"] = [(is_used, means[number]) for is_used, means in underway]
+            parts[member.site.name] = {name: Frozen.of(value) for name, value in state.items()}
+        common = ["scheduler", "underway"]
+        common += ["parameters"] * self.is_between_rounds
+        common += ["optimizer"] * (self._settings.average_every == 1)
+        return Snapshot(self.step, parts, tuple(common))
+
+    @torch.no_grad()
+    def consensus(self, *, local_statistics: bool) -> list[nn.Module]:
+        """A copy at each site of the model that they stand for together. Training is untouched."""
+        models, averaged = [], []
+        for member in self.members:
+            learner = member.learner
+            models.append(model := copy_on(learner.model, learner.device))
+            trained = set() if self.is_between_rounds else set(map(id, learner.trained))
+            pairs = zip(model.parameters(), learner.model.parameters(), strict=True)
+            tensors: list[Tensor] = [copy for copy, original in pairs if id(original) in trained]
+            averaged.append(tensors if local_statistics else tensors + _statistics(model))
+        for tensors, means in zip(averaged, average(averaged, self._weights), strict=True):
+            for tensor, mean in zip(tensors, means, strict=True):
+                tensor.copy_(mean)
+        return [model.eval() for model in models]
+
+    def _load(self, start: Snapshot) -> None:
+        """A site that the snapshot lacks takes all but the generator from the first that it has."""
+        holders = [name for name in self.names if name in start.parts]
+        if not holders:
+            raise fp.SetupError(
+                f"step {start.step} was taken at {list(start.parts)}: include one of those sites"
+            )
+        underway = []
+        for member in self.members:
+            name, device = member.site.name, member.site.device
+            parts = start.parts[name if name in holders else holders[0]]
+            state = {part: frozen.thawed(device) for part, frozen in parts.items()}
+            member.load(state if name in holders else {**state, "generator": member.generator})
+            underway.append(state["underway"])
+        for entries in zip(*underway, strict=True):
+            means = [own for _, own in entries]
+            self._underway.append(steps.Underway.of_means(entries[0][0], means))
+
+
+def _statistics(model: nn.Module) -> list[Tensor]:
+    """The running statistics of the normalisation layers that are not frozen."""
+    return [
+        buffer
+        for module in model.modules()
+        for name, buffer in module.named_buffers(recurse=False)
+        if module.training and name in _STATISTICS
+    ]

@@ -1,0 +1,68 @@
+"""Finds out which sites are lost, and notices when they answer again."""
+
+import contextlib
+import time
+from collections.abc import Iterable
+from concurrent.futures import Future, wait
+
+import torch
+from torch import Tensor
+
+import farpoint as fp
+
+LOSSES = (fp.ObjectLost, fp.LeaseExpired, fp.SiteUnreachable)
+RETRY_S = 1.0
+
+
+class Roster:
+    def __init__(self, session: "fp.Session") -> None:
+        self._session = session
+        self._calls: dict[str, tuple[float, Future[Tensor]]] = {}
+        """When each absent site was last called, and its answer."""
+
+    def lost_among(self, names: Iterable[str]) -> dict[str, str]:
+        """The sites that fail a fetch, with the reasons. A silent one takes a lease to fail."""
+        answers = {name: self._call(name) for name in names}
+        failures = {name: answer.exception() for name, answer in answers.items()}
+        return {name: str(failure) for name, failure in failures.items() if failure}
+
+    def returned_among(self, names: Iterable[str], patience_s: float = 0) -> list[str]:
+        """The absent sites that have answered a new stream. Others are called again in time."""
+        now_s = time.monotonic()
+        for name in names:
+            called_s, answer = self._calls.get(name, (0.0, None))
+            is_refused = answer is not None and answer.done() and answer.exception() is not None
+            if answer is None or (is_refused and now_s > called_s + RETRY_S):
+                self._session.reopen(name)
+                self._calls[name] = (now_s, self._call(name))
+        wait([answer for _, answer in self._calls.values()], patience_s)
+        returned = [
+            name
+            for name, (_, answer) in self._calls.items()
+            if answer.done() and not answer.exception()
+        ]
+        for name in returned:
+            del self._calls[name]
+        return returned
+
+    def hang_up(self) -> None:
+        """End the calls to absent sites, for which the session would otherwise wait."""
+        while self._calls:
+            self._session.reopen(self._calls.popitem()[0])
+
+    def settle(self) -> None:
+        """Wait for the work that a loss cut short, and count its failures as seen."""
+        self.hang_up()
+        while True:
+            with contextlib.suppress(*LOSSES):
+                return self._session.synchronize()
+            # Raises if it is the session itself that has ended.
+            self._session.mark()
+
+    def _call(self, name: str) -> Future[Tensor]:
+        try:
+            return fp.fetch(torch.zeros((), device=self._session.sites[name].device))
+        except fp.FarpointError as error:
+            failed: Future[Tensor] = Future()
+            failed.set_exception(error)
+            return failed

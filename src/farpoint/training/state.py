@@ -1,0 +1,95 @@
+"""Training state, frozen: a description in JSON's types, and the tensors' values packed."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, Self
+
+import torch
+from torch import Tensor
+
+from farpoint.training import packing
+
+_SEQUENCES = {"list": list, "tuple": tuple}
+
+
+@dataclass(frozen=True)
+class Frozen:
+    """A copy of nested values, such as a `state_dict`, that later writes do not change."""
+
+    outline: Any
+    at_site: list[Tensor]
+    local: list[Tensor]
+    """Of the tensors that were in the researcher's process, such as Adam's step counts."""
+
+    @classmethod
+    def of(cls, value: Any) -> Self:
+        at_site: list[Tensor] = []
+        local: list[Tensor] = []
+        outline = _outline(value, at_site, local)
+        return cls(outline, packing.pack(at_site), packing.pack(local))
+
+    def thawed(self, device: torch.device) -> Any:
+        """A new copy of the value, with the tensors that were at a site on this device."""
+        forms: dict[str, list[packing.Form]] = {"at_site": [], "local": []}
+        for where, (dtype, shape, stride) in _tensors_in(self.outline):
+            forms[where].append(packing.Form(getattr(torch, dtype), shape, stride))
+        moved = [segment.to(device) for segment in self.at_site]
+        tensors = {
+            "at_site": iter(packing.unpack(moved, forms["at_site"])),
+            "local": iter(packing.unpack([each.cpu() for each in self.local], forms["local"])),
+        }
+        return _filled(self.outline, tensors)
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """All that training goes on from, after a number of steps."""
+
+    step: int
+    parts: dict[str, dict[str, Frozen]]
+    """By site, then by the part's name."""
+    common: tuple[str, ...]
+    """The parts that have equal bits at every site."""
+
+
+def _outline(value: Any, at_site: list[Tensor], local: list[Tensor]) -> Any:
+    """Everything but a plain number or text becomes a pair of a tag and its contents."""
+    if isinstance(value, Tensor):
+        (local if value.is_cpu else at_site).append(value)
+        dtype, shape, stride = packing.Form.of(value)
+        form = [str(dtype).removeprefix("torch."), list(shape), stride]
+        return ["local" if value.is_cpu else "at_site", form]
+    if value is None or isinstance(value, bool | int | float | str):
+        return value
+    if isinstance(value, Mapping):
+        pairs = [_outline(pair, at_site, local) for pair in value.items()]
+        return ["counter" if isinstance(value, Counter) else "dict", pairs]
+    if type(value) in _SEQUENCES.values():
+        return [type(value).__name__, [_outline(item, at_site, local) for item in value]]
+    raise TypeError(
+        f"a state_dict holds a {type(value).__name__}, which only pickle could save: keep to "
+        "tensors, Python's numbers and text, lists, tuples and dicts"
+    )
+
+
+def _tensors_in(outline: Any) -> Iterator[tuple[str, Any]]:
+    if isinstance(outline, list):
+        tag, contents = outline
+        if tag in ("at_site", "local"):
+            yield tag, contents
+        else:
+            for item in contents:
+                yield from _tensors_in(item)
+
+
+def _filled(outline: Any, tensors: dict[str, Iterator[Tensor]]) -> Any:
+    if not isinstance(outline, list):
+        return outline
+    tag, contents = outline
+    if tag in tensors:
+        return next(tensors[tag])
+    items = [_filled(item, tensors) for item in contents]
+    if tag in _SEQUENCES:
+        return _SEQUENCES[tag](items)
+    return Counter(dict(items)) if tag == "counter" else dict(items)

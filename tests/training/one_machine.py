@@ -1,0 +1,151 @@
+"""The programs that a Trainer must equal, in plain PyTorch, written from docs/trainer.md alone."""
+
+import copy
+import hashlib
+from collections import deque
+
+import torch
+import torch.nn.functional as F
+from torch import nn
+
+RECORDS = {"site-00": 96, "site-01": 50, "site-02": 70}
+BATCH = 16
+
+
+def scans_of(site, records=None):
+    source = torch.Generator().manual_seed(int(site[-2:]))
+    scans = torch.randn(records or RECORDS[site], 12, generator=source) + int(site[-2:])
+    return {"scans": scans, "labels": (scans[:, 0] > scans[:, 1]).long()}
+
+
+def add_wards(cluster, name="ward"):
+    for site in cluster.site_names:
+        cluster.add_dataset(site, name, scans_of(site))
+        cluster.grant(site, name, release="aggregates")
+
+
+def network():
+    with torch.random.fork_rng():
+        torch.default_generator.manual_seed(7)
+        layers = [nn.Linear(12, 9), nn.BatchNorm1d(9), nn.ReLU(), nn.Dropout(0.2), nn.Linear(9, 2)]
+        return nn.Sequential(*layers)
+
+
+def loss(model, batch):
+    return F.cross_entropy(model(batch["scans"]), batch["labels"])
+
+
+def adamw(model):
+    return torch.optim.AdamW(model.parameters(), lr=0.01)
+
+
+def cosine(optimizer):
+    return torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 50)
+
+
+def seed_of(text):
+    return int(hashlib.sha256(text.encode()).hexdigest()[:16], 16)
+
+
+class OneMachine:
+    def __init__(self, model=None, *, optimizer=adamw, scheduler=None, loss=loss, **settings):
+        self.settings = {"average_every": 1, "delay": 0, "seed": 0, "batch_size": BATCH} | settings
+        self.loss, self.step, self.losses, self.late = loss, 0, {}, deque()
+        self.sites, self.generators = {}, {}
+        for site in settings.get("sites", RECORDS):
+            own = copy.deepcopy(model or network())
+            opt = optimizer(own)
+            self.sites[site] = own, opt, scheduler and scheduler(opt)
+            self.seed(site)
+        self.make = optimizer, scheduler
+
+    def seed(self, site):
+        seed = seed_of(f"{self.settings['seed']}/{site}/step/{self.step}")
+        self.generators[site] = torch.Generator().manual_seed(seed).get_state()
+
+    def drop(self, site):
+        del self.sites[site]
+
+    def take_back(self, site):
+        model, optimizer, scheduler = next(iter(self.sites.values()))
+        own = copy.deepcopy(model)
+        opt = self.make[0](own)
+        schedule = scheduler and self.make[1](opt)
+        opt.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+        if schedule:
+            schedule.load_state_dict(scheduler.state_dict())
+        self.sites = dict(sorted({**self.sites, site: (own, opt, schedule)}.items()))
+        self.seed(site)
+
+    def mean(self, tensors):
+        counts = [RECORDS[site] for site in self.sites]
+        if self.settings.get("weighting") == "equal" or len(set(counts)) == 1:
+            return sum(tensors[1:], tensors[0]) / len(tensors)
+        shares = [count / sum(counts) for count in counts]
+        terms = [share * tensor for share, tensor in zip(shares, tensors, strict=True)]
+        return sum(terms[1:], terms[0]) / sum(shares)
+
+    def backward(self, site):
+        model, size = self.sites[site][0], self.settings["batch_size"]
+        epoch, position = divmod(self.step, RECORDS[site] // size)
+        seed = seed_of(f"{self.settings['seed']}/{site}/epoch/{epoch}")
+        order = torch.randperm(RECORDS[site], generator=torch.Generator().manual_seed(seed))
+        rows = order[position * size :][:size]
+        model.zero_grad()
+        total = 0
+        with torch.random.fork_rng():
+            torch.set_rng_state(self.generators[site])
+            for part in rows.split(self.settings.get("micro_batch_size", size)):
+                batch = {field: values[part] for field, values in scans_of(site).items()}
+                value = self.loss(model, batch) * (len(part) / size)
+                value.backward()
+                total = total + value.detach()
+            self.generators[site] = torch.get_rng_state()
+        if "max_grad_norm" in self.settings:
+            nn.utils.clip_grad_norm_(model.parameters(), self.settings["max_grad_norm"])
+        return total.item()
+
+    def columns(self):
+        return list(zip(*[own[0].parameters() for own in self.sites.values()], strict=True))
+
+    def fit(self, steps):
+        every, delay = self.settings["average_every"], self.settings["delay"]
+        while self.step < steps:
+            self.losses[self.step + 1] = {site: self.backward(site) for site in self.sites}
+            self.step += 1
+            if every == 1:
+                grads = [[each.grad for each in column] for column in self.columns()]
+                self.late.append([None if own[0] is None else self.mean(own) for own in grads])
+                if len(self.late) <= delay:
+                    continue
+                for column, mean in zip(self.columns(), self.late.popleft(), strict=True):
+                    for parameter in column:
+                        parameter.grad = None if mean is None else mean.clone()
+            for _, optimizer, scheduler in self.sites.values():
+                optimizer.step()
+                if scheduler:
+                    scheduler.step()
+            if every > 1 and self.step % every == 0:
+                for column in self.columns():
+                    if column[0].requires_grad:
+                        mean = self.mean([each.data for each in column])
+                        for parameter in column:
+                            parameter.data.copy_(mean)
+        return self
+
+    def model(self):
+        models = [own[0] for own in self.sites.values()]
+        result = copy.deepcopy(models[0]).eval()
+        is_mid_round = self.step % self.settings["average_every"]
+        for name, tensor in result.state_dict(keep_vars=True).items():
+            if "running_" in name or (is_mid_round and tensor.requires_grad):
+                tensor.data.copy_(self.mean([model.state_dict()[name] for model in models]))
+        return result
+
+
+def assert_same(trainer, expected):
+    got, wanted = trainer.model().state_dict(), expected.model().state_dict()
+    assert trainer.step == expected.step
+    assert trainer.losses == {step: expected.losses[step] for step in trainer.losses}
+    assert expected.step in trainer.losses
+    torch.testing.assert_close(got, wanted, rtol=0, atol=0)

@@ -1,0 +1,127 @@
+"""Sites die and return. Afterwards, the reported events are played on one machine."""
+
+import pytest
+
+import farpoint as fp
+from tests.training import one_machine
+from tests.training.one_machine import OneMachine, assert_same, cosine
+from tests.training.test_trainer import modes
+
+LOSSES = (fp.ObjectLost, fp.SiteUnreachable, fp.LeaseExpired)
+
+
+@pytest.fixture(scope="module")
+def fragile():
+    with fp.LocalCluster(sites=3, rtt_ms=[4, 10, 20]) as cluster:
+        one_machine.add_wards(cluster)
+        yield cluster
+
+
+@pytest.fixture
+def sites(fragile):
+    yield fragile
+    fragile.heal()
+    for site in fragile.site_names:
+        if not fragile.pids(site):
+            fragile.restart(site)
+
+
+def trainer_on(session, **settings):
+    given = {"loss": one_machine.loss, "optimizer": one_machine.adamw, "scheduler": cosine}
+    given |= {"batch_size": one_machine.BATCH} | settings
+    return fp.Trainer(session, one_machine.network(), "ward", **given)
+
+
+def once_at(step, action):
+    due = [action]
+
+    def report(event):
+        if isinstance(event, fp.StepDone) and event.step >= step and due:
+            due.pop()()
+
+    return report
+
+
+def played(trainer, **settings):
+    expected = OneMachine(scheduler=cosine, **settings)
+    for event in trainer.events:
+        expected.fit(event.step)
+        (expected.drop if isinstance(event, fp.SiteLost) else expected.take_back)(event.site)
+    return expected.fit(trainer.step)
+
+
+@pytest.mark.parametrize("where", ["researcher", "sites"])
+def test_by_default_a_loss_raises_and_the_checkpoint_resumes(sites, tmp_path, where):
+    name = tmp_path / "run" if where == "researcher" else "run"
+    kept = {"checkpoint": name, "checkpoint_at": where, "checkpoint_every": 10}
+    with pytest.raises(LOSSES, match="site-01"), sites.connect() as session:
+        trainer_on(session, **kept).fit(60, once_at(11, lambda: sites.kill("site-01")))
+    sites.restart("site-01")
+    with sites.connect() as session:
+        trainer = trainer_on(session, **kept)
+        assert trainer.step in (10, 20)
+        trainer.fit(30)
+        assert_same(trainer, OneMachine(scheduler=cosine).fit(30))
+
+
+@modes
+def test_training_goes_on_without_a_site_and_takes_it_back(sites, mode, caplog):
+    with sites.connect() as session:
+        trainer, seen = trainer_on(session, on_site_loss="continue", **mode), []
+        trainer.fit(60, once_at(12, lambda: sites.kill("site-00")))
+        (lost,) = trainer.events
+        assert (type(lost), lost.site) == (fp.SiteLost, "site-00")
+        assert lost.step >= 9 and lost.step % mode.get("average_every", 1) == 0
+        assert trainer.sites == list(trainer.evaluate()) == ["site-01", "site-02"]
+        assert_same(trainer, played(trainer, **mode))
+        sites.restart("site-00")
+        while len(trainer.sites) < 3:
+            trainer.fit(trainer.step + 10, seen.append)
+        trainer.fit(trainer.step + 10)
+        assert trainer.events[1] in seen and trainer.events[1].site == "site-00"
+        assert list(trainer.losses) == list(range(1, trainer.step + 1))
+        assert_same(trainer, played(trainer, **mode))
+    assert "lost site-00" in caplog.text and "site-00 is back" in caplog.text
+
+
+def test_a_site_that_restarts_during_a_fit_returns_during_it(sites, tmp_path):
+    settings = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", "checkpoint_every": 7}
+    with sites.connect() as session:
+        trainer = trainer_on(session, **settings)
+        trainer.fit(40, once_at(10, lambda: sites.restart("site-02")))
+        assert [type(event) for event in trainer.events] == [fp.SiteLost, fp.SiteReturned]
+        expected = played(trainer)
+        assert_same(trainer, expected)
+        resumed = trainer_on(session, **settings)
+        resumed.fit(45)
+        assert_same(resumed, expected.fit(45))
+
+
+def test_two_sites_die_together_and_then_the_last(sites):
+    with pytest.raises(LOSSES), sites.connect() as session:
+        trainer = trainer_on(session, on_site_loss="continue")
+        trainer.fit(30, once_at(8, lambda: [sites.kill(s) for s in ("site-00", "site-02")]))
+        assert trainer.sites == ["site-01"]
+        assert_same(trainer, played(trainer))
+        sites.kill("site-01")
+        trainer.fit(40)
+    assert {event.site for event in trainer.events} == {"site-00", "site-02"}
+    assert 30 in trainer.losses and 31 not in trainer.losses
+
+
+def test_a_silent_site_is_left_out_when_its_lease_ends(sites):
+    with sites.connect() as session:
+        trainer = trainer_on(session, on_site_loss="continue")
+        trainer.fit(40, once_at(8, lambda: sites.cut("site-01")))
+        assert trainer.sites == ["site-00", "site-02"]
+        assert_same(trainer, played(trainer))
+
+
+def test_a_failed_operation_is_not_taken_for_a_lost_site(sites):
+    def out_of_range(model, batch):
+        return one_machine.loss(model, {**batch, "labels": batch["labels"] + 5})
+
+    with pytest.raises(fp.OperationFailed, match="nll_loss"), sites.connect() as session:
+        trainer = trainer_on(session, on_site_loss="continue", loss=out_of_range)
+        trainer.fit(5)
+    assert trainer.events == []
