@@ -10,6 +10,7 @@ _HEAP_BLOCK_BYTES_MAX = 32 * MIB
 """glibc's limit. Larger blocks are mapped, and unmapped when freed."""
 _SLACK_BYTES = 4 * MIB
 _RECENT_TICKS = 2
+_TRIM_EVERY_S = 2.0
 
 _libc = ctypes.CDLL(None)
 
@@ -20,6 +21,7 @@ class Allocator:
     def __init__(self) -> None:
         self._recent_bytes: deque[int] = deque(maxlen=_RECENT_TICKS)
         self._untrimmed_bytes = 0
+        self._trimmed_at = 0.0
         if hasattr(_libc, "malloc_trim"):
             _libc.mallopt(_M_MMAP_THRESHOLD, _HEAP_BLOCK_BYTES_MAX)
             _libc.mallopt(_M_TRIM_THRESHOLD, GIB)
@@ -34,6 +36,12 @@ class Allocator:
         if self._untrimmed_bytes - recent_bytes > 3 * _SLACK_BYTES:
             self.trim()
             self._untrimmed_bytes = recent_bytes
+
+    def trim_now_and_then(self, now: float) -> None:
+        """For a process that keeps no count of what it holds."""
+        if now - self._trimmed_at >= _TRIM_EVERY_S:
+            self._trimmed_at = now
+            self.trim()
 
     def trim(self) -> None:
         if hasattr(_libc, "malloc_trim"):

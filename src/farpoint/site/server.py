@@ -20,6 +20,7 @@ from farpoint import sockets
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import admin, ledger, monitoring, orders
+from farpoint.site.allocator import Allocator
 from farpoint.site.door import Door
 from farpoint.site.pool import Worker
 from farpoint.site.share_folder import ShareFolder
@@ -94,6 +95,7 @@ class _Server:
         network = sockets.TlsNetwork(tls.client_context(config.credentials), config.peers)
         self._door = Door(config, network, _identify, self._spawn)
         self._ledger = ledger.open_entries(config.run_dir)
+        self._allocator = Allocator()
         self._shares = ShareFolder(config.run_dir)
         self._started: asyncio.Future[None] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -166,6 +168,7 @@ class _Server:
     def _tick(self) -> None:
         self._loop.call_later(TICK_S, self._tick)
         self._door.tick()
+        self._allocator.trim_now_and_then(time.monotonic())
 
     def _sweep(self) -> None:
         swept = self._loop.run_in_executor(None, self._shares.sweep, time.monotonic())

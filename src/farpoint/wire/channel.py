@@ -15,7 +15,7 @@ from farpoint.wire.network import Connection
 _WINDOW_BYTES_MIN = 256 * KIB
 _WINDOW_BYTES_MAX = 32 * MIB
 _WINDOW_S = 0.5
-_ACK_EVERY_BYTES = 32 * KIB
+_ACKS_A_WINDOW = 4
 
 _Piece = tuple[memoryview, bool]
 """A chunk's payload, and whether it ends its message."""
@@ -37,7 +37,8 @@ class Channel:
         self._period_bytes = 0
         self._parts: list[memoryview] = []
         self._parts_bytes = 0
-        self._unanswered_bytes = 0
+        self._unasked_bytes = 0
+        self._owes_ack = False
 
     def attach(self, connection: Connection, ack: int, now: float) -> None:
         """Carry on over a new connection, from the first chunk that the other end lacks."""
@@ -83,7 +84,7 @@ class Channel:
         if not chunk.is_last and len(chunk.payload) != CHUNK_BYTES:
             raise ProtocolError("only a message's last chunk may be short")
         self.received += 1
-        self._unanswered_bytes += len(chunk.payload)
+        self._owes_ack |= chunk.wants_ack
         self.acknowledge(chunk.ack, now)
         if not chunk.is_last:
             self._parts.append(chunk.payload)
@@ -92,9 +93,9 @@ class Channel:
         return b"".join([*parts, chunk.payload]) if parts else chunk.payload
 
     def answer(self) -> None:
-        """Acknowledge bulk data now. Small messages wait for the next chunk or beat."""
-        if self._unanswered_bytes >= _ACK_EVERY_BYTES and self._connection:
-            self._unanswered_bytes = 0
+        """Acknowledge now, if the other end has asked for that."""
+        if self._owes_ack and self._connection:
+            self._owes_ack = False
             self._connection.write(framed(Ack(self.received)))
 
     def _write(self, now: float) -> None:
@@ -111,9 +112,12 @@ class Channel:
         while self._waiting and self._flying_bytes < window_bytes:
             payload, is_last = piece = self._waiting.popleft()
             number = self._acknowledged + len(self._flying)
-            frames.append(framed(Chunk(number, self.received, is_last, payload)))
+            self._unasked_bytes += len(payload)
+            if wants_ack := self._unasked_bytes >= window_bytes // _ACKS_A_WINDOW:
+                self._unasked_bytes = 0
+            frames.append(framed(Chunk(number, self.received, is_last, payload, wants_ack)))
             self._flying.append(piece)
             self._flying_bytes += len(payload)
         if frames:
-            self._unanswered_bytes = 0
+            self._owes_ack = False
             self._connection.write(frames[0] if len(frames) == 1 else b"".join(frames))

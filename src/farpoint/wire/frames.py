@@ -67,6 +67,8 @@ class Chunk(_Frame, tag=4):
     ack: Count
     is_last: bool
     payload: memoryview
+    wants_ack: bool = False
+    """Otherwise it is acknowledged by the next chunk, beat or renewal."""
 
 
 class Ack(_Frame, tag=5):
