@@ -19,6 +19,8 @@ _BLOCK_STEPS_MIN = 2
 _BLOCK_STEPS_MAX = 4096
 _BLOCK_BYTES_MAX = 256 * MIB
 """A block cannot be interrupted, so this bounds how long it keeps other sessions waiting."""
+_SMALL_STEPS, _SMALL_BYTES = 16, MIB
+"""Work this small is not worth a block of its own, and results this small may be made early."""
 _COMPILED_MAX = 512
 _INSTRUCTION_BYTES = 512
 
@@ -87,6 +89,9 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         raise ProtocolError("a plan calls a signature that is not defined")
     definitions = {call.definition: known[call.definition] for call in calls}
     bound = register.held + register.passed
+    # Checked before it is rearranged, which relies on each slot being created once.
+    _last_uses(body, bound, len(register.uploads))
+    body = _hoisted(body, definitions)
     last_use = _last_uses(body, bound, len(register.uploads))
     dying: dict[int, list[int]] = {}
     for slot, index in last_use.items():
@@ -172,6 +177,38 @@ def _is_fusable(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -
     )
 
 
+def _hoisted(
+    body: Sequence[ins.PlanInstruction], definitions: Mapping[int, Defined]
+) -> list[ins.PlanInstruction]:
+    """Moves a small gather ahead of the run that it would split, if it owes that run nothing."""
+    ordered: list[ins.PlanInstruction] = []
+    run: list[ins.PlanInstruction] = []
+    changed: set[int] = set()
+    for item in body:
+        if _is_fusable(item, definitions):
+            assert isinstance(item, ins.Call)
+            run.append(item)
+            changed.update(item.results)
+            changed.update(item.operands[at] for at in _runnable(item, definitions).written)
+            continue
+        if not _is_small_and_pure(item, definitions) or not changed.isdisjoint(ins.ids_named(item)):
+            ordered += run
+            run, changed = [], set()
+        ordered.append(item)
+    return ordered + run
+
+
+def _is_small_and_pure(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> bool:
+    if isinstance(item, ins.Upload):
+        return item.layout.span_bytes <= _SMALL_BYTES
+    defined = definitions[item.definition] if isinstance(item, ins.Call) else None
+    return (
+        isinstance(defined, Runnable)
+        and not (defined.written or defined.random)
+        and defined.kernel.result_bytes <= _SMALL_BYTES
+    )
+
+
 def _runs(
     body: Sequence[ins.PlanInstruction], definitions: Mapping[int, Defined]
 ) -> Iterator[range]:
@@ -181,10 +218,12 @@ def _runs(
     for index, item in enumerate(body):
         is_fusable = _is_fusable(item, definitions)
         is_full = size_bytes > _BLOCK_BYTES_MAX or index - start >= _BLOCK_STEPS_MAX
-        if not is_fusable or is_full or not unread.isdisjoint(ins.ids_named(item)):
+        is_small = size_bytes <= _SMALL_BYTES and index - start < _SMALL_STEPS
+        would_wait = not unread.isdisjoint(ins.ids_named(item))
+        if not is_fusable or is_full or (would_wait and not is_small):
             yield range(start, index)
             start, size_bytes = index, 0
-            unread.difference_update(ins.ids_named(item))
+        unread.difference_update(ins.ids_named(item))
         if isinstance(item, ins.Receive):
             unread.add(item.result)
         if is_fusable:
