@@ -56,7 +56,7 @@ class Channel:
 
     def send(self, message: bytes | memoryview, now: float) -> None:
         whole = memoryview(message)
-        for start in range(0, len(whole), CHUNK_BYTES):
+        for start in range(0, max(len(whole), 1), CHUNK_BYTES):
             end = start + CHUNK_BYTES
             self._waiting.append((whole[start:end], end >= len(whole)))
         self._write(now)

@@ -1,0 +1,105 @@
+import random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from farpoint.errors import ProtocolError
+from farpoint.wire import channel, frames
+from farpoint.wire.limits import CHUNK_BYTES, FRAME_BYTES_MAX, MIB
+
+
+class Side:
+    """A channel, and its end of the current connection."""
+
+    def __init__(self):
+        self.sent, self.messages, self.confirmed = [], [], 0
+        self.channel = channel.Channel(MIB, self._delivered)
+        self.hang_up()
+
+    def hang_up(self):
+        self.written = bytearray()
+        self._reader = frames.FrameReader(frames.decode_site_frame, FRAME_BYTES_MAX)
+        self.channel.detach()
+
+    def write(self, data):
+        self.written += data
+
+    def send(self, size_bytes, now):
+        self.sent.append(random.Random(len(self.sent)).randbytes(size_bytes))
+        self.channel.send(self.sent[-1], now)
+
+    def read(self, other, size_bytes, now):
+        data, other.written[:size_bytes] = bytes(other.written[:size_bytes]), b""
+        for frame in self._reader.feed(data):
+            if isinstance(frame, frames.Ack):
+                self.channel.acknowledge(frame.ack, now)
+            elif (message := self.channel.receive(frame, now)) is not None:
+                self.messages.append(bytes(message))
+        self.channel.answer()
+
+    def beat(self):
+        self.write(frames.framed(frames.Ack(self.channel.received)))
+
+    def _delivered(self):
+        self.confirmed += 1
+
+
+def reconnect(sides, now):
+    for side in sides:
+        side.hang_up()
+    for side, other in (sides, sides[::-1]):
+        side.channel.attach(side, other.channel.received, now)
+
+
+sizes = st.one_of(
+    st.integers(0, 100),
+    st.integers(0, 8 * CHUNK_BYTES),
+    st.sampled_from([CHUNK_BYTES - 1, CHUNK_BYTES, CHUNK_BYTES + 1, 2 * CHUNK_BYTES]),
+)
+kinds = st.sampled_from(["send", "send", "read", "read", "beat", "wait", "reconnect"])
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=300)
+@given(st.lists(st.tuples(kinds, st.booleans(), sizes), max_size=40))
+def test_messages_arrive_once_and_in_order_and_are_confirmed_only_then(events):
+    sides, now = [Side(), Side()], 0.0
+    reconnect(sides, now)
+    for kind, which, size_bytes in events:
+        side, other = sides[which], sides[not which]
+        if kind == "send":
+            side.send(size_bytes, now)
+        elif kind == "read":
+            side.read(other, size_bytes, now)
+        elif kind == "beat":
+            side.beat()
+        elif kind == "wait":
+            now += 0.3
+        else:
+            reconnect(sides, now)
+        assert other.messages == side.sent[: len(other.messages)]
+        assert side.confirmed <= len(other.messages)
+    for _ in range(100):
+        for side, other in (sides, sides[::-1]):
+            side.read(other, len(other.written), now)
+            side.beat()
+    for side, other in (sides, sides[::-1]):
+        assert (other.messages, side.confirmed) == (side.sent, len(side.sent))
+
+
+def test_little_is_written_ahead_of_the_first_acknowledgement():
+    sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+    sides[0].send(MIB, 0.0)
+    assert 0 < len(sides[0].written) < 5 * CHUNK_BYTES
+
+
+def test_a_message_past_the_limit_is_refused_before_its_end():
+    sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+    sides[0].send(4 * MIB, 0.0)
+    with pytest.raises(ProtocolError, match="limit"):
+        for _ in range(100):
+            sides[1].read(sides[0], CHUNK_BYTES, 0.0)
+            sides[0].read(sides[1], CHUNK_BYTES, 0.0)
+    assert sides[1].channel.received == MIB // CHUNK_BYTES
