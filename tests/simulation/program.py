@@ -1,14 +1,14 @@
 """A random program, run through a session and, step for step, on local tensors."""
 
 import collections
-import dataclasses
 
 import torch
 
 import farpoint as fp
 from farpoint.client.pointer import location_of
 from tests.simulation import checkers
-from tests.simulation.excuses import merged, pair
+from tests.simulation.excuses import pair
+from tests.simulation.model import Fate, Planned, Stay, Value, Versions
 
 SHAPE = (4, 4)
 _TOKEN_S = 2.0
@@ -21,53 +21,24 @@ _VIEWS = (
 _FUNCTIONS = (torch.add, torch.sub, torch.maximum, lambda x, y: x * 0.5 + y)
 
 
-@dataclasses.dataclass(eq=False)
-class Fate:
-    """Of a storage or a generator: whether it must be an error, and what could excuse one."""
+def _body(state, device, draw):
+    """A plan's function: a write, a draw, a transfer and intermediates, with a scalar input."""
 
-    is_poisoned: bool
-    dependencies: dict
+    def step(x, factor):
+        state[0].add_(x * factor)
+        return (state[0] - draw(state[0]) + x).to(device) * 0.5 + 1
 
-    def absorb(self, *others):
-        self.is_poisoned = self.is_poisoned or any(other.is_poisoned for other in others)
-        self.dependencies = merged(self.dependencies, *(other.dependencies for other in others))
-        return self
-
-
-@dataclasses.dataclass(eq=False)
-class Stay:
-    """One stream at one site, as the model sees it."""
-
-    site: fp.Site
-    stream: str
-    dependencies: dict
-    generator: torch.Generator
-    generator_fate: Fate
-
-    def fate(self, *others):
-        return Fate(False, self.dependencies).absorb(*others)
-
-
-@dataclasses.dataclass(eq=False)
-class Value:
-    pointer: torch.Tensor
-    local: torch.Tensor
-    stay: Stay
-    fate: Fate
-    """Shared by all the views of a storage."""
-
-    def expectation(self):
-        return None if self.fate.is_poisoned else self.local.clone(), self.fate.dependencies
+    return step
 
 
 class Program:
     def __init__(self, world, client, rng, shared):
-        """`shared` has what programs have in common: `tokens`, `saves` and `counts`."""
+        """`shared` has what programs have in common: tokens, saves, counts and the quota."""
         self.client = client
         self.values = []
         self.stays = {}
         self.streams = set()
-        self.plans = []
+        self._plan = None
         self._world, self._rng, self._shared = world, rng, shared
         self._fetches = collections.deque()
         self._marks = []
@@ -77,7 +48,12 @@ class Program:
         self._at_stake = []
 
     def named(self):
-        return [(each.stay.stream, location_of(each.pointer)[0].id) for each in self.values]
+        values = self.values + ([self._plan.state] if self._plan else [])
+        return [(each.stay.stream, location_of(each.pointer)[0].id) for each in values]
+
+    def drop_all(self):
+        self.values.clear()
+        self._plan = None
 
     def step(self, action):
         """Any step may raise, if something that it has touched gives it an excuse."""
@@ -88,7 +64,7 @@ class Program:
         except fp.FarpointError as error:
             self._owes_an_error = False
             fate = Fate(False, {}).absorb(*self._at_stake)
-            checkers.check_result(error, None if fate.is_poisoned else (), self._excused(fate))
+            self._check(error, None if fate.is_poisoned else (), fate.dependencies)
             self._shared.counts["errors"] += 1
         self._check_fetches()
 
@@ -102,8 +78,8 @@ class Program:
         if any(each.done() and each.exception() for each in self._marks):
             checkers.check_result(fp.FarpointError("a mark failed"), (), self._excused(self._all))
 
-    def upload(self):
-        stay = self._stay()
+    def upload(self, stay=None):
+        stay = stay or self._stay()
         local = torch.arange(16.0).view(SHAPE) + self._rng.randrange(1000)
         self._keep(local.to(stay.site.device), local, stay, stay.fate())
 
@@ -162,8 +138,8 @@ class Program:
         self._owes_an_error |= fate.is_poisoned and not self._all.is_poisoned
         self._all.absorb(fate)
 
-    def seed(self):
-        stay, seed = self._stay(), self._rng.randrange(1000)
+    def seed(self, stay=None):
+        stay, seed = stay or self._stay(), self._rng.randrange(1000)
         stay.site.manual_seed(seed)
         stay.generator.manual_seed(seed)
         stay.generator_fate = stay.fate()
@@ -173,6 +149,30 @@ class Program:
         stay = self._stay(other_than=x.stay)
         fate = stay.fate(x.fate, self._link(x.stay, stay))
         self._keep(x.pointer.to(stay.site.device), x.local.clone(), stay, fate)
+
+    def replay(self):
+        if self._plan is None or self._rng.random() < 0.1:
+            self.upload()
+            state, target = self.values[-1], self._stay()
+            function = fp.plan(_body([state.pointer], target.site.device, torch.rand_like))
+            self._plan = Planned(function, state, target)
+        plan, home = self._plan, self._plan.state.stay
+        self._at_stake += [plan.state.fate, plan.target.fate()]
+        if any(self.stays[stay.site.name] is not stay for stay in (home, plan.target)):
+            self._plan = None
+            return
+        fit = [each for each in self.values if each.stay is home and each.local.stride() == (4, 1)]
+        if not (fit := [each for each in fit if each.fate is not plan.state.fate]):
+            return self.upload(home)
+        try:
+            for _ in range(self._rng.randrange(1, 5)):
+                self._call(plan, self._rng.choice(fit), self._rng.random())
+        except fp.FarpointError:
+            # The call may have stopped anywhere, so its writes and draws are unknown.
+            self.values = [each for each in self.values if each.fate is not plan.state.fate]
+            self._plan = None
+            self.seed(home)
+            raise
 
     def drop(self):
         if self.values:
@@ -252,6 +252,18 @@ class Program:
     def idle(self):
         self._world.run(self._rng.choice((0.005, 0.05, 0.05, 0.4, 2.0)) * self._rng.random())
 
+    def _call(self, plan, x, factor):
+        state, home, replays = plan.state, plan.state.stay, plan.function.replays
+        pointer = plan.function(x.pointer, factor)
+        self._shared.counts["replays"] += plan.function.replays - replays
+        local = _body([state.local], "cpu", lambda _: torch.rand(SHAPE, generator=home.generator))
+        home.generator_fate.absorb(state.fate.absorb(x.fate))
+        fate = plan.target.fate(home.generator_fate)
+        if plan.target is not home:
+            fate.absorb(self._link(home, plan.target))
+        self._all.absorb(fate)
+        self._keep(pointer, local(x.local, factor), plan.target, fate)
+
     def _open(self, name, *, is_seeded=True):
         site, now, client = self.client.site(name), self._world.now, self.client.name
         stream = self.client.stream(name).id
@@ -304,23 +316,10 @@ class Program:
 
     def _check(self, outcome, expected, dependencies):
         self._shared.counts["checked"] += 1
-        checkers.check_result(outcome, expected, self._world.excuses.excuse(dependencies))
-
-
-class Versions:
-    """Of one dataset. A save that ended in an error may still land, at any later time."""
-
-    def __init__(self):
-        self.confirmed = None
-        self.unconfirmed = []
-
-    def check(self, found):
-        """`found` is None if there is no such dataset."""
-        if found is None and self.confirmed is None:
-            return
-        allowed = [each for each in (self.confirmed, *self.unconfirmed) if each is not None]
-        if found is None or not any(checkers.same_bits(found, each) for each in allowed):
-            raise checkers.LostSave(f"the store has {found}, and {self.confirmed} was confirmed")
+        is_full = self._shared.has_small_quota and isinstance(outcome, fp.QuotaExceeded)
+        checkers.check_result(
+            outcome, expected, is_full or self._world.excuses.excuse(dependencies)
+        )
 
 
 COMMON = {
@@ -343,3 +342,4 @@ OPTIONAL = (
 )
 """Each run has a random subset, which reaches states that the full mixture makes rare."""
 ON_DISK = {Program.save: 3, Program.load: 2}
+PLANS = {Program.replay: 7}

@@ -4,11 +4,13 @@ import collections
 import contextlib
 import random
 import types
+import warnings
 
 import torch
 
 import farpoint as fp
 from farpoint.client import stream
+from farpoint.client.plans import PlanWarning
 from farpoint.site import orders, replies
 from farpoint.wire import channel, limits
 from tests.simulation import checkers, program
@@ -22,7 +24,7 @@ SMALL_LIMITS = (
     [(stream, "WORK_MIN", 8)],
     [(limits, "CREDIT_BYTES", 1500)],
     [(replies, "CREDIT_BYTES", 400), (orders, "DRAINED_EVERY_BYTES", 100)],
-    [(limits, "DEFINITIONS_MAX", 6)],
+    [(limits, "DEFINITIONS_MAX", 12)],
 )
 """With these, tensors of 64 bytes go in pieces, fill windows and run out of credit."""
 
@@ -30,6 +32,7 @@ SMALL_LIMITS = (
 def run_seed(seed):
     """Raises a `Violation`, or gives counts of what happened."""
     rng = random.Random(seed)
+    quota_bytes = rng.choices((limits.MIB, 600, 6500), (18, 1, 1))[0]
     world = World(
         seed,
         sites=rng.choice((2, 2, 3)),
@@ -37,14 +40,16 @@ def run_seed(seed):
         jitter_s=rng.choice((0.0, 0.01, 0.05)),
         split_share=rng.choice((0.0, 0.1, 0.4)),
         sessions_per_executor=rng.choice((1, 8)),
+        session_memory_bytes=quota_bytes,
     )
     shared = types.SimpleNamespace(tokens=[], saves={}, counts=collections.Counter())
-    with world:
+    shared.has_small_quota = quota_bytes < limits.MIB
+    with world, warnings.catch_warnings():
+        warnings.simplefilter("ignore", PlanWarning)
         began = world.now
         for group in SMALL_LIMITS:
             for module, name, value in group if rng.random() < 0.3 else ():
                 world.patch(module, name, value)
-        world.patch(channel, "_ACK_EVERY_BYTES", channel.CHUNK_BYTES // 2)
         world.patch(torch, "initial_seed", lambda: seed)
         names = ["ada", "ada#2", "ada#3"][: rng.choice((1, 1, 2, 2, 3))]
         programs = {
@@ -66,6 +71,7 @@ def _play(world, programs, faults, rng):
     for group in program.OPTIONAL:
         mixture.update(group if rng.random() < 0.5 else {})
     mixture.update(program.ON_DISK if rng.random() < 0.12 else {})
+    mixture.update(program.PLANS if rng.random() < 0.25 else {})
     fault_share = rng.choice((0.0, 0.04, 0.08, 0.15))
     for action in rng.choices(list(mixture), list(mixture.values()), k=rng.randrange(10, 60)):
         if rng.random() < fault_share:
@@ -86,8 +92,7 @@ def _finish(world, programs, shared):
         world.run(world.calm_at - world.now + 0.001)
     streams = set()
     for actor in programs:
-        actor.values.clear()
-        actor.plans.clear()
+        actor.drop_all()
         if not actor.client.is_dead:
             stays = actor.stays.values()
             streams |= {

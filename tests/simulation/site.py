@@ -153,6 +153,8 @@ class ExecutorProcess(Process):
                 has_run = self.executor.run_turn()
         except _Killed:
             return
+        finally:
+            self._site.world.generator.install()
         self._is_in_turn = False
         if self.executor.is_finished:
             self.exit()

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from farpoint.site.generator import Generator
 from farpoint.wire.limits import LEASE_S
 from tests.simulation import checkers
 from tests.simulation.client import Client
@@ -40,6 +41,9 @@ class World(contextlib.ExitStack):
         self.patch = self.enter_context(pytest.MonkeyPatch.context()).setattr
         self.patch(secrets, "token_hex", lambda size: names.randbytes(size).hex())
         self.patch(os, "fsync", self._sync)
+        self.generator = Generator(None)
+        """The clients' own. Sites share their process here, and must not seem to draw from it."""
+        self.generator.install()
         self.internal_errors = self.enter_context(checkers.logged(logging.ERROR))
         names_of_sites = "abcdefgh"[:sites]
         self.sites = {name: Site(self, name, names_of_sites, settings) for name in names_of_sites}
