@@ -1,187 +1,155 @@
-"""What a call will return, worked out once for each signature without asking the site.
-
-Strides decide later bits, and a meta kernel's can differ from the real kernel's. So a small call
-also runs here on zeros, and the real kernel has the last word. The site checks the outcome.
-"""
+"""What a call will return, worked out once for each signature without asking the site."""
 
 import itertools
 import sys
+from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
-from torch.utils import _pytree as pytree
 
 from farpoint import errors
+from farpoint.client import pytorch
+from farpoint.client.rehearsal import flatten, rehearse
 from farpoint.client.stream import Definition, Note
+from farpoint.client.traits import Traits
 from farpoint.wire import frames, operations, tensors
 from farpoint.wire.layout import Layout
-from farpoint.wire.limits import MIB
 from farpoint.wire.signature import Argument, Complex, Constant, Operand, Scalar, Signature
 
-_REAL_RUN_BYTES_MAX = 16 * MIB
-_UNDECLARED_VIEWS = frozenset({"_unsafe_view", "unsafe_split", "unsafe_split_with_sizes"})
+_COMPARISONS = frozenset({"eq", "ne", "lt", "le", "gt", "ge"})
 _numbers = itertools.count(1)
 
-
-@dataclass(frozen=True, slots=True)
-class Traits:
-    """What is true of every call of one overload."""
-
-    overload: Any
-    name: str
-    parameters: tuple[str, ...]
-    scalar_parameters: frozenset[str]
-    """Those whose int or float values travel in the call, not in the signature."""
-    is_view: bool
-    """It changes or makes views only, so the site never hears of it."""
-    is_positional: bool
-    """Its outcome depends on where its operand lies in the storage."""
+Nesting = Callable[[list[Any]], Any]
+"""Gives the returned tensors the structure that the schema states."""
 
 
-@dataclass(frozen=True, slots=True)
-class Returned:
-    """One returned tensor."""
-
+class Returned(NamedTuple):
     layout: Layout
-    operand: int | None = None
-    """The operand whose storage it shares, or None for a new storage."""
-    shift_bytes: int = 0
-    """Its offset from that operand's."""
-    is_operand: bool = False
-    """It is that operand itself, which now has this layout."""
-    size_bytes: int = 0
+    operand: int | None
+    """The operand that is given back, or None for a new storage."""
+    size_bytes: int
 
 
 @dataclass(frozen=True, slots=True)
 class Recipe:
-    note: Note | None
-    """None for a view operation."""
+    note: Note
     returned: tuple[Returned | None, ...] | None
     """None if the shapes depend on values."""
-    structure: Any
-    """How to nest the returned tensors; None for a single one."""
+    nesting: Nesting
     written: tuple[int, ...] = ()
     resized: tuple[tuple[int, Layout], ...] = ()
     """`out=` operands that must take another layout first."""
 
 
-def traits_of(overload: Any) -> Traits:
-    name = overload.__name__
-    is_view = (
-        overload.is_view
-        or torch.Tag.inplace_view in overload.tags
-        or name.partition(".")[0] in _UNDECLARED_VIEWS
-    )
-    if overload.namespace != "aten":
-        raise errors.OperationFailed(f"sites run only PyTorch's own operations, not {overload}")
-    scalars: frozenset[str] = frozenset()
-    if not is_view and not (operation := operations.lookup(name)).fixed_scalars:
-        kinds = ("number", "Optional[number]", "List[number]", "Tensor", "Optional[Tensor]")
-        scalars = frozenset(p.name for p in operation.parameters if p.type in kinds)
-    parameters = tuple(argument.name for argument in overload._schema.arguments)
-    is_positional = name in ("as_strided.default", "as_strided_.default", "view.dtype")
-    return Traits(overload, name, parameters, scalars, is_view, is_positional)
+@dataclass(frozen=True, slots=True)
+class ViewRecipe:
+    views: tuple[tuple[Layout, int], ...]
+    """Each one's layout, and its offset in bytes from the operand's."""
+    nesting: Nesting
 
 
 def infer_view(
     traits: Traits, arguments: dict[str, Any], layout: Layout, offset: int, size_bytes: int
-) -> Recipe:
-    """`arguments` lack the viewed tensor, which is the first. Others give only their shapes."""
-    base = torch.empty(size_bytes, dtype=torch.uint8, device="meta")
-    stand_in = tensors.view(base, layout, offset)
-    flat, structure = _flatten(traits.overload(stand_in, **arguments))
-    returned = []
-    for view in flat:
+) -> ViewRecipe:
+    """`arguments` lack the viewed tensor, which is the first."""
+    with pytorch.plain_dispatch():
+        dtype, elements = tensors.DTYPES[layout.dtype], -(-size_bytes // layout.item_bytes)
+        stand_in = tensors.view(torch.empty(elements, dtype=dtype, device="meta"), layout, offset)
+        outputs = pytorch.call_native_meta(traits.overload, stand_in, arguments)
+    views = []
+    for view in flatten(outputs):
         viewed = tensors.layout_of(view)
         start = int(view.storage_offset()) * viewed.item_bytes
         if viewed.span_bytes and start + viewed.span_bytes > size_bytes:
-            raise RuntimeError(f"{traits.name}: the view passes the end of its storage")
-        is_operand = view is stand_in and not traits.overload.is_view
-        returned.append(Returned(viewed, 0, start - offset, is_operand))
-    return Recipe(None, tuple(returned), structure)
+            raise errors.OperationFailed(f"{traits.name}: the view passes the end of its storage")
+        views.append((viewed, start - offset))
+    return ViewRecipe(tuple(views), _nesting(outputs))
 
 
-def infer_call(traits: Traits, given: dict[str, Any], layouts: list[Layout]) -> Recipe:
-    """`given` holds the arguments by name, in the order in which `layouts` were gathered."""
+def infer_call(
+    traits: Traits, given: dict[str, Any], operands: tuple[Layout, ...], is_threaded: bool
+) -> Recipe:
+    """`given` holds the arguments by name, in the order of `operands`."""
     operation = operations.lookup(traits.name)
     arguments = _wire_arguments(traits, given)
-    operands = tuple(layouts)
     if operation.shapes_depend_on_values(arguments, operands):
-        return Recipe(_note(Signature(traits.name, arguments, operands, None)), None, None)
-    stand_ins, outputs = _try_out(operation, given, operands)
-    flat, structure = _flatten(outputs)
+        if any(parameter.is_out for parameter in operation.parameters):
+            raise errors.OperationFailed(
+                f"{traits.name}: the shape depends on values, so leave out `out=`"
+            )
+        return measured(traits, given, operands)
+    stand_ins, outputs = rehearse(operation, given, operands, is_threaded)
     written = operation.written(arguments)
     after = [(index, tensors.layout_of(stand_ins[index])) for index in written]
     resized = tuple((index, layout) for index, layout in after if layout != operands[index])
     written_by_id = {id(stand_ins[index]): index for index in written}
     returned: list[Returned | None] = []
-    for output in flat:
+    for output in flatten(outputs):
         if output is None:
             returned.append(None)
-        elif (index := written_by_id.get(id(output))) is not None:
-            returned.append(Returned(operands[index], index, is_operand=True))
         else:
             layout = tensors.layout_of(output)
-            returned.append(Returned(layout, size_bytes=layout.span_bytes))
+            returned.append(Returned(layout, written_by_id.get(id(output)), layout.span_bytes))
     results = tuple(item.layout if item and item.operand is None else None for item in returned)
+    if torch.get_default_dtype() is not torch.float32:
+        _state_the_default_dtype(operation, arguments, operands, results)
     note = _note(Signature(traits.name, arguments, operands, results))
-    return Recipe(note, tuple(returned), structure, written, resized)
+    return Recipe(note, tuple(returned), _nesting(outputs), written, resized)
 
 
-def _flatten(outputs: Any) -> tuple[list[Any], Any]:
-    if isinstance(outputs, torch.Tensor):
-        return [outputs], None
-    if outputs is None:
-        return [], lambda flat: None
-    flat, spec = pytree.tree_flatten(outputs)
-    if len(flat) == len(outputs) and all(a is b for a, b in zip(flat, outputs, strict=True)):
-        return flat, type(outputs)
-    return flat, spec.unflatten
+def measured(traits: Traits, given: dict[str, Any], operands: tuple[Layout, ...]) -> Recipe:
+    """The recipe for a call whose outcome the client waits for."""
+    note = _note(Signature(traits.name, _wire_arguments(traits, given), operands, None))
+    return Recipe(note, None, _only if len(traits.overload._schema.returns) == 1 else tuple)
 
 
-def _try_out(
-    operation: operations.Operation, given: dict[str, Any], operands: tuple[Layout, ...]
-) -> tuple[list[torch.Tensor], Any]:
-    size_bytes = sum(layout.span_bytes for layout in operands)
-    try:
-        guess = _run_on("meta", operation, given, operands)
-    except Exception:
-        if size_bytes > _REAL_RUN_BYTES_MAX:
-            raise
-        with torch.random.fork_rng(devices=[], enabled=operation.random, device_type="cpu"):
-            return _run_on("cpu", operation, given, operands)
-    produced = [output for output in _flatten(guess[1])[0] if output is not None]
-    size_bytes += sum(output.numel() * output.element_size() for output in produced)
-    if size_bytes > _REAL_RUN_BYTES_MAX or operation.random:
-        return guess
-    try:
-        return _run_on("cpu", operation, given, operands)
-    except Exception:
-        # Zeros may be bad values for it. If the call itself is bad, the site will say so.
-        return guess
-
-
-def _run_on(
-    device: str,
+def _state_the_default_dtype(
     operation: operations.Operation,
-    given: dict[str, Any],
+    arguments: dict[str, Argument],
     operands: tuple[Layout, ...],
-) -> tuple[list[torch.Tensor], Any]:
-    stand_ins = [
-        tensors.view(torch.zeros(layout.span_bytes, dtype=torch.uint8, device=device), layout)
-        for layout in operands
-    ]
-    unused = iter(stand_ins)
+    results: tuple[Layout | None, ...],
+) -> None:
+    """Sites keep PyTorch's default of float32, which integer operands would be promoted to."""
+    if not all(_is_integral(layout) for layout in operands):
+        return
+    inexact = [layout.dtype for layout in results if layout and not _is_integral(layout)]
+    compares_with_float = operation.packet.strip("_") in _COMPARISONS and any(
+        isinstance(value, Scalar) and value.kind == "float" for value in arguments.values()
+    )
+    if inexact and any(parameter.name == "dtype" for parameter in operation.parameters):
+        arguments["dtype"] = Constant(inexact[0])
+    elif compares_with_float or tensors.dtype_name(torch.get_default_dtype()) in inexact:
+        raise errors.OperationFailed(
+            f"{operation.name} would turn integers into the default dtype, which at sites is "
+            f"always float32: convert them first, with `.to({torch.get_default_dtype()})`"
+        )
 
-    def replace(value: Any) -> Any:
-        if isinstance(value, torch.Tensor):
-            return next(unused)
-        if isinstance(value, list | tuple):
-            return [replace(item) for item in value]
-        return torch.device(device) if isinstance(value, torch.device) else value
 
-    return stand_ins, operation.overload(**{name: replace(v) for name, v in given.items()})
+def _is_integral(layout: Layout) -> bool:
+    return "float" not in layout.dtype and "complex" not in layout.dtype
+
+
+def _only(flat: list[Any]) -> Any:
+    return flat[0]
+
+
+def _nothing(flat: list[Any]) -> None:
+    return None
+
+
+def _nesting(outputs: Any) -> Nesting:
+    if not isinstance(outputs, tuple | list):
+        return _nothing if outputs is None else _only
+    if not any(type(item) is list for item in outputs):
+        return list if isinstance(outputs, list) else tuple
+    counts = [len(item) if type(item) is list else None for item in outputs]
+
+    def nest(flat: list[Any]) -> Any:
+        rest = iter(flat)
+        return tuple(next(rest) if n is None else list(itertools.islice(rest, n)) for n in counts)
+
+    return nest
 
 
 def _wire_arguments(traits: Traits, given: dict[str, Any]) -> dict[str, Argument]:
@@ -202,11 +170,17 @@ def _wire_arguments(traits: Traits, given: dict[str, Any]) -> dict[str, Argument
             return Constant(str(value).removeprefix("torch."))
         if value is None or isinstance(value, int | float | str):
             return value
+        if isinstance(value, torch.Generator):
+            raise errors.OperationFailed(
+                f"{traits.name}: a site draws from its own generator only. Leave out "
+                "`generator=` and use `site.manual_seed`, or draw on the CPU and move the result"
+            )
         raise errors.OperationFailed(
-            f"{traits.name}: a {type(value).__name__} cannot be sent to a site. "
-            "For random draws, use the site's own generator and site.manual_seed"
+            f"{traits.name}: a {type(value).__name__} cannot be sent to a site"
         )
 
+    if given.get("layout", torch.strided) not in (None, torch.strided):
+        raise errors.OperationFailed(f"{traits.name}: sites hold dense tensors only")
     return {name: convert(value, name in traits.scalar_parameters) for name, value in given.items()}
 
 

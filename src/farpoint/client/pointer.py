@@ -2,23 +2,32 @@
 
 import copy
 from collections.abc import Callable
-from typing import Any, ClassVar, SupportsIndex
+from typing import Any, ClassVar, NoReturn, SupportsIndex
 
 import torch
 
+from farpoint import errors
 from farpoint.client import futures, pytorch
 from farpoint.client.storage import Storage
-from farpoint.wire.layout import Layout
+from farpoint.wire.layout import ITEM_BYTES, Layout
+from farpoint.wire.tensors import packed
 
 Location = tuple[Storage, Layout, int]
 """The storage, the layout and the offset in bytes."""
+Handler = Callable[[tuple[Any, ...], dict[str, Any]], Any]
+"""Runs one overload, given its positional and keyword arguments."""
+
+_handlers: dict[int, Handler] = {}
+"""By the id of an overload, whose hash is slow."""
+_handled: list[Any] = []
+"""Keeps those ids from being reused."""
 
 
 class Pointer(torch.Tensor):
     # In the instance's dictionary, not a slot, since `Module.to` swaps that with a parameter's.
     _location: Location
 
-    operate: ClassVar[Callable[[Any, tuple[Any, ...], dict[str, Any]], Any]]
+    handler_for: ClassVar[Callable[[Any], Handler]]
     """Set when the device is registered."""
 
     __torch_function__ = pytorch.NO_TORCH_FUNCTION
@@ -27,7 +36,11 @@ class Pointer(torch.Tensor):
     def __torch_dispatch__(  # type: ignore[override]
         cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
-        return cls.operate(func, args, kwargs or {})
+        handler = _handlers.get(id(func))
+        if handler is None:
+            _handled.append(func)
+            handler = _handlers[id(func)] = cls.handler_for(func)
+        return handler(args, kwargs or {})
 
     @property
     def data(self) -> torch.Tensor:
@@ -36,15 +49,35 @@ class Pointer(torch.Tensor):
 
     @data.setter
     def data(self, value: torch.Tensor) -> None:
+        if not isinstance(value, Pointer):
+            raise errors.OperationFailed(
+                "a pointer's `data` must be at a site too: move the new value first, or use `copy_`"
+            )
         # PyTorch copies the shape and the device, and knows nothing of the location.
         pytorch.TENSOR_DATA.__set__(self, value)
-        assert isinstance(value, Pointer), "PyTorch refuses a tensor of another kind"
         self._location = value._location
 
     def tolist(self) -> Any:
         return futures.value_now(*self._location).tolist()
 
-    def __repr__(self, *, tensor_contents: object = None) -> str:
+    def numpy(self, *, force: bool = False) -> Any:
+        if not force:
+            raise TypeError("the tensor is at a site: fetch it first, with `.cpu()`")
+        return futures.value_now(*self._location).numpy()
+
+    def _refuse_memory(self, *args: Any, **kwargs: Any) -> NoReturn:
+        raise errors.OperationFailed(
+            "a tensor at a site has no memory in this process: fetch it first, with `.cpu()`"
+        )
+
+    # PyTorch would give a null address, or a storage that crashes the process when it is read.
+    data_ptr = const_data_ptr = untyped_storage = _refuse_memory
+    share_memory_ = __dlpack__ = __dlpack_device__ = _refuse_memory
+
+    def is_shared(self) -> bool:
+        return False
+
+    def __repr__(self, *, tensor_contents: Any = None) -> str:  # type: ignore[override]
         details = f"shape={tuple(self.shape)}, dtype={self.dtype}"
         if self.requires_grad:
             details += ", requires_grad=True"
@@ -59,7 +92,13 @@ class Pointer(torch.Tensor):
     def __deepcopy__(self, memo: dict[Any, Any]) -> torch.Tensor:
         if not self.is_leaf:
             raise RuntimeError("only tensors created by the user (graph leaves) support deepcopy")
-        result = memo[id(self)] = self.detach().clone().requires_grad_(self.requires_grad)
+        storage, layout, offset = self._location
+        key = ("farpoint", id(storage))
+        if key not in memo:
+            # The whole storage, as on the CPU, so that views of one tensor stay views of one.
+            memo[key] = storage, _copy_of_storage(storage, layout)
+        result = memo[id(self)] = point_at(memo[key][1], layout, offset)
+        result.requires_grad_(self.requires_grad)
         result.grad = copy.deepcopy(self.grad, memo)
         extras = {name: value for name, value in vars(self).items() if name != "_location"}
         vars(result).update(copy.deepcopy(extras, memo))
@@ -71,6 +110,14 @@ class Pointer(torch.Tensor):
         if isinstance(self, torch.nn.Parameter):
             value = torch.nn.Parameter(value, self.requires_grad)
         return value.__reduce_ex__(protocol)
+
+
+def _copy_of_storage(storage: Storage, layout: Layout) -> Storage:
+    size_bytes = max(storage.size_bytes, 0)
+    if not layout.is_dense or layout.span_bytes != size_bytes:
+        dtype = "uint8" if size_bytes % layout.item_bytes else layout.dtype
+        layout = Layout.contiguous(dtype, (size_bytes // ITEM_BYTES[dtype],))
+    return location_of(point_at(storage, packed(layout)).clone())[0]
 
 
 def point_at(storage: Storage, layout: Layout, offset: int = 0) -> Pointer:

@@ -2,13 +2,14 @@
 
 import contextlib
 import functools
-import threading
+import importlib
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
 import torch
 from torch.utils import backend_registration
 
+from farpoint import errors
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
 
@@ -16,16 +17,38 @@ T = TypeVar("T", bound=torch.Tensor)
 
 NO_TORCH_FUNCTION: Any = torch._C._disabled_torch_function_impl
 TENSOR_DATA: Any = vars(torch._C.TensorBase)["data"]
+DEVICE_KEY = "PrivateUse1"
+AUTOGRAD_KEY = "AutogradPrivateUse1"
+AUTOCAST_KEY = "AutocastPrivateUse1"
 
-_make_wrapper: Any = torch.Tensor._make_wrapper_subclass
-_moving_a_module = threading.RLock()
+make_wrapper: Any = torch.Tensor._make_wrapper_subclass
+no_function_modes: Any = torch._C.DisableTorchFunction
+
+_C: Any = torch._C
+_CATCHER_KEY = "DeferredInit"
+"""A dispatch key above autograd that PyTorch itself leaves unused."""
+_COMPOSITE_KEY = "CompositeImplicitAutograd"
+_TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
+
+
+def _keys(*names: str) -> Any:
+    sets = [_C.DispatchKeySet(_C._dispatch_key_parse(name)) for name in names]
+    return functools.reduce(lambda one, other: one | other, sets)
+
+
+_CATCHER, _COMPOSITE = map(_C._dispatch_key_parse, (_CATCHER_KEY, _COMPOSITE_KEY))
+_CATCHING = _keys(_CATCHER_KEY)
+_AUTOCASTS = _keys("AutocastCPU", AUTOCAST_KEY)
+_ALWAYS_INCLUDED = _keys("BackendSelect", "ADInplaceOrView")
+_VIEW_TRACKING = _keys("ADInplaceOrView")
+_SIGNS = _keys("Conjugate", "Negative")
 
 
 def wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch.device) -> T:
     """A tensor with a shape and a device, and no data."""
     offset = offset_bytes and offset_bytes // layout.item_bytes
     dtype = DTYPES[layout.dtype]
-    tensor: T = _make_wrapper(
+    tensor: T = make_wrapper(
         kind, layout.shape, layout.stride, offset, None, dtype, torch.strided, device
     )
     if layout.conjugated or layout.negated:
@@ -34,34 +57,160 @@ def wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch.devi
 
 
 def set_signs(tensor: torch.Tensor, layout: Layout) -> None:
-    torch._C._set_conj(tensor, layout.conjugated)
-    torch._C._set_neg(tensor, layout.negated)
+    _C._set_conj(tensor, layout.conjugated)
+    _C._set_neg(tensor, layout.negated)
 
 
 def restride(tensor: torch.Tensor, layout: Layout, offset_bytes: int) -> None:
     """Change a wrapper's shape in place."""
-    offset = offset_bytes // layout.item_bytes
-    model = _make_wrapper(
-        type(tensor),
-        layout.shape,
-        layout.stride,
-        offset,
-        None,
-        tensor.dtype,
-        torch.strided,
-        tensor.device,
-    )
-    set_signs(model, layout)
-    with torch._C._DisableTorchDispatch():
+    with torch.inference_mode(tensor.is_inference()):
+        model = wrapper(type(tensor), layout, offset_bytes, tensor.device)
+    with _C._DisableTorchDispatch():
         TENSOR_DATA.__set__(tensor, model)
 
 
-def register_backend(name: str, module: object, is_ours: Callable[[Any], bool]) -> None:
-    """Make `name` a device type. `is_ours` tells whether a tensor or argument names a site."""
+def swap_contents(old: torch.Tensor, new: torch.Tensor) -> None:
+    """Exchange all but the Python attributes. `old` keeps its hooks."""
+    if old.requires_grad and _C.TensorBase._use_count(old) > 1:
+        torch.autograd.graph.get_gradient_edge(old).node.register_prehook(_refuse_backward)
+    _C._swap_tensor_impl(old, new)
+    for name in _TENSOR_HOOKS:
+        if (hooks := getattr(old, name)) is not None:
+            setattr(old, name, hooks)
+
+
+def _refuse_backward(gradients: Any) -> None:
+    raise errors.OperationFailed("a module was moved between its forward and its backward pass")
+
+
+def tensor_tables(module: torch.nn.Module) -> tuple[dict[str, Any], dict[str, Any]]:
+    """A module's own parameters and buffers, by name."""
+    return module._parameters, module._buffers
+
+
+def overload_named(name: str) -> Any:
+    packet, _, overload = name.partition(".")
+    return getattr(getattr(torch.ops.aten, packet), overload or "default")
+
+
+def overloads_cast_on_the_cpu() -> list[Any]:
+    names = _C._dispatch_get_registrations_for_dispatch_key("AutocastCPU")
+    return [overload_named(name[6:]) for name in names if name.startswith("aten::")]
+
+
+def is_composite(overload: Any) -> bool:
+    """Whether on the CPU it is nothing but calls of other operations."""
+    has_kernel = functools.partial(_C._dispatch_has_kernel_for_dispatch_key, overload.name())
+    return has_kernel(_COMPOSITE_KEY) and not has_kernel("CPU")
+
+
+def run_composite(overload: Any, *args: Any, **kwargs: Any) -> Any:
+    """The C++ body. `decompose` would prefer one in Python, which can differ in its bits."""
+    return overload._op_dk(_COMPOSITE, *args, **kwargs)
+
+
+def run_with_own_derivative(overload: Any, *args: Any, **kwargs: Any) -> Any:
+    """Run a call past a kernel that was registered for it under `AUTOGRAD_KEY`."""
+    return overload._op_dk(_C.DispatchKey.AutogradCPU, *args, **kwargs)
+
+
+def as_called(overload: Any) -> contextlib.AbstractContextManager[None]:
+    """For a composite's body in inference mode: track views and sign bits as its caller did."""
+    if not torch.is_inference_mode_enabled():
+        return contextlib.nullcontext()
+    included, excluded = _C._dispatch_tls_local_include_set(), _C._dispatch_tls_local_exclude_set()
+    excluded -= _SIGNS
+    if not _C._dispatch_has_kernel_for_dispatch_key(overload.name(), "ADInplaceOrView"):
+        excluded -= _VIEW_TRACKING
+    guard: contextlib.AbstractContextManager[None] = _C._ForceDispatchKeyGuard(included, excluded)
+    return guard
+
+
+def python_body(overload: Any) -> Callable[..., Any] | None:
+    """The function that `torch.library.custom_op` was given for every device, if any."""
+    definition = importlib.import_module("torch._library.custom_ops")._maybe_get_opdef(overload)
+    body: Callable[..., Any] | None = definition and definition._backend_fns.get(None)
+    return body
+
+
+def call_by_name(overload: Any, arguments: dict[str, Any]) -> Any:
+    names = [item.name for item in overload._schema.arguments if not item.kwarg_only]
+    count = next((at for at, name in enumerate(names) if name not in arguments), len(names))
+    rest = {name: value for name, value in arguments.items() if name not in names[:count]}
+    return overload(*[arguments[name] for name in names[:count]], **rest)
+
+
+def call_native_meta(overload: Any, tensor: torch.Tensor, arguments: dict[str, Any]) -> Any:
+    """A view operation on a meta tensor, past any Python kernel that shadows the CPU's own."""
+    for key in ("CompositeExplicitAutograd", _COMPOSITE_KEY):
+        if _C._dispatch_has_kernel_for_dispatch_key(overload.name(), key):
+            return overload._op_dk(_C._dispatch_key_parse(key), tensor, **arguments)
+    return overload(tensor, **arguments)
+
+
+@contextlib.contextmanager
+def plain_dispatch() -> Iterator[None]:
+    """Calls run as they would at a site, whatever modes this thread is inside."""
+    with _C._ForceDispatchKeyGuard(_ALWAYS_INCLUDED, _AUTOCASTS), no_function_modes():
+        yield
+
+
+def no_autocast() -> contextlib.AbstractContextManager[None]:
+    guard: contextlib.AbstractContextManager[None] = _C._ExcludeDispatchKeyGuard(_AUTOCASTS)
+    return guard
+
+
+def catching_calls(is_on: bool) -> contextlib.AbstractContextManager[None]:
+    """Inside, each call that this thread makes goes to the registered catcher, or does not."""
+    included, excluded = _C._dispatch_tls_local_include_set(), _C._dispatch_tls_local_exclude_set()
+    included = included | _CATCHING if is_on else included - _CATCHING
+    guard: contextlib.AbstractContextManager[None] = _C._ForceDispatchKeyGuard(
+        included, excluded - _CATCHING
+    )
+    return guard
+
+
+def fake_tensors() -> contextlib.AbstractContextManager[Any]:
+    """Inside, tensors have no memory, yet kernels know them to be on the CPU."""
+    module = importlib.import_module("torch._subclasses.fake_tensor")
+    mode: contextlib.AbstractContextManager[Any] = module.FakeTensorMode(
+        allow_fallback_kernels=False
+    )
+    return mode
+
+
+def no_fake_kernel_errors() -> tuple[type[Exception], ...]:
+    module = importlib.import_module("torch._subclasses.fake_tensor")
+    return (
+        NotImplementedError,
+        module.UnsupportedOperatorException,
+        module.DataDependentOutputException,
+        module.DynamicOutputShapeException,
+    )
+
+
+@functools.cache
+def _library(namespace: str) -> torch.library.Library:
+    """The cache keeps its kernels registered."""
+    return torch.library.Library(namespace, "IMPL")
+
+
+def register_kernel(key: str, overload: Any, kernel: Callable[..., Any]) -> None:
+    _library("aten").impl(overload, kernel, key)
+
+
+def register_fallthrough(key: str) -> None:
+    _library("_").fallback(torch.library.fallthrough_kernel, key)
+
+
+def register_catcher(catcher: Callable[..., Any]) -> None:
+    _library("_").fallback(catcher, _CATCHER_KEY)
+
+
+def register_backend(name: str, module: object) -> None:
+    """Make `name` a device type."""
     backend_registration._setup_privateuseone_for_python_backend(name, module)
     _run_backward_on_calling_thread()
-    for method in ("to", "cpu"):
-        _keep_parameters_when_moving(method, is_ours)
 
 
 def _run_backward_on_calling_thread() -> None:
@@ -75,27 +224,3 @@ def _run_backward_on_calling_thread() -> None:
             return run_backward(*args, **kwargs)
 
     autograd._engine_run_backward = run_here
-
-
-@contextlib.contextmanager
-def _swapping_parameters() -> Iterator[None]:
-    with _moving_a_module:
-        before = torch.__future__.get_swap_module_params_on_conversion()
-        torch.__future__.set_swap_module_params_on_conversion(True)
-        try:
-            yield
-        finally:
-            torch.__future__.set_swap_module_params_on_conversion(before)
-
-
-def _keep_parameters_when_moving(method: str, is_ours: Callable[[Any], bool]) -> None:
-    """Without swapping, a move unties tied weights and leaves optimizers with the old ones."""
-    move = getattr(torch.nn.Module, method)
-
-    @functools.wraps(move)
-    def move_in_place(module: torch.nn.Module, *args: Any, **kwargs: Any) -> Any:
-        involved = (*args, *kwargs.values(), *module.parameters())
-        with _swapping_parameters() if any(map(is_ours, involved)) else contextlib.nullcontext():
-            return move(module, *args, **kwargs)
-
-    setattr(torch.nn.Module, method, move_in_place)

@@ -7,6 +7,9 @@ import torch
 from farpoint.client.courier import Courier
 from farpoint.client.stream import Stream
 
+OUTGROWN = -1
+"""The size of an empty storage that one of its tensors has left for a larger one."""
+
 
 class Place(NamedTuple):
     """One stream at one site. A pointer keeps its place, so it stays dead after a `reopen`."""

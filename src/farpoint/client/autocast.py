@@ -1,0 +1,127 @@
+"""Autocast for pointers, with the CPU's lists of operations, and so with the CPU's bits.
+
+Sites and the CPU are one machine here: `torch.autocast` for either device type switches both.
+"""
+
+import functools
+import threading
+from typing import Any
+
+import torch
+
+from farpoint import errors
+from farpoint.client import pytorch
+from farpoint.client.devices import DEVICE_TYPE
+
+_LOWERED = frozenset(
+    """
+    _addmm_activation _convolution _native_multi_head_attention addbmm addmm baddbmm bmm conv1d
+    conv2d conv3d conv_tbc conv_transpose1d conv_transpose2d conv_transpose3d linalg_vecdot linear
+    matmul mkldnn_rnn_layer mm prelu scaled_dot_product_attention
+    """.split()  # noqa: SIM905
+)
+_PROMOTED = frozenset({"cat", "index_copy", "stack"})
+"""Every other operation that the CPU casts runs in float32."""
+_CAST_INSIDE = """
+    _trilinear affine_grid_generator linalg_matrix_exp linalg_pinv.atol_rtol_tensor
+    _transformer_encoder_layer_fwd
+""".split()  # noqa: SIM905
+"""On the CPU, autocast reaches the calls inside these kernels. At a site it cannot."""
+
+
+class _Casts(threading.local):
+    """A weight is cast once in a region, so the gradients of its uses add up in low precision."""
+
+    def __init__(self) -> None:
+        self.by_id: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
+
+
+_casts = _Casts()
+
+
+def _is_eligible(value: Any) -> bool:
+    return (
+        isinstance(value, torch.Tensor)
+        and value.is_floating_point()
+        and value.dtype is not torch.float64
+    )
+
+
+def _cast(value: Any, dtype: torch.dtype) -> Any:
+    if type(value) is list:
+        return [_cast(item, dtype) for item in value]
+    if not _is_eligible(value) or value.dtype is dtype:
+        return value
+    is_weight = value.dtype is torch.float32 and value.requires_grad and value.is_leaf
+    if not is_weight or value._base is not None or not torch.is_autocast_cache_enabled():
+        return value.to(dtype)
+    if id(value) not in _casts.by_id:
+        _casts.by_id[id(value)] = (value, value.to(dtype))
+    return _casts.by_id[id(value)][1]
+
+
+def _dtype_for(packet: str, args: tuple[Any, ...]) -> torch.dtype:
+    lower = torch.get_autocast_dtype("cpu")
+    if packet not in _PROMOTED:
+        return lower if packet in _LOWERED else torch.float32
+    leaves = [leaf for value in args for leaf in (value if type(value) is list else [value])]
+    dtypes = {leaf.dtype for leaf in leaves if _is_eligible(leaf)}
+    return lower if dtypes <= {lower} else torch.float32
+
+
+def _run_cast(overload: Any, *args: Any, **kwargs: Any) -> Any:
+    dtype = _dtype_for(overload.overloadpacket.__name__, args)
+    with pytorch.no_autocast(), pytorch.no_function_modes():
+        # Last first, as the CPU's wrapper does: the order of the graph's nodes orders later sums.
+        options = {name: _cast(kwargs[name], dtype) for name in reversed(kwargs)}
+        return overload(*[_cast(value, dtype) for value in reversed(args)][::-1], **options)
+
+
+def _refuse(overload: Any, *args: Any, **kwargs: Any) -> None:
+    raise errors.OperationFailed(
+        f"{overload.__name__} cannot run under autocast at a site: call it inside "
+        '`torch.autocast("cpu", enabled=False)`. For a transformer layer, '
+        "`torch.backends.mha.set_fastpath_enabled(False)` also avoids it"
+    )
+
+
+def _link_switches() -> None:
+    """`torch.autocast` works through these four functions."""
+    set_enabled, clear_cache = torch.set_autocast_enabled, torch.clear_autocast_cache
+
+    def set_both(*args: Any) -> None:
+        if len(args) == 2 and args[0] in ("cpu", DEVICE_TYPE):
+            set_enabled("cpu", args[1])
+            set_enabled(DEVICE_TYPE, args[1])
+        else:
+            set_enabled(*args)
+
+    def clear_both() -> None:
+        _casts.by_id.clear()
+        clear_cache()
+
+    def on_the_cpu(function: Any) -> Any:
+        return lambda device_type, *args: function(
+            "cpu" if device_type == DEVICE_TYPE else device_type, *args
+        )
+
+    for name, replacement in {
+        "set_autocast_enabled": set_both,
+        "clear_autocast_cache": clear_both,
+        "get_autocast_dtype": on_the_cpu(torch.get_autocast_dtype),
+        "set_autocast_dtype": on_the_cpu(torch.set_autocast_dtype),
+    }.items():
+        setattr(torch, name, functools.wraps(getattr(torch, name))(replacement))
+    set_enabled(DEVICE_TYPE, torch.is_autocast_enabled("cpu"))
+
+
+def register_kernels() -> None:
+    pytorch.register_fallthrough(pytorch.AUTOCAST_KEY)
+    for overload in pytorch.overloads_cast_on_the_cpu():
+        kernel = functools.partial(_run_cast, overload)
+        pytorch.register_kernel(pytorch.AUTOCAST_KEY, overload, kernel)
+    for overload in map(pytorch.overload_named, _CAST_INSIDE):
+        pytorch.register_kernel(
+            pytorch.AUTOCAST_KEY, overload, functools.partial(_refuse, overload)
+        )
+    _link_switches()

@@ -1,0 +1,90 @@
+"""Gives the CPU's gradients where a derivative's formula asks whether a tensor is a subclass."""
+
+import functools
+from typing import Any
+
+import torch
+
+from farpoint.client import facades, pytorch
+from farpoint.client.rehearsal import flatten
+from farpoint.wire import tensors
+
+aten = torch.ops.aten
+
+_ON_FACADES = ("prod", "prod.dim_int", "masked_fill.Tensor", "ormqr", "_linalg_det")
+_SHARED_EVENLY = ("max", "min", "median", "nanmedian")
+
+
+class _OwnFormula(torch.autograd.Function):
+    """The backward pass runs PyTorch's own node on facades."""
+
+    @staticmethod
+    def forward(ctx: Any, call: Any, *args: Any) -> Any:
+        results = call(*args)
+        ctx.call = call
+        ctx.args = [None if isinstance(value, torch.Tensor) else value for value in args]
+        ctx.positions = [at for at, value in enumerate(args) if isinstance(value, torch.Tensor)]
+        ctx.save_for_backward(*[args[at] for at in ctx.positions], *flatten(results))
+        ctx.mark_non_differentiable(*flatten(results)[1:])
+        ctx.set_materialize_grads(False)
+        return results
+
+    @staticmethod
+    def backward(ctx: Any, gradient: torch.Tensor | None, *unused: Any) -> Any:
+        args, saved = list(ctx.args), ctx.saved_tensors
+        found: list[Any] = [None] * len(args)
+        if gradient is None:
+            return None, *found
+        with torch.enable_grad(), pytorch.plain_dispatch():
+            for at, pointer in zip(ctx.positions, saved, strict=False):
+                layout = tensors.layout_of(pointer)
+                zeros = torch.zeros(layout.span_bytes, dtype=torch.uint8, device="cpu")
+                args[at] = facades.stand_for(tensors.view(zeros, layout).detach(), pointer)
+                args[at].requires_grad_(pointer.requires_grad)
+            results = flatten(ctx.call(*args))
+        for result, pointer in zip(results, saved[len(ctx.positions) :], strict=True):
+            facades.stand_for(result, pointer)
+        wanted = [at for at in ctx.positions if args[at].requires_grad]
+        differentiate = functools.partial(
+            torch.autograd.grad,
+            results[0],
+            [args[at] for at in wanted],
+            create_graph=torch.is_grad_enabled(),
+            allow_unused=True,
+        )
+        for at, value in zip(wanted, facades.run(differentiate, gradient), strict=True):
+            found[at] = value
+        return None, *found
+
+
+class _SharedEvenly(torch.autograd.Function):
+    """The CPU's formula for `max()` and the like, but for its wait to see whether that is NaN."""
+
+    @staticmethod
+    def forward(ctx: Any, call: Any, values: torch.Tensor) -> Any:
+        result = call(values)
+        ctx.save_for_backward(values, result)
+        return result
+
+    @staticmethod
+    def backward(ctx: Any, gradient: torch.Tensor) -> Any:
+        values, result = ctx.saved_tensors
+        chosen = (values == result) | (values.isnan() & result.isnan())
+        zeros = values.new_zeros(values.shape)
+        return None, zeros.masked_fill_(chosen, gradient / chosen.sum())
+
+
+def _differentiate(function: Any, overload: Any, *args: Any, **kwargs: Any) -> Any:
+    # A mask's fill value is the one operand of `masked_fill` whose formula differs.
+    operands = args[2:] if overload is aten.masked_fill.Tensor else args
+    if torch.is_grad_enabled() and any(getattr(it, "requires_grad", False) for it in operands):
+        with pytorch.no_function_modes():
+            return function.apply(functools.partial(overload, **kwargs), *args)
+    return pytorch.run_with_own_derivative(overload, *args, **kwargs)
+
+
+def register_kernels() -> None:
+    for function, names in ((_OwnFormula, _ON_FACADES), (_SharedEvenly, _SHARED_EVENLY)):
+        for overload in map(pytorch.overload_named, names):
+            kernel = functools.partial(_differentiate, function, overload)
+            pytorch.register_kernel(pytorch.AUTOGRAD_KEY, overload, kernel)

@@ -1,0 +1,137 @@
+"""Runs a call on stand-ins, to learn the layouts that the site's kernel will give.
+
+Strides decide later bits, and a meta kernel's can differ from the real kernel's. So the real CPU
+kernel runs on constants whenever that is affordable. Only a large call goes to PyTorch's fake
+tensors, whose first use imports Dynamo. The site checks the outcome either way.
+"""
+
+import contextlib
+import itertools
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+
+from farpoint.client import pytorch
+from farpoint.wire import tensors
+from farpoint.wire.layout import Layout
+from farpoint.wire.limits import MIB
+from farpoint.wire.operations import Operation
+
+REAL_RUN_BYTES_MAX = 64 * MIB
+"""For operands and results together."""
+_SURELY_SMALL_ELEMENTS = 1 << 26
+_CPU = torch.device("cpu")
+
+Outcome = tuple[list[torch.Tensor], Any]
+"""The operands as the call left them, and what it returned."""
+
+
+def rehearse(
+    operation: Operation, given: dict[str, Any], operands: tuple[Layout, ...], is_threaded: bool
+) -> Outcome:
+    """`is_threaded` says whether the site's kernels have more than one thread."""
+    operand_bytes = sum(layout.span_bytes for layout in operands)
+    with pytorch.plain_dispatch(), _choosing_kernels_as_the_site(operation, is_threaded):
+        if operand_bytes <= REAL_RUN_BYTES_MAX and _is_surely_small(given, operands):
+            try:
+                return _run_on_constants(operation, given, operands)
+            except Exception as error:
+                # If only the constants were at fault, the site is the one to judge the values.
+                with contextlib.suppress(Exception):
+                    return _run_on_fakes(operation, given, operands)
+                raise error from None
+        try:
+            guess = _run_on_fakes(operation, given, operands)
+        except pytorch.no_fake_kernel_errors():
+            return _run_on_constants(operation, given, operands)
+        produced = [output for output in flatten(guess[1]) if output is not None]
+        result_bytes = sum(output.numel() * output.element_size() for output in produced)
+        if operand_bytes + result_bytes <= REAL_RUN_BYTES_MAX:
+            with contextlib.suppress(Exception):
+                return _run_on_constants(operation, given, operands)
+        return guess
+
+
+def flatten(outputs: Any) -> list[Any]:
+    if isinstance(outputs, tuple | list):
+        return [leaf for item in outputs for leaf in (item if type(item) is list else (item,))]
+    return [] if outputs is None else [outputs]
+
+
+@contextlib.contextmanager
+def _choosing_kernels_as_the_site(operation: Operation, is_threaded: bool) -> Iterator[None]:
+    """A convolution picks its backend, and so its layout, by whether there are several threads."""
+    threads = torch.get_num_threads()
+    if not operation.packet.startswith("convolution") or (threads > 1) == is_threaded:
+        yield
+        return
+    torch.set_num_threads(2 if is_threaded else 1)
+    try:
+        yield
+    finally:
+        torch.set_num_threads(threads)
+
+
+def _is_surely_small(given: dict[str, Any], operands: tuple[Layout, ...]) -> bool:
+    """A generous bound on the results: the operands broadcast, stretched by every size given."""
+    shapes = [layout.shape[::-1] for layout in operands]
+    extents = [max(sizes) for sizes in itertools.zip_longest(*shapes, fillvalue=1)]
+    if any(type(value) is list and len(value) > len(extents) + 2 for value in given.values()):
+        # The tensors of a long list do not meet, as in `cat` or an optimizer's step.
+        extents = [sum(layout.elements for layout in operands), 1]
+        longest = 1
+    else:
+        longest = max(extents, default=1)
+    sizes = [item for value in given.values() for item in flatten(value) if type(item) is int]
+    bound = math.prod(max(abs(size), 1) for size in (*extents, longest, *sizes))
+    return bound <= _SURELY_SMALL_ELEMENTS and not {"end", "step"} & given.keys()
+
+
+def _run_on_constants(
+    operation: Operation, given: dict[str, Any], operands: tuple[Layout, ...]
+) -> Outcome:
+    """Zero is always a valid index, and one a valid divisor, pivot or probability."""
+    try:
+        return _run(operation, given, [_constant(layout, integer=0) for layout in operands])
+    except Exception:
+        return _run(operation, given, [_constant(layout, integer=1) for layout in operands])
+
+
+def _constant(layout: Layout, integer: int) -> torch.Tensor:
+    dtype = tensors.DTYPES[layout.dtype]
+    value = 1 if dtype.is_floating_point or dtype.is_complex else integer
+    flat = torch.full((layout.span_bytes // layout.item_bytes,), value, dtype=dtype, device=_CPU)
+    return tensors.view(flat, layout)
+
+
+def _run_on_fakes(
+    operation: Operation, given: dict[str, Any], operands: tuple[Layout, ...]
+) -> Outcome:
+    with pytorch.fake_tensors():
+        return _run(operation, given, [tensors.view(tensors.allocate(it), it) for it in operands])
+
+
+def _run(operation: Operation, given: dict[str, Any], stand_ins: list[torch.Tensor]) -> Outcome:
+    unused = iter(stand_ins)
+
+    def replace(value: Any) -> Any:
+        if isinstance(value, torch.Tensor):
+            return next(unused)
+        if isinstance(value, list | tuple):
+            return [replace(item) for item in value]
+        return _CPU if isinstance(value, torch.device) else value
+
+    arguments = {name: replace(value) for name, value in given.items()}
+    with _keeping_the_generator() if operation.random else contextlib.nullcontext():
+        return stand_ins, pytorch.call_by_name(operation.overload, arguments)
+
+
+@contextlib.contextmanager
+def _keeping_the_generator() -> Iterator[None]:
+    state = torch.default_generator.get_state()
+    try:
+        yield
+    finally:
+        torch.default_generator.set_state(state)
