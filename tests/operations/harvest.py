@@ -6,6 +6,7 @@ import itertools
 import random
 import warnings
 
+import numpy as np
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
@@ -212,6 +213,8 @@ def _run_optimizers(harvest):
 
 def harvest_calls(samples_max, variants_max, dtypes):
     harvest = Harvest(variants_max)
+    random.seed(0)
+    np.random.seed(0)
     torch.manual_seed(0)
     torch.set_num_threads(1)
     with warnings.catch_warnings(action="ignore"):

@@ -6,6 +6,7 @@ import pytest
 import torch
 
 from farpoint.site import kernels
+from farpoint.site.argument_checks.arguments import RULES
 from farpoint.site.kernel_internals import zeroed_allocations
 from farpoint.wire import allow_list
 from farpoint.wire.operations import allowed_names, lookup
@@ -14,8 +15,6 @@ from tests.operations.calls import raw_bytes, save_calls, snapshot, tensors_in
 from tests.operations.campaign import mutate
 
 pytestmark = pytest.mark.filterwarnings("ignore")
-
-MUTATIONS_PER_OPERATION = 25
 
 
 @pytest.fixture(scope="module")
@@ -95,11 +94,10 @@ def test_kernels_give_the_bits_of_pytorch_in_training(harvested, monkeypatch):
     assert not wrong, "\n".join(wrong)
 
 
-def test_no_call_crashes_or_touches_other_memory(harvested, calls_path):
-    names = sorted(harvested[0])
-    findings, counts = mutate(
-        calls_path, names, f"--mutations={MUTATIONS_PER_OPERATION}", workers=2
-    )
+@pytest.mark.parametrize(("with_rules", "mutations"), [(False, 20), (True, 120)])
+def test_no_call_crashes_or_touches_other_memory(harvested, calls_path, with_rules, mutations):
+    names = sorted(name for name in harvested[0] if (lookup(name).packet in RULES) == with_rules)
+    findings, counts = mutate(calls_path, names, f"--mutations={mutations}", workers=2)
     assert [finding for finding in findings if finding["fault"] != "slow"] == []
     assert len(counts) == len(names)
 

@@ -54,6 +54,9 @@ def _lu_pivots(a: Arguments) -> ValueCheck | None:
 def _ldl_pivots(a: Arguments) -> ValueCheck:
     a.require(len(a.LD.shape) >= 2, "the factors must be matrices")
     a.shaped("pivots", a.LD.shape[:-1])
+    batches = itertools.zip_longest(a.B.shape[-3::-1], a.LD.shape[-3::-1], fillvalue=1)
+    # The kernel would broadcast the factors, but not their pivots.
+    a.require(all(own in (1, other) for own, other in batches), "B has more batches than LD")
     size = a.LD.shape[-1]
 
     def check(call: Arguments) -> None:

@@ -9,6 +9,7 @@ WINDOW_OPTION_MAX = 1 << 20
 EXTENT_MAX = 1 << 30
 
 _LOW_PRECISION_STRIDE_MAX = 32
+_LOW_PRECISION_GAPPED_STRIDE_MAX = 4
 _PAD_WITH_ZEROS = 0
 _GRID_POSITION_MAX = 1e18
 
@@ -134,9 +135,9 @@ def _low_precision_convolution(a: Arguments) -> None:
     """oneDNN's 16-bit kernels crash on these strides and paddings, though the calls are valid."""
     if a.input.dtype not in LOW_PRECISION_TYPES:
         return
-    longest = WINDOW_OPTION_MAX
+    longest = max(a.weight.shape[-1], _LOW_PRECISION_GAPPED_STRIDE_MAX)
     if a.transposed == (a.grad_output is None):
-        longest = _LOW_PRECISION_STRIDE_MAX
+        longest = min(longest, _LOW_PRECISION_STRIDE_MAX)
     strided = a.grad_output if a.transposed else a.input
     if strided is not None and strided.shape:
         axes = (
