@@ -59,6 +59,24 @@ def test_a_number_reaches_the_backward_pass(device):
     assert compare(program).recordings == 3
 
 
+def test_one_list_of_numbers_passed_twice(device):
+    def program(plan):
+        x = torch.ones(3, device=device)
+        step = plan(lambda one, other, last: x * one[0] + other[1] - last)
+        return [step(*[[n, n + 0.5]] * 2, n * 3) for n in range(6)]
+
+    compare(program, is_replayed=False)
+
+
+@pytest.mark.parametrize(("mebibytes", "replays"), [(5, 2), (33, 0)])
+def test_a_large_cpu_argument(device, mebibytes, replays):
+    def program(plan):
+        step = plan(lambda scans: scans.to(device).sum())
+        return [step(torch.full((mebibytes << 18,), float(n))) for n in range(4)]
+
+    assert compare(program, is_replayed=bool(replays)).replays == replays
+
+
 def test_equal_numbers_of_different_types_differ(device):
     def program(plan):
         counts = torch.arange(3, device=device)

@@ -205,7 +205,7 @@ def test_seeding_inside_also_resets_the_local_generator(device):
         step = plan(lambda: (torch.manual_seed(3).initial_seed(), torch.rand(2, device=device)))
         return [step() for _ in range(5)], [(step(), torch.rand(2)) for _ in range(3)]
 
-    assert compare(program, is_replayed=False).replays >= 2
+    assert "seeds the generators" in compare(program, is_replayed=False).reason
 
 
 def test_backward_outside_the_plan_or_into_a_graph_from_outside(device):

@@ -115,7 +115,8 @@ def test_a_setting_that_changes_the_operations(device):
     assert compare(program).recordings <= 5
 
 
-def test_step_counts_may_be_changed_or_reloaded_between_calls(device):
+@pytest.mark.parametrize("kind", [optim.Adam, optim.NAdam, optim.ASGD])
+def test_step_counts_may_be_changed_or_reloaded_between_calls(device, kind):
     def between(number, model, optimizer):
         if number == 6:
             optimizer.state[model[0].bias]["step"].fill_(100)
@@ -124,8 +125,8 @@ def test_step_counts_may_be_changed_or_reloaded_between_calls(device):
         if number == 18:
             optimizer.state.clear()
 
-    make = lambda model: optim.Adam(model.parameters())  # noqa: E731
-    assert compare(training(device, make, steps=26, between=between)).replays >= 16
+    program = training(device, lambda model: kind(model.parameters()), steps=26, between=between)
+    assert compare(program).replays >= 16
 
 
 def test_a_layer_thawed_later_has_its_own_step_count(device):
@@ -148,6 +149,36 @@ def test_several_steps_in_one_call(device):
         return [step(draw_rows(12)) for _ in range(8)], optimizer.state_dict()
 
     assert compare(program).replays == 5
+
+
+@pytest.mark.parametrize("kind", [optim.SGD, optim.Adam])
+def test_a_step_with_a_closure_follows_the_rate(device, kind):
+    def program(plan):
+        model, (scans, _) = network(device), dataset(device)
+        optimizer = kind(model.parameters(), lr=0.1)
+
+        @plan
+        def step():
+            optimizer.zero_grad()
+            optimizer.step(lambda: model(scans).square().mean().backward())
+
+        for number in range(12):
+            optimizer.param_groups[0]["lr"] = 0.1 if number < 8 else 0.01
+            step()
+        return model.state_dict()
+
+    assert compare(program).replays >= 8
+
+
+def test_a_step_count_read_inside_is_never_stale(device):
+    def program(plan):
+        model = network(device)
+        optimizer = optim.Adam(model.parameters())
+        one = trainer(model, optimizer, *dataset(device))
+        step = plan(lambda rows: one(rows) * (optimizer.state[model[0].bias]["step"] > 8))
+        return [step(draw_rows()) for _ in range(12)]
+
+    assert "step count" in compare(program, is_replayed=False).reason
 
 
 def test_a_rate_in_a_tensor(device):

@@ -40,6 +40,11 @@ class Call(NamedTuple):
             for number, pointer in enumerate(self._table(table).pointers)
         }
 
+    def shares_containers(self) -> bool:
+        """Whether a list or dictionary among the arguments can also be reached another way."""
+        mutable = [id(each) for each in self.arguments.containers if isinstance(each, list | dict)]
+        return len(set(mutable) - self.world.containers) < len(mutable)
+
     def origin_of(self, key: StorageKey) -> Origin | None:
         for table in Table:
             if (number := self._table(table).storage_numbers.get(key)) is not None:

@@ -5,7 +5,7 @@ on the CPU goes on the tape. After any other use, its value is a condition of th
 """
 
 import operator
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import Any
 
 import torch
@@ -13,7 +13,7 @@ from torch.overrides import TorchFunctionMode
 
 from farpoint.client.plans import pytorch
 from farpoint.client.plans.arguments import assemble, items_of
-from farpoint.client.plans.exact import is_local_tensor, is_plain
+from farpoint.client.plans.exact import PLAIN, is_local_tensor, is_plain
 from farpoint.client.plans.numbers import is_tracked, pinned, untracked
 from farpoint.client.plans.tape import TapeWriter, Unsupported, Value, form_of
 from farpoint.client.plans.trace import MovingStorage, Trace
@@ -35,13 +35,13 @@ _BACKWARD = frozenset({torch.Tensor.backward, torch.autograd.backward, torch.aut
 
 
 class Observer(TorchFunctionMode):
-    def __init__(self, trace: Trace, writer: TapeWriter, counters: list[torch.Tensor]) -> None:
-        """`counters` are the CPU tensors that only an optimizer's step may touch."""
-        self.is_stepping = False
+    def __init__(
+        self, trace: Trace, writer: TapeWriter, is_off_limits: Callable[[object], bool]
+    ) -> None:
         self._trace = trace
         self._numerics = pytorch.numerics()
         self._writer = writer
-        self._counters = {id(counter): counter for counter in counters}
+        self._is_off_limits = is_off_limits
         self._numbers: dict[int, int] = {}
         for number, value in enumerate(list(writer.values)):
             if is_local_tensor(value):
@@ -55,7 +55,7 @@ class Observer(TorchFunctionMode):
         self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
     ) -> Any:
         kwargs = kwargs or {}
-        leaves = _leaves((args, kwargs), [])
+        leaves = _leaves([*args, *kwargs.values()])
         if any(map(self._is_followed, leaves)):
             return self._follow(func, args, kwargs, leaves)
         if _name_of(func) in _POSITIONAL:
@@ -67,7 +67,9 @@ class Observer(TorchFunctionMode):
         return func(*args, **kwargs)
 
     def _is_followed(self, leaf: Any) -> bool:
-        if id(leaf) in self._counters and not self.is_stepping:
+        if type(leaf) is Pointer:
+            return False
+        if self._is_off_limits(leaf):
             self._trace.refuse("it uses an optimizer's step count. Pass the step as a number")
         return id(leaf) in self._numbers or is_tracked(leaf)
 
@@ -100,7 +102,7 @@ class Observer(TorchFunctionMode):
             if name not in _PASSING_TENSORS or number not in uploads or None in uploads:
                 self._writer.check(number)
         if name in _POSITIONAL:
-            self._pin_offsets(_leaves((args, kwargs), []))
+            self._pin_offsets(_leaves([args, kwargs]))
         if name == "getitem" and self._follow_window(args[0], args[1], result):
             return
         passes = name.removeprefix("foreach_") in _PASSING_NUMBERS
@@ -117,6 +119,7 @@ class Observer(TorchFunctionMode):
         bounds = [first.start, first.stop] if type(first) is slice else [first]
         if (
             type(pointer) is not Pointer
+            or view is pointer
             or view.requires_grad
             or view._location[0] is not pointer._location[0]
             or (type(first) is slice and first.step is not None)
@@ -188,16 +191,14 @@ class Observer(TorchFunctionMode):
 
 def _name_of(func: Any) -> str:
     name = getattr(func, "__name__", "")
-    return str(func.__self__.__name__ if name == "__get__" else name.strip("_"))
+    return str(getattr(func.__self__, "__name__", "") if name == "__get__" else name.strip("_"))
 
 
-def _leaves(value: Any, found: list[Any]) -> list[Any]:
-    items = None if type(value) is Pointer else items_of(value)
-    if items is None:
-        found.append(value)
-    else:
-        for item in items:
-            _leaves(item, found)
+def _leaves(values: list[Any]) -> list[Any]:
+    found = []
+    for value in values:
+        items = None if type(value) is Pointer or type(value) in PLAIN else items_of(value)
+        found += [value] if items is None else _leaves(items)
     return found
 
 

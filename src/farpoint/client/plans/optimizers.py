@@ -21,6 +21,7 @@ _IGNORING_SHAPES = frozenset(
     {"ASGD", "Adadelta", "Adagrad", "Adam", "AdamW", "Adamax"}
     | {"NAdam", "RAdam", "RMSprop", "Rprop", "SGD"}
 )
+_READ_IN_PYTHON = ("step", "eta", "mu", "mu_product")
 _METADATA = ("shape", "ndim", "dtype", "device", "layout", "is_sparse", "is_cuda", "requires_grad")
 _QUERIES = frozenset({"size", "dim", "numel", "is_complex", "is_floating_point"})
 _OPERATORS = ("add", "sub", "mul", "truediv", "matmul", "pow")
@@ -53,16 +54,18 @@ def settings_of(optimizer: torch.optim.Optimizer) -> str:
     return repr([list(filter(is_tunable, group.values())) for group in optimizer.param_groups])
 
 
-def local_state_of(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
+def counters_of(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
     values = (value for state in optimizer.state.values() for value in state.values())
     return list(filter(is_local_tensor, values))
 
 
 def bring_counters_home(optimizer: torch.optim.Optimizer) -> None:
-    """ASGD alone keeps the numbers that it reads in Python on the parameter's device."""
-    if type(optimizer) is torch.optim.ASGD and not optimizer.defaults["capturable"]:
-        for state in optimizer.state.values():
-            state.update({key: state[key].cpu() for key in ("step", "eta", "mu") if key in state})
+    """ASGD makes at the site some numbers that it reads in Python. Loading moves NAdam's there."""
+    if isinstance(optimizer, torch.optim.ASGD | torch.optim.NAdam):
+        for group in optimizer.param_groups:
+            for parameter in () if group["capturable"] else group["params"]:
+                state = optimizer.state.get(parameter, {})
+                state.update({key: state[key].cpu() for key in _READ_IN_PYTHON if key in state})
 
 
 def cohorts_of(optimizer: torch.optim.Optimizer) -> Cohorts:

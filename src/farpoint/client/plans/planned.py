@@ -9,13 +9,15 @@ from types import MethodType
 from typing import Any, Generic, ParamSpec, TypeVar
 
 from farpoint import errors
+from farpoint.client import issue
 from farpoint.client.plans import pytorch, reach
 from farpoint.client.plans.arguments import Arguments, holds_a_batch
 from farpoint.client.plans.call import Call
 from farpoint.client.plans.program import TooLarge
-from farpoint.client.plans.recorder import Recorder, Recording, recorders, watch_optimizers
+from farpoint.client.plans.recorder import Recorder, Recording
 from farpoint.client.plans.repertoire import Repertoire
 from farpoint.client.plans.scopes import SCOPES_MAX, Scopes, remember
+from farpoint.client.plans.stepping import watch_optimizers
 from farpoint.client.plans.trace import Refusal
 from farpoint.client.plans.variant import MISS
 
@@ -74,7 +76,7 @@ class Plan(Generic[P, R]):
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         thread = threading.get_ident()
         # Inside another plan's recording, its operations become part of that plan.
-        if thread in recorders or pytorch.is_intercepted() or self._busy.locked():
+        if thread in issue.tracers or pytorch.is_intercepted() or self._busy.locked():
             return self._function(*args, **kwargs)
         with self._busy:
             result: R = self._call(args, kwargs, thread)
@@ -82,7 +84,7 @@ class Plan(Generic[P, R]):
 
     def __get__(self, instance: object, owner: type | None = None) -> Any:
         """Each instance gets a plan of its own, which goes when the instance does."""
-        if instance is None or not hasattr(self._function, "__get__"):
+        if instance is None or not inspect.isfunction(self._function):
             return self
         if not hasattr(instance, "__dict__") or isinstance(instance, type):
             return MethodType(self, instance)
@@ -93,8 +95,10 @@ class Plan(Generic[P, R]):
             plans[self] = Plan(self._function.__get__(instance, owner))
         return plans[self]
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        """A copy starts with no recordings."""
+    def __reduce__(self) -> str | tuple[Any, ...]:
+        """A plan of a function is copied by name, as a function is. Others start afresh."""
+        if inspect.isfunction(self._function):
+            return str(self._function.__qualname__)
         return Plan, (self._function,)
 
     def reset(self) -> None:
@@ -129,7 +133,7 @@ class Plan(Generic[P, R]):
     ) -> Any:
         self.recordings += 1
         varying = self._repertoire.varying_numbers(call.arguments)
-        if call.world.looks_at_types or not self._tracks_numbers:
+        if call.world.looks_at_types or call.shares_containers() or not self._tracks_numbers:
             varying = set()
         try:
             result, outcome = Recorder(call, varying, self._line).run(self._function, args, kwargs)

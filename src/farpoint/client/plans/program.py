@@ -11,7 +11,7 @@ from farpoint.client.plans.results import Results
 from farpoint.client.plans.trace import Event, Trace
 from farpoint.client.storage import Storage
 from farpoint.client.stream import Note
-from farpoint.wire import frames, limits
+from farpoint.wire import frames, limits, tensors
 from farpoint.wire import instructions as ins
 
 _WORK_MAX = 256
@@ -53,7 +53,7 @@ class Program:
             0,
             len(self.held),
             len(self.passed),
-            [layout for _, layout in self.uploads],
+            [tensors.packed(layout) for _, layout in self.uploads],
             [_renumbered(event.instruction, numbers) for event in events],
         )
         definitions = list({event.definition: None for event in events if event.definition})
@@ -78,7 +78,7 @@ class Program:
 
     def _replay_note(self, events: list[Event], input_count: int) -> Note:
         size_bytes = _NUMBER_BYTES * (len(self.held) + len(self.passed) + input_count + 8)
-        size_bytes += sum(layout.span_bytes + _NUMBER_BYTES for _, layout in self.uploads)
+        size_bytes += sum(layout.span_bytes + _NUMBER_BYTES for layout in self._register.uploads)
         if size_bytes > _COMMAND_BYTES_MAX:
             raise TooLarge(f"{size_bytes} bytes to upload at each call")
         for _, instruction, *_ in events:

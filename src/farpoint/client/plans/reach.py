@@ -110,7 +110,7 @@ class _Walk:
             self._enter_pointer(value)
         elif issubclass(kind, torch.Tensor | np.ndarray) or kind in ARRAYS:
             self._enter_local_data(value)
-        elif issubclass(kind, MAPPINGS | list | set | deque | tuple):
+        elif issubclass(kind, (*MAPPINGS, list, set, deque, tuple)):
             self._take_whole(value)
             if not source.is_runtime(kind.__module__):
                 self._enter_instance(value, kind)
@@ -235,6 +235,7 @@ class _Walk:
         """All but its settings and local counters, which `optimizers.Shadow` reads each time."""
         world, attributes = self._world, vars(optimizer)
         world.watch_whole(attributes)
+        self._tokens.append(tuple(attributes))
         apart = ("param_groups", "state", "defaults")
         self._pending += [value for name, value in attributes.items() if name not in apart]
         world.watch_whole(optimizer.state)

@@ -1,6 +1,5 @@
 """Runs a function op by op, and notes all that it did or why that cannot be done again."""
 
-import functools
 import hashlib
 import random
 import threading
@@ -10,13 +9,9 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.optim.optimizer import (
-    register_optimizer_step_post_hook,
-    register_optimizer_step_pre_hook,
-)
 
 from farpoint.client import issue
-from farpoint.client.plans import optimizers, pytorch
+from farpoint.client.plans import pytorch
 from farpoint.client.plans.arguments import NUMBERS, Arguments, substitute
 from farpoint.client.plans.call import Call
 from farpoint.client.plans.exact import frozen, is_local_tensor
@@ -24,22 +19,12 @@ from farpoint.client.plans.gradients import grad_of
 from farpoint.client.plans.numbers import track, untracked
 from farpoint.client.plans.observer import Observer
 from farpoint.client.plans.results import Describer, Node, Results
+from farpoint.client.plans.stepping import OptimizerStep, StepWatcher, watchers
 from farpoint.client.plans.tape import Tape, TapeWriter
 from farpoint.client.plans.trace import MovingStorage, Refusal, Trace
 from farpoint.client.plans.world import MISSING, are_same, location_of
 from farpoint.client.pointer import Pointer
 from farpoint.wire import frames
-from farpoint.wire import instructions as ins
-
-recorders: dict[int, "Recorder"] = {}
-"""By thread id."""
-
-
-@dataclass(frozen=True, slots=True)
-class OptimizerStep:
-    optimizer: int
-    cohorts: optimizers.Cohorts
-    calls: tuple[Hashable, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,12 +56,8 @@ class Recorder:
         world = call.world
         self._writer = TapeWriter(call.arguments.values + world.local_tensors)
         self._trace = Trace(call, self._writer, line)
-        counters = [each for one in world.optimizers for each in optimizers.local_state_of(one)]
-        self._observer = Observer(self._trace, self._writer, counters)
-        self._steps: list[OptimizerStep] = []
-        self._optimizer_numbers: list[Any] = []
-        self._shadow: optimizers.Shadow | None = None
-        self._settings = list(map(optimizers.settings_of, world.optimizers))
+        self._steps = StepWatcher(world.optimizers, self._trace)
+        self._observer = Observer(self._trace, self._writer, self._steps.is_off_limits)
         self._randomness = self._generator_states()
         self._pointers = call.pointers()
         self._versions = list(map(pytorch.version_of, self._pointers.values()))
@@ -94,7 +75,7 @@ class Recorder:
             self._mark_moving_pointers()
             locations = list(map(location_of, arguments.pointers))
             given = self._with_tracked_numbers(args, kwargs)
-            recorders[thread], issue.tracers[thread] = self, self._trace
+            watchers[thread], issue.tracers[thread] = self._steps, self._trace
             with self._observer:
                 result = function(*given[0], **given[1])
             if not are_same(list(map(location_of, arguments.pointers)), locations):
@@ -102,7 +83,7 @@ class Recorder:
             described = self._describe(result)
         finally:
             issue.tracers.pop(thread, None)
-            recorders.pop(thread, None)
+            watchers.pop(thread, None)
             self._writer.is_open = False
             result = substitute((result, args), _ordinary)[0]
             substitute(tuple(kwargs.values()), _ordinary)
@@ -113,37 +94,8 @@ class Recorder:
         self._check_unchanged(Arguments(args, kwargs))
         return result, self._trace.refusal or self._finish(described)
 
-    def before_step(self, optimizer: torch.optim.Optimizer) -> None:
-        known = self._call.world.optimizers
-        if not optimizers.is_stock(optimizer) or self._trace.refusal:
-            return
-        self._observer.is_stepping = True
-        number = next((index for index, each in enumerate(known) if each is optimizer), None)
-        if number is None:
-            return self._trace.refuse("it steps an optimizer of its own making. Make that outside")
-        if optimizers.settings_of(optimizer) != self._settings[number]:
-            return self._refuse_settings()
-        cohorts = optimizers.cohorts_of(optimizer)
-        shadow = optimizers.Shadow(optimizer, cohorts)
-        if outcome := shadow.run():
-            self._shadow = shadow
-            self._steps.append(OptimizerStep(number, cohorts, tuple(outcome[0])))
-            self._optimizer_numbers += outcome[1]
-
-    def after_step(self, optimizer: torch.optim.Optimizer) -> None:
-        if optimizers.is_stock(optimizer):
-            if not (self._shadow and self._shadow.agrees()):
-                name = type(optimizer).__name__
-                self._trace.refuse(f"the numbers of this {name} step cannot be worked out locally")
-            self._shadow = None
-            optimizers.bring_counters_home(optimizer)
-            self._observer.is_stepping = False
-
     def _refuse(self, cause: str) -> None:
         self._trace.refuse_function(cause)
-
-    def _refuse_settings(self) -> None:
-        self._refuse("it changes an optimizer's settings. Step the scheduler after the call")
 
     def _generator_states(self) -> list[Any]:
         states = [frozen(torch.get_rng_state()), random.getstate()]
@@ -222,8 +174,7 @@ class Recorder:
         world, gradients, arguments, ambient = self._call
         if self._generator_states() != self._randomness:
             self._refuse("it draws random numbers locally. Draw at the site, or pass them in")
-        if list(map(optimizers.settings_of, world.optimizers)) != self._settings:
-            self._refuse_settings()
+        self._steps.check_settings()
         if world.has_altered_tensors() or gradients.has_moved():
             self._refuse("it replaces a tensor's data or flags, or writes an array. Use copy_")
         if any(not each.is_leaf and self._trace.uses(each._location[0]) for each in world.pointers):
@@ -241,14 +192,11 @@ class Recorder:
     def _finish(self, results: Results | None) -> Recording | Refusal:
         assert results
         writer, call = self._writer, self._call
-        if any(isinstance(event.instruction, ins.Seed) for event in self._trace.events):
-            # `torch.manual_seed` also resets the local generator, which a replay would not.
-            writer.check(writer.compute(torch.get_rng_state))
         if not writer.tape.run(call.arguments.values + call.world.local_tensors):
             return Refusal(self._line, "it writes to a CPU tensor. Keep that tensor at a site")
-        sources = [writer.values[number] for number in writer.sources] + self._optimizer_numbers
+        sources = [writer.values[number] for number in writer.sources] + self._steps.numbers
         return Recording(
-            self._trace, writer.tape, list(writer.sources), self._steps, sources, results
+            self._trace, writer.tape, list(writer.sources), self._steps.taken, sources, results
         )
 
 
@@ -256,18 +204,3 @@ def _ordinary(value: Any) -> Any:
     if type(value) is Pointer and type(storage := value._location[0]) is MovingStorage:
         value._location = (storage.real, *value._location[1:])
     return untracked(value)
-
-
-@functools.cache
-def watch_optimizers() -> None:
-    """The hooks stay, since removing one could disturb another thread's step."""
-
-    def hook(method: Callable[[Recorder, torch.optim.Optimizer], None]) -> Callable[..., None]:
-        def on_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
-            if recorder := recorders.get(threading.get_ident()):
-                method(recorder, optimizer)
-
-        return on_step
-
-    register_optimizer_step_pre_hook(hook(Recorder.before_step))
-    register_optimizer_step_post_hook(hook(Recorder.after_step))

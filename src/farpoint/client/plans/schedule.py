@@ -66,7 +66,7 @@ def _accesses(event: Event) -> tuple[list[int], list[int]]:
             return [generator], [slot]
         case ins.LoadGenerator(operand=slot):
             return [slot], [generator]
-    return [], [generator]
+    raise AssertionError("a recording holds no other instruction")
 
 
 @functools.lru_cache(maxsize=4096)

@@ -18,7 +18,8 @@ from farpoint.wire import instructions as ins
 from farpoint.wire import limits, tensors
 from farpoint.wire.layout import Layout
 
-_WAITS: dict[type, str] = {
+_CAUSES: dict[type, str] = {
+    ins.Seed: "it seeds the generators. Do that before the call",
     ins.Fetch: "it reads a value from a site. Return the pointer, and read it after the call",
     ins.Measure: "a shape depends on values. Use a mask with torch.where, or a fixed shape",
 }
@@ -73,7 +74,7 @@ class Trace:
         self.offsets: dict[int, int] = {}
         """By the number of a value on the tape: the index of its `Input`."""
         self.uploads: dict[int, tuple[int, Layout]] = {}
-        """By slot: the number of the CPU tensor on the tape, and the layout that it travels in."""
+        """By slot: the number of the CPU tensor on the tape, and its layout there."""
         self.tickets: dict[int, int] = {}
         self.refusal: Refusal | None = None
         self.local_numbers: dict[tuple[int, Layout], int] = {}
@@ -105,11 +106,11 @@ class Trace:
             self.refuse(f"it has over {limits.PLAN_INSTRUCTIONS_MAX} operations. Plan a part of it")
         elif isinstance(instruction, ins.Call):
             self._add_call(place, instruction, note.definitions[0], storages)
-        elif isinstance(instruction, ins.PlanInstruction):
+        elif isinstance(instruction, ins.PlanInstruction) and type(instruction) not in _CAUSES:
             self.events.append(Event(self._site(place), self._renumbered(instruction, storages)))
         else:
             kind = type(instruction)
-            self.refuse(_WAITS.get(kind, f"it asks a site to {kind.__name__}. Do that outside"))
+            self.refuse(_CAUSES.get(kind, f"it asks a site to {kind.__name__}. Do that outside"))
 
     def uploaded(self, tensor: torch.Tensor, storage: Storage) -> None:
         if self.refusal or threading.get_ident() != self._thread:
@@ -120,7 +121,7 @@ class Trace:
         pieces = max(-(-storage.size_bytes // limits.UPLOAD_PIECE_BYTES), 1)
         if number is not None:
             del self.events[-pieces:]
-            self.uploads[self.slot_of(storage)] = number, tensors.packed(layout)
+            self.uploads[self.slot_of(storage)] = number, layout
         elif pieces > 1:
             self.refuse("it builds and uploads a large tensor. Upload that before the call")
 

@@ -50,7 +50,7 @@ class Variant:
             and len(self._new_gradients) == len(results.gradient_slots)
             and results.kept_slots.isdisjoint(results.gradient_slots)
         )
-        self._uploaded = {number: None for each in self._programs for number, _ in each.uploads}
+        self._uploaded = dict(trace.uploads.values())
 
     def is_lost(self) -> bool:
         return any(place.stream.failure for place in self._places)
@@ -147,7 +147,10 @@ class Variant:
         self, held: list[tuple[int, ...]], storage_of: Any, values: list[Any], inputs: list[Any]
     ) -> None:
         entries = []
-        data = {number: _bytes_of(values[number]) for number in self._uploaded}
+        data = {
+            number: bytes(tensors.value_bytes(values[number], layout))
+            for number, layout in self._uploaded.items()
+        }
         for program, ids in zip(self._programs, held, strict=True):
             courier, stream, _ = program.place
             passed = [storage_of(slot).id for slot in program.passed]
@@ -171,7 +174,3 @@ class Variant:
             for leaf, node in results.gradients:
                 world.leaves[leaf].grad = node.build(materials)
         return results.returned.build(materials)
-
-
-def _bytes_of(tensor: Any) -> bytes:
-    return bytes(tensors.value_bytes(tensor, tensors.layout_of(tensor)))

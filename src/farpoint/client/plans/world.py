@@ -19,7 +19,7 @@ from farpoint.client.pointer import Pointer
 from farpoint.client.storage import Storage
 
 MISSING = object()
-MAPPINGS = dict | MappingProxyType
+MAPPINGS = (dict, MappingProxyType)
 location_of = operator.attrgetter("_location")
 _requires_grad = operator.attrgetter("requires_grad")
 
