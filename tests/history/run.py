@@ -1,0 +1,263 @@
+"""A fault run on a local cluster: clients under load, a nemesis and samplers, then the checker."""
+
+import argparse
+import contextlib
+import itertools
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import farpoint as fp
+from farpoint.site.admin import query
+from tests.history import check, history, sampler
+from tests.history.programs import DATASET, scans_of
+
+ROOT = Path(__file__).parents[2]
+PAST_LEASE_S = 33.0
+WARM_UP_CALLS = 400
+PATIENCE_S = 120.0
+DRAIN_S = 35.0
+
+# Three lanes run side by side. Each takes its faults in this order once, so that a short run
+# has the chief kinds, and then shuffled. A fault is a method of `Nemesis` and its seconds.
+LANES = {
+    "links": [
+        ("cut_client", PAST_LEASE_S), ("cut_sites", 3), ("cut_client", 2), ("cut_site", 25),
+        ("cut_client", 25), ("cut_sites", 25), ("cut_sites", PAST_LEASE_S), ("cut_site", 5),
+        ("cut_site", PAST_LEASE_S),
+    ],
+    "sites": [
+        ("reset", 0), ("kill_executor", 0), ("pause", 3), ("kill_site", 1), ("reset", 0),
+        ("kill_executor", 0), ("reset", 0), ("pause", 1), ("kill_site", 0), ("reset", 0),
+        ("reset", 0), ("pause", 10), ("stop_site", 1), ("reset", 0), ("pause", PAST_LEASE_S),
+    ],
+    "clients": [("kill_client", 0), ("freeze", 4), ("freeze", PAST_LEASE_S), ("freeze", 20)],
+}  # fmt: skip
+GAP_S = {"links": 6.0, "sites": 4.0, "clients": 15.0}
+
+
+class Clients:
+    """The researchers' processes. One that is killed has a successor under a new name."""
+
+    def __init__(self, cluster, folder, seed, count):
+        self._cluster, self._folder, self._seed, self._count = cluster, folder, seed, count
+        self.profiles, self.living, self._processes = {}, {}, []
+
+    def start(self):
+        number = len(self.profiles)
+        name = f"r{number}"
+        for site in self._cluster.site_names:
+            self._cluster.grant(site, DATASET, name, release="aggregates")
+        self.profiles[name] = self._cluster.profile(name)
+        friends = [f"r{other}" for other in range(max(number - self._count, 0), number + 3)]
+        options = ["--seed", self._seed, "--threads", 1 + number % 3, "--friends", *friends]
+        self.living[name] = self._spawn([name], options)
+
+    def finish(self):
+        (self._folder / "stop").touch()
+        self._wait(self.living.values())
+
+    def read_back(self):
+        self._wait([self._spawn(self.profiles, ["--read-back"])])
+
+    def close(self):
+        for process in self._processes:
+            process.kill()
+            process.wait()
+
+    def _spawn(self, names, options):
+        entries = [f"{name}={self.profiles[name]}" for name in names]
+        command = [sys.executable, "-m", "tests.history.client", self._folder, *entries, *options]
+        with (self._folder / f"{next(iter(names))}.log").open("ab") as output:
+            process = subprocess.Popen(
+                list(map(str, command)), cwd=ROOT, stdout=output, stderr=output
+            )
+        self._processes.append(process)
+        return process
+
+    def _wait(self, processes):
+        """The checker reports a client that hangs. Its log then shows where."""
+        deadline = time.monotonic() + PATIENCE_S
+        for process in processes:
+            try:
+                process.wait(max(deadline - time.monotonic(), 0))
+            except subprocess.TimeoutExpired:
+                process.send_signal(signal.SIGUSR1)
+
+
+class Nemesis:
+    """One lane of faults."""
+
+    def __init__(self, cluster, clients, folder, seed, lane):
+        self._cluster, self._clients, self._lane = cluster, clients, lane
+        self._random = random.Random(f"{seed}/{lane}")
+        self._log = history.Log(folder, "faults")
+
+    def run(self, deadline):
+        faults = list(LANES[self._lane])
+        for turn in itertools.count():
+            for index, (kind, seconds) in enumerate(faults):
+                gap_s = GAP_S[self._lane] * self._random.uniform(0.3, 1.7)
+                time.sleep(1 if turn == 0 and index == 0 else gap_s)
+                if time.monotonic() > deadline:
+                    return
+                if time.monotonic() + seconds < deadline:
+                    getattr(self, kind)(seconds)
+            self._random.shuffle(faults)
+
+    def _inflict(self, kind, targets, do, seconds=0, undo=lambda: None, **details):
+        begin = time.time()
+        do()
+        margin_s = time.time() - begin
+        time.sleep(seconds)
+        undo()
+        self._log.write(
+            "fault", kind=kind, targets=targets, begin=begin, end=time.time(), margin_s=margin_s,
+            **details,
+        )  # fmt: skip
+
+    def _site(self):
+        return self._random.choice(self._cluster.site_names)
+
+    def _client(self):
+        return self._random.choice(list(self._clients.living))
+
+    def _cut(self, ends, seconds):
+        self._inflict("cut", ends, lambda: self._cluster.cut(*ends), seconds, self._cluster.heal)
+
+    def cut_client(self, seconds):
+        self._cut([self._client(), self._site()], seconds)
+
+    def cut_sites(self, seconds):
+        self._cut(self._random.sample(self._cluster.site_names, 2), seconds)
+
+    def cut_site(self, seconds):
+        self._cut([self._site()], seconds)
+
+    def reset(self, _):
+        for _ in range(self._random.randint(1, 5)):
+            site = self._site()
+            self._inflict("reset", [site], lambda site=site: self._cluster.reset(site))
+            time.sleep(self._random.uniform(0, 0.2))
+
+    def pause(self, seconds):
+        site, cluster = self._site(), self._cluster
+        self._inflict(
+            "pause", [site], lambda: cluster.pause(site), seconds, lambda: cluster.resume(site)
+        )
+
+    def kill_site(self, seconds):
+        site, cluster = self._site(), self._cluster
+        self._inflict(
+            "crash", [site], lambda: cluster.kill(site), seconds, lambda: cluster.restart(site)
+        )
+
+    def stop_site(self, seconds):
+        site, cluster = self._site(), self._cluster
+
+        def stop():
+            os.kill(cluster.pids(site)[0], signal.SIGTERM)
+            time.sleep(seconds)
+            cluster.kill(site)
+
+        self._inflict("crash", [site], stop, 0, lambda: cluster.restart(site))
+
+    def kill_executor(self, _):
+        site = self._site()
+        sessions = [each for each in query(self._cluster.config(site)).sessions if each.executor]
+        if sessions:
+            pid = self._random.choice(sessions).executor
+            victims = [each.researcher for each in sessions if each.executor == pid]
+
+            def kill():
+                # It may have retired since the site named it.
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+
+            self._inflict("kill_executor", [site], kill, victims=victims)
+
+    def kill_client(self, _):
+        name = self._client()
+        self._inflict("kill_client", [name], self._clients.living.pop(name).kill)
+        self._clients.start()
+
+    def freeze(self, seconds):
+        name = self._client()
+        send = self._clients.living[name].send_signal
+        self._inflict(
+            "freeze", [name], lambda: send(signal.SIGSTOP), seconds, lambda: send(signal.SIGCONT)
+        )
+
+
+def wait_until(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not condition() and time.monotonic() < deadline:
+        time.sleep(0.2)
+
+
+def run(folder, seed, seconds, clients=3, sites=3):
+    """Record `seconds` of faults under `folder`, and return the history."""
+    records = Path(folder).resolve() / "history"
+    records.mkdir(parents=True)
+    settings = {"rtt_ms": 20, "mbit_s": 400, "executors_max": 2}
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(fp.LocalCluster(sites, root=folder / "cluster", **settings))
+        pool = stack.enter_context(ThreadPoolExecutor(sites + len(LANES)))
+        stopped = threading.Event()
+        stack.callback(stopped.set)
+        for site in cluster.site_names:
+            cluster.add_dataset(site, DATASET, scans_of(site))
+            pool.submit(sampler.sample, cluster.config(site), records, stopped)
+        team = stack.enter_context(contextlib.closing(Clients(cluster, records, seed, clients)))
+        for _ in range(clients):
+            team.start()
+        wait_until(lambda: all(_is_warm(records, name) for name in team.living), PATIENCE_S)
+        deadline = time.monotonic() + seconds
+        lanes = [Nemesis(cluster, team, records, seed, lane) for lane in LANES]
+        for future in [pool.submit(lane.run, deadline) for lane in lanes]:
+            future.result()
+        team.finish()
+        wait_until(lambda: all(_is_empty(cluster, site) for site in cluster.site_names), DRAIN_S)
+        time.sleep(4 * sampler.PERIOD_S)
+        stopped.set()
+        team.read_back()
+    return history.load(records)
+
+
+def _is_warm(records, name):
+    path = records / f"{name}.jsonl"
+    return path.exists() and path.read_bytes().count(b"\n") > 2 * WARM_UP_CALLS
+
+
+def _is_empty(cluster, site):
+    report = query(cluster.config(site))
+    return not report.sessions and not report.parked_bytes
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new folder, for histories and logs")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="run side by side")
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--clients", type=int, default=4)
+    parser.add_argument("--sites", type=int, default=3)
+    options = parser.parse_args()
+
+    def record(seed):
+        folder = options.folder / f"seed-{seed}"
+        run(folder, seed, options.seconds, options.clients, options.sites)
+        return folder / "history"
+
+    with ThreadPoolExecutor(len(options.seeds)) as pool:
+        folders = list(pool.map(record, options.seeds))
+    return max([check.report(folder) for folder in folders])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
