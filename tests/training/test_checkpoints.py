@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import pytest
+import safetensors.torch
 import torch
 from torch import optim
 from torch.optim import lr_scheduler
@@ -47,8 +48,6 @@ def test_resuming_gives_the_same_bits(make_trainer, kept, mode):
 
 
 def test_a_new_process_resumes(cluster, wards, make_trainer, tmp_path):
-    import safetensors.torch
-
     make_trainer(scheduler=cosine, checkpoint=tmp_path / "run").fit(7)
     arguments = [cluster.profile(), wards, tmp_path / "run", tmp_path / "out"]
     root = Path(__file__).parents[2]

@@ -54,10 +54,11 @@ def played(trainer, **settings):
 def test_by_default_a_loss_raises_and_the_checkpoint_resumes(sites, tmp_path, where):
     name = tmp_path / "run" if where == "researcher" else "run"
     kept = {"checkpoint": name, "checkpoint_at": where, "checkpoint_every": 10}
-    with pytest.raises(LOSSES, match="site-01"), sites.connect() as session:
-        trainer_on(session, **kept).fit(60, once_at(11, lambda: sites.kill("site-01")))
-    sites.restart("site-01")
     with sites.connect() as session:
+        with pytest.raises(LOSSES, match="site-01"):
+            trainer_on(session, **kept).fit(60, once_at(11, lambda: sites.kill("site-01")))
+        sites.restart("site-01")
+        session.reopen("site-01")
         trainer = trainer_on(session, **kept)
         assert trainer.step in (10, 20)
         trainer.fit(30)

@@ -168,6 +168,25 @@ def test_a_step_that_was_cut_short_is_never_built_on(make_trainer):
             use()
 
 
+@modes
+@pytest.mark.parametrize(
+    ("wrong", "error"),
+    [
+        (lambda model, batch: model(batch["scans"])[0, 0], fp.ReleaseRefused),
+        (
+            lambda model, batch: model(batch["scans"])[:, batch["labels"] + 5].sum(),
+            fp.OperationFailed,
+        ),
+    ],
+)
+def test_a_failed_fit_leaves_the_session_usable(make_trainer, mode, wrong, error):
+    with pytest.raises(error):
+        make_trainer(Irregular(), loss=wrong, **mode).fit(30)
+    trainer = make_trainer(**mode)
+    trainer.fit(4)
+    assert_same(trainer, OneMachine(**mode).fit(4))
+
+
 def test_the_progress_bar_shows_steps_and_loss(make_trainer, capsys):
     trainer = make_trainer()
     trainer.fit(2, progress=False)

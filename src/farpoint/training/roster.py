@@ -50,11 +50,11 @@ class Roster:
         while self._calls:
             self._session.reopen(self._calls.popitem()[0])
 
-    def settle(self) -> None:
-        """Wait for the work that a loss cut short, and count its failures as seen."""
+    def settle(self, kinds: tuple[type[Exception], ...] = LOSSES) -> None:
+        """Wait for the work that a failure cut short, and count its failures as seen."""
         self.hang_up()
         while True:
-            with contextlib.suppress(*LOSSES):
+            with contextlib.suppress(*kinds):
                 return self._session.synchronize()
             # Raises if it is the session itself that has ended.
             self._session.mark()

@@ -128,6 +128,9 @@ class Trainer(Generic[M]):
             try:
                 while not self._try_to_reach(steps):
                     pass
+            except fp.FarpointError:
+                self._dismiss_failures()
+                raise
             finally:
                 self._roster.hang_up()
 
@@ -169,6 +172,13 @@ class Trainer(Generic[M]):
             if not self._outlives_sites or not self._leave_out_lost():
                 raise
             return False
+
+    def _dismiss_failures(self) -> None:
+        """One cause fails many operations. The session must not raise the rest at a later fit."""
+        losses = [loss for _, arrivals in self._unreported for loss in arrivals.values()]
+        for each in losses + [proof for _, proofs in self._unconfirmed for proof in proofs]:
+            each.exception()
+        self._roster.settle((fp.FarpointError,))
 
     def _take_step(self) -> None:
         federation = self._federation
