@@ -91,9 +91,13 @@ def measure_batches():
         lambda n: index(labels, [0, 0], sizes, [], [scans, batches[n]]),
         2000,
     )
+    again = [scans, batches[0]]
+    show("labels[rows], the same rows", lambda _: index(labels, [0, 0], sizes, [], again), 2000)
     tanh = rule_for(Call("tanh.default", {"self": scans[:32]}).prepare((layout_of(scans[:32]),))[0])
     show(
-        "a call on a new slice", lambda n: tanh.apply([field], [n * 2048], sizes[:1], [], ()), 2000
+        "a call on a slice of a dataset",
+        lambda n: tanh.apply([field], [n * 2048], sizes[:1], [], ()),
+        2000,
     )
 
 

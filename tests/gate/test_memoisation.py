@@ -19,7 +19,7 @@ SOURCE = Source("ward", MIN_RECORDS)
 
 
 def batch_label(tensor, entries):
-    rows = Rows(tuple(entries))
+    rows = Rows(entries if isinstance(entries, range) else tuple(entries))
     form = of_field(SOURCE, "x", len(tensor), tensor[0].nbytes).form
     return Label(interned(form.but(support=rows.support)), rows)
 
@@ -110,9 +110,11 @@ def test_random_blocks():
         if any(rule_for(step.kernel).reads_values for step in traced.block.steps):
             continue
         rule, tested = block_rule(traced), tested + 1
-        for population in (1000, 1000, 30, 4):
+        for population in (1000, 1000, 30, 4, None):
             labels = [OPEN] * len(traced.inputs)
-            entries = rng.choices(range(population), k=programs.ROWS)
+            entries = range(seed, seed + programs.ROWS)
+            if population:
+                entries = rng.choices(range(population), k=programs.ROWS)
             for index in positions_of(traced, [records]):
                 labels[index] = batch_label(records, entries)
             agreed(rule, traced, labels)

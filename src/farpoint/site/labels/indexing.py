@@ -1,5 +1,6 @@
 """Rules for indexing. Which records an index selects is read from its values, at every call."""
 
+import functools
 import math
 from collections import defaultdict
 from dataclasses import dataclass
@@ -14,6 +15,8 @@ from farpoint.site.labels.geometry import Factor
 from farpoint.site.labels.label import Kind
 from farpoint.site.labels.view import Shape, View, derived, sealed, selected
 
+BATCHES_CACHED_MAX = 64
+BATCH_ROWS_MAX = 4096
 _MASK_TYPES = frozenset({torch.bool, torch.uint8})
 
 
@@ -100,10 +103,22 @@ def _taken(source: rows.Rows, index: torch.Tensor, mask_axis: int, inner: int) -
     """An index out of range makes the kernel fail, so the label that it gets here is never used."""
     entries, positions = source.entries, _positions(index, mask_axis)
     count = len(entries)
-    if inner == 1 and entries == range(count) and positions and min(positions) >= 0:
-        # A batch from a whole dataset, which is on every training step's path.
-        return rows.Rows(tuple(positions), distinct=len(set(positions)) == len(positions))
     return rows.Rows(tuple([entries[position // inner % count] for position in positions]))
+
+
+def _batch(source: rows.Rows, index: torch.Tensor) -> rows.Rows:
+    """`_taken` for a short, flat index, which is on every training step's path."""
+    if type(source.entries) is not range:
+        return _taken(source, index, 0, 1)
+    return _batch_of(source.entries, tuple(index.tolist()))
+
+
+@functools.lru_cache(maxsize=BATCHES_CACHED_MAX)
+def _batch_of(records: range, positions: tuple[int, ...]) -> rows.Rows:
+    """Each field of a dataset is indexed by the same positions, and gets the same rows."""
+    if records.start or records.step != 1 or min(positions) < 0:
+        positions = tuple([records[position % len(records)] for position in positions])
+    return rows.Rows(positions, distinct=len(set(positions)) == len(positions))
 
 
 def _placed(
@@ -159,7 +174,12 @@ def index(call: Call) -> Results:
         name, length = plan.new_axes[along], plan.new_shape[along]
     rows.check_count(length)
     arguments = (base.rows, chooser.tensor, mask_axis, base.factor.inner)
-    value = call.trace.rows(base.form, _taken, *arguments)
+    is_flat = "indices" in call.arguments and chooser.shape == (length,)
+    is_batch = is_flat and chooser.dtype == "int64" and 0 < length <= BATCH_ROWS_MAX
+    if is_batch and base.factor.inner == 1:
+        value = call.trace.rows(base.form, _batch, *arguments[:2])
+    else:
+        value = call.trace.rows(base.form, _taken, *arguments)
     shape, axes = list(base.shape), list(plan.base_axes)
     shape[base.factor.axis], axes[base.factor.axis] = length, name
     taken = base.but(shape=tuple(shape), factor=Factor(base.factor.axis, 1, length))

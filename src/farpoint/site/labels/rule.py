@@ -19,6 +19,7 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import layout_of
 
 RULES_CACHED_MAX = 16_384
+SLICES_CACHED_MAX = 4096
 KEYS_MAX = 128
 """Combinations of forms that a rule or block remembers."""
 PROGRAMS_MAX = 24
@@ -44,6 +45,7 @@ class Rule:
         self._family = table.family_of(kernel.operation.packet)
         self._writes_several = len(kernel.written) > 1
         self._memo = _Memo()
+        self._sliced: frozenset[tuple[int, int]] = frozenset()
         self.reads_values = self._family in table.READS_VALUES
 
     def apply(
@@ -58,6 +60,11 @@ class Rule:
 
         Of the tensors it reads the values only if `reads_values`, and the addresses only if the
         kernel writes several operands, which may share a storage."""
+        if self._sliced:
+            labels, offsets, sizes = list(labels), list(offsets), list(sizes)
+            for at, span_bytes in self._sliced:
+                narrow = _narrowed(labels[at], offsets[at], span_bytes, sizes[at])
+                labels[at], offsets[at], sizes[at] = narrow
         key = (*map(_form, labels), *offsets, *sizes)
         if self._writes_several:
             key += _aliases(tensors)
@@ -67,8 +74,8 @@ class Rule:
                 return result
         if self._kernel.results is None:
             return self._apply_measured(labels, offsets, sizes, scalars, tensors)
-        if (narrow := self._narrowed(labels, offsets, sizes)) is not None:
-            return self.apply(*narrow, scalars, tensors)
+        if self._learns_of_slices(labels, offsets, sizes):
+            return self.apply(labels, offsets, sizes, scalars, tensors)
         step = self._step(labels, offsets, sizes, scalars, tensors)
         created = step.run(self._kernel.signature.results or ())
         outputs = [step.storages[index].value for index in self._kernel.written] + created
@@ -140,30 +147,41 @@ class Rule:
             return [_whole(view)] * (len(self._kernel.written) + 1)
         return [value.label() for value in step.run(layouts)]
 
-    def _narrowed(
+    def _learns_of_slices(
         self, labels: Sequence[Label], offsets: Sequence[int], sizes: Sequence[int]
-    ) -> tuple[list[Label], list[int], list[int]] | None:
-        """A slice of a dataset as a storage of its own, so that all batches share one key."""
-        narrow = None
-        for index, (label, layout) in enumerate(zip(labels, self._kernel.operands, strict=True)):
-            tiling, held = label.form.tiling, label.rows
-            if (
-                tiling is None
-                or label.form.peers
-                or held is None
-                or type(held.entries) is not range
-            ):
-                continue
-            period = tiling.period_bytes
-            first, offset = divmod(offsets[index], period)
-            count = -(-(offset + layout.span_bytes) // period)
-            whole = period * tiling.count == sizes[index] and first + count <= tiling.count
-            if first and count and whole and not self._kernel.written:
-                narrow = narrow or (list(labels), list(offsets), list(sizes))
-                form = _with_count(label.form, period, count)
-                narrow[0][index] = Label(form, rows.Rows(held.entries[first : first + count]))
-                narrow[1][index], narrow[2][index] = offset, count * period
-        return narrow
+    ) -> bool:
+        """Notes the operands that are slices of a dataset, and says whether any is new."""
+        found = {
+            (at, layout.span_bytes)
+            for at, layout in enumerate(self._kernel.operands)
+            if not self._kernel.written
+            and _narrowed(labels[at], offsets[at], layout.span_bytes, sizes[at])[2] != sizes[at]
+        }
+        is_new = not found <= self._sliced
+        self._sliced |= found
+        return is_new
+
+
+def _narrowed(
+    label: Label, offset: int, span_bytes: int, size_bytes: int
+) -> tuple[Label, int, int]:
+    """A slice of a dataset as a storage of its own, so that all batches share one key."""
+    held, tiling = label.rows, label.form.tiling
+    if tiling is None or held is None or type(held.entries) is not range or label.form.peers:
+        return label, offset, size_bytes
+    return _slice(label, offset, span_bytes, size_bytes)
+
+
+@functools.lru_cache(maxsize=SLICES_CACHED_MAX)
+def _slice(label: Label, offset: int, span_bytes: int, size_bytes: int) -> tuple[Label, int, int]:
+    assert label.rows and label.form.tiling
+    period, total = label.form.tiling.period_bytes, label.form.tiling.count
+    first, within = divmod(offset, period)
+    count = -(-(within + span_bytes) // period)
+    if period * total != size_bytes or not 0 < count < total or first + count > total:
+        return label, offset, size_bytes
+    held = rows.Rows(label.rows.entries[first : first + count])
+    return Label(_with_count(label.form, period, count), held), within, count * period
 
 
 @functools.lru_cache(maxsize=RULES_CACHED_MAX)
