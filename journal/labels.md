@@ -39,7 +39,7 @@ with a fetch at every step, gave:
 | Reading the index with `ctypes`, not `tolist` | 7.2 and 8.2% | unchanged code |
 
 The `ctypes` variant was within the noise and was dropped without a commit. The aim of 5% is missed
-for indexed batches on this very small step. Half of what is left is reading 32 index values twice.
+for indexed batches on this very small step. Half of what is left is reading and counting the index.
 
 ## Checking the rules
 

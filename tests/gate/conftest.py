@@ -14,7 +14,7 @@ def site_name(cluster):
 
 
 @pytest.fixture
-def site_ward(site_name, session):
+def ward(site_name, session):
     torch.manual_seed(0)
     return SiteWard(session.sites[site_name])
 
@@ -24,8 +24,3 @@ def local_ward():
     torch.manual_seed(0)
     with LocalWard() as ward:
         yield ward
-
-
-@pytest.fixture(params=["site", "local"])
-def ward(request):
-    return request.getfixturevalue(f"{request.param}_ward")

@@ -219,7 +219,8 @@ def assorted_losses(ward):
         scores, y = model(ward.data["x"][rows]), ward.data["y"][rows]
         hot = torch.zeros_like(scores).scatter_(1, y[:, None], 1)
         return (
-            F.cross_entropy(scores, y, weight, label_smoothing=0.1)
+            F.cross_entropy(scores, y, weight)
+            + F.cross_entropy(scores, y, label_smoothing=0.1)
             + F.binary_cross_entropy_with_logits(scores, hot, pos_weight=weight)
             + F.binary_cross_entropy(scores.sigmoid(), hot)
             + F.mse_loss(scores, hot)

@@ -8,21 +8,21 @@ from tests.gate.wards import fields
 SCANS = fields()["x"]
 
 
-def test_a_difference_of_sums_gives_a_scan(site_ward):
-    x = site_ward.data["x"]
+def test_a_difference_of_sums_gives_a_scan(ward):
+    x = ward.data["x"]
     scan = x[:21].sum(0).cpu() - x[1:21].sum(0).cpu()
     torch.testing.assert_close(scan, SCANS[0])
 
 
-def test_a_mask_computed_from_the_data_gives_a_scan(site_ward):
-    x = site_ward.data["x"]
+def test_a_mask_computed_from_the_data_gives_a_scan(ward):
+    x = ward.data["x"]
     top = x[:, :1] == x[:, 0].max()
     scan = (x * top).sum(0).cpu()
     assert torch.equal(scan, SCANS[SCANS[:, 0].argmax()])
 
 
-def test_a_step_size_of_zero_gives_a_scan(site_ward):
-    x, model = site_ward.data["x"], site_ward.put(nn.Linear(16, 1, bias=False))
+def test_a_step_size_of_zero_gives_a_scan(ward):
+    x, model = ward.data["x"], ward.put(nn.Linear(16, 1, bias=False))
     before = model.weight.detach().cpu()
     for row in range(10):
         model.zero_grad()

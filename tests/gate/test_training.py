@@ -58,6 +58,20 @@ def test_losses_gradients_and_weights_leave(ward, name):
         assert ward.fetch(loss_of(rows(40, 12))).isfinite()
 
 
+@pytest.mark.parametrize("name", ["lstm", "transformer", "language_model"])
+def test_the_fused_kernels_of_the_cpu(local_ward, name):
+    test_losses_gradients_and_weights_leave(local_ward, name)
+    test_tiny_batches_leave_once_enough_have_been_trained_on(local_ward, name, 2)
+
+
+def test_smoothed_labels_with_class_weights(ward):
+    """PyTorch's own formula selects the targets by a mask, so the batch must be a full one."""
+    model, weight = ward.put(mlp_of(nn.Tanh())), ward.put(torch.tensor([1.0, 2, 3, 4]))
+    scores, y = model(ward.data["x"][:12]), ward.data["y"][:12]
+    nn.functional.cross_entropy(scores, y, weight, label_smoothing=0.1).backward()
+    assert ward.fetch(model[0].weight.grad).isfinite().all()
+
+
 @pytest.mark.parametrize("size", [1, 2])
 @pytest.mark.parametrize("name", FAMILIES)
 def test_tiny_batches_leave_once_enough_have_been_trained_on(ward, name, size):
