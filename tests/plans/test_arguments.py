@@ -1,5 +1,6 @@
 """Numbers, CPU tensors and views as arguments."""
 
+import copy
 import json
 import math
 
@@ -179,10 +180,14 @@ def test_views_that_move_independently_over_one_storage(device):
     assert compare(program).replays == 8
 
 
-def test_an_absolute_position_in_a_moving_view(device):
+@pytest.mark.parametrize(
+    "function",
+    [lambda part: part.as_strided((2,), (1,), 5) + part.storage_offset(), copy.deepcopy],
+)
+def test_an_absolute_position_in_a_moving_view(device, function):
     def program(plan):
         x = torch.randn(64).to(device)
-        step = plan(lambda part: part.as_strided((2,), (1,), 5) + part.storage_offset())
+        step = plan(lambda part: function(part))
         return [step(x[n : n + 4]) for n in (0, 0, 0, 1, 2, 3)]
 
     assert compare(program).replays == 1
@@ -224,6 +229,7 @@ def test_cpu_tensors_are_uploaded_at_each_replay(device, function):
         lambda x, rows: x[rows[rows > 7]],
         lambda x, rows: x[torch.tensor([rows[0], rows[1]], device=x.device)],
         lambda x, rows: x[rows.add_(1)],
+        lambda x, rows: x[torch.LongTensor(rows) + 1],
         lambda x, rows: x.tensor_split(rows.sort().values)[1] * 2,
     ],
 )

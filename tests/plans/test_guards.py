@@ -5,6 +5,7 @@ import queue
 import random
 import sys
 import threading
+import time
 import types
 import warnings
 from collections import deque
@@ -131,6 +132,10 @@ def unreplayable(device):
             pool.submit(x.add_, 1).result()
         return x + 0
 
+    def read_in_a_thread():
+        with ThreadPoolExecutor(1) as pool:
+            return x.add_(1) * pool.submit(lambda: x.sum().item() > 500).result()
+
     functions = {
         "reads a value": lambda: x.add_(1) * (x.sum().item() > 500),
         "shape depends on values": lambda: x[x.add_(0.1) > 2],
@@ -146,6 +151,7 @@ def unreplayable(device):
         "takes from a deque": lambda: mailbox.put(1),
         "writes to a CPU tensor": lambda: x * (total.add_(1) > 20),
         "another thread": in_a_thread,
+        "thread uses": read_in_a_thread,
         "replaces a tensor's data": lambda: setattr(x, "data", x + 1),
     }
     return functions, lambda: (x, calls, log, list(recent), mailbox.qsize(), total)
@@ -183,7 +189,7 @@ def test_the_warning_comes_once_and_names_the_line(device):
 
 def test_a_value_from_beyond_the_guards_is_caught_by_the_second_recording(device):
     x = torch.ones(3, device=device)
-    step = fp.plan(lambda: x * __import__("time").perf_counter())
+    step = fp.plan(lambda: x * time.perf_counter())
     with pytest.warns(PlanWarning, match="no two calls ran alike"):
         assert len({step()[0].item() for _ in range(14)}) > 1
     assert step.replays == 0
@@ -239,6 +245,24 @@ def test_an_exception_in_the_function_leaves_the_plan_usable(device):
         with pytest.raises(KeyError):
             step(True)
     assert (x.tolist(), step.replays) == ([8, 8, 8], 2)
+
+
+def test_another_thread_may_read_the_same_data(device):
+    scans, is_done = torch.ones(3, device=device), threading.Event()
+
+    def read():
+        while not is_done.wait(0.001):
+            scans.sum()
+
+    step = fp.plan(lambda: (time.sleep(0.02), scans * 2))
+    reader = threading.Thread(target=read)
+    reader.start()
+    try:
+        assert [step()[1].sum().item() for _ in range(4)] == [6] * 4
+    finally:
+        is_done.set()
+        reader.join()
+    assert step.replays == 2
 
 
 def test_threads_share_a_plan(device):

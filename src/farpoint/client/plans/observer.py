@@ -43,6 +43,7 @@ class Observer(TorchFunctionMode):
         self._writer = writer
         self._is_off_limits = is_off_limits
         self._numbers: dict[int, int] = {}
+        self._by_memory: dict[int, list[int]] = {}
         for number, value in enumerate(list(writer.values)):
             if is_local_tensor(value):
                 self._learn(number)
@@ -56,7 +57,7 @@ class Observer(TorchFunctionMode):
     ) -> Any:
         kwargs = kwargs or {}
         leaves = _leaves([*args, *kwargs.values()])
-        if any(map(self._is_followed, leaves)):
+        if sum(map(self._is_followed, leaves)):
             return self._follow(func, args, kwargs, leaves)
         if _name_of(func) in _POSITIONAL:
             self._pin_offsets(leaves)
@@ -71,7 +72,13 @@ class Observer(TorchFunctionMode):
             return False
         if self._is_off_limits(leaf):
             self._trace.refuse("it uses an optimizer's step count. Pass the step as a number")
-        return id(leaf) in self._numbers or is_tracked(leaf)
+        if id(leaf) in self._numbers:
+            return True
+        if is_local_tensor(leaf):
+            # A view made where no mode sees it, as by `torch.Tensor(rows)`.
+            for number in self._by_memory.get(leaf.untyped_storage().data_ptr(), ()):
+                self._writer.check(number)
+        return is_tracked(leaf)
 
     def _follow(self, func: Any, args: tuple[Any, ...], kwargs: Any, leaves: list[Any]) -> Any:
         trace, name = self._trace, _name_of(func)
@@ -177,6 +184,7 @@ class Observer(TorchFunctionMode):
         """Follow a CPU tensor. An upload is known by its memory, which two of them may share."""
         writer, tensor = self._writer, self._writer.values[number]
         self._numbers.setdefault(id(tensor), number)
+        self._by_memory.setdefault(tensor.untyped_storage().data_ptr(), []).append(number)
         address = tensor.data_ptr(), tensors.layout_of(tensor)
         earlier = self._trace.local_numbers.setdefault(address, number)
         if earlier != number:

@@ -74,12 +74,11 @@ class Plan(Generic[P, R]):
         watch_optimizers()
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
-        thread = threading.get_ident()
-        # Inside another plan's recording, its operations become part of that plan.
-        if thread in issue.tracers or pytorch.is_intercepted() or self._busy.locked():
+        # A recording must see every operation: this call may be part of it, on any thread.
+        if issue.tracers or pytorch.is_intercepted() or self._busy.locked():
             return self._function(*args, **kwargs)
         with self._busy:
-            result: R = self._call(args, kwargs, thread)
+            result: R = self._call(args, kwargs)
         return result
 
     def __get__(self, instance: object, owner: type | None = None) -> Any:
@@ -107,10 +106,10 @@ class Plan(Generic[P, R]):
             self._repertoire, self._patience = Repertoire(), {}
             self._scopes.clear()
 
-    def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any], thread: int) -> Any:
+    def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         arguments = Arguments(args, kwargs)
         is_lasting = not any(map(holds_a_batch, arguments.roots))
-        key = (thread, *map(id, arguments.roots)) if is_lasting else None
+        key = (threading.get_ident(), *map(id, arguments.roots)) if is_lasting else None
         patience = self._patience.get(key)
         is_paused = patience is not None and patience.calls_to_skip > 0
         if self._repertoire or not is_paused:

@@ -194,6 +194,8 @@ class Recorder:
         writer, call = self._writer, self._call
         if not writer.tape.run(call.arguments.values + call.world.local_tensors):
             return Refusal(self._line, "it writes to a CPU tensor. Keep that tensor at a site")
+        # An offset counts as movable only once recordings with different ones have agreed.
+        writer.sources.update(dict.fromkeys(self._trace.offsets))
         sources = [writer.values[number] for number in writer.sources] + self._steps.numbers
         return Recording(
             self._trace, writer.tape, list(writer.sources), self._steps.taken, sources, results

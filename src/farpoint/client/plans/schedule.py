@@ -5,15 +5,10 @@ all its sends of rounds up to n before it reads an arrival of round n, so the si
 deadlock, and no send waits behind an arrival that it does not need. All else keeps its order.
 """
 
-import functools
 from collections import defaultdict
 
-from farpoint.client.plans.trace import Event
-from farpoint.wire import frames, operations
+from farpoint.client.plans.trace import Event, effects_of
 from farpoint.wire import instructions as ins
-from farpoint.wire.signature import Signature
-
-_decode_signature: frames.Decoder[Signature] = frames.Decoder(Signature)
 
 
 def by_site(events: list[Event], site_count: int) -> list[list[Event]]:
@@ -56,7 +51,7 @@ def _accesses(event: Event) -> tuple[list[int], list[int]]:
     match event.instruction:
         case ins.Call(operands=operands, results=results):
             assert event.definition
-            written, is_random = _effects(event.definition.signature)
+            written, is_random = effects_of(event.definition)
             return operands, [*results, *(operands[i] for i in written), *[generator] * is_random]
         case ins.Send(operand=slot):
             return [slot], []
@@ -67,13 +62,6 @@ def _accesses(event: Event) -> tuple[list[int], list[int]]:
         case ins.LoadGenerator(operand=slot):
             return [slot], [generator]
     raise AssertionError("a recording holds no other instruction")
-
-
-@functools.lru_cache(maxsize=4096)
-def _effects(encoded: bytes) -> tuple[tuple[int, ...], bool]:
-    signature = _decode_signature(encoded)
-    operation = operations.lookup(signature.operation)
-    return operation.written(signature.arguments), operation.random
 
 
 class _Order:

@@ -1,5 +1,6 @@
 """The instructions that one run of a function issued, with slot numbers in place of ids."""
 
+import functools
 import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -14,10 +15,12 @@ from farpoint.client.plans.tape import TapeWriter
 from farpoint.client.plans.world import StorageKey, storage_key
 from farpoint.client.storage import Place, Storage
 from farpoint.client.stream import Definition, Note
+from farpoint.wire import frames, limits, operations, tensors
 from farpoint.wire import instructions as ins
-from farpoint.wire import limits, tensors
 from farpoint.wire.layout import Layout
+from farpoint.wire.signature import Signature
 
+_decode_signature: frames.Decoder[Signature] = frames.Decoder(Signature)
 _CAUSES: dict[type, str] = {
     ins.Seed: "it seeds the generators. Do that before the call",
     ins.Fetch: "it reads a value from a site. Return the pointer, and read it after the call",
@@ -49,6 +52,14 @@ class Slot(NamedTuple):
     origin: Origin | None
     """None if the function created it."""
     size_bytes: int
+
+
+@functools.lru_cache(maxsize=4096)
+def effects_of(definition: Definition) -> tuple[tuple[int, ...], bool]:
+    """The operands that a call writes, and whether it may draw random numbers."""
+    signature = _decode_signature(definition.signature)
+    operation = operations.lookup(signature.operation)
+    return operation.written(signature.arguments), operation.random
 
 
 class MovingStorage(Storage):
@@ -84,6 +95,8 @@ class Trace:
         self._line = line
         self._writer = writer
         self._thread = threading.get_ident()
+        self._derived: set[StorageKey] = set()
+        """What other threads have computed from the function's tensors."""
         self._sites: dict[object, int] = {}
         self._slot_numbers: dict[StorageKey, int] = {}
 
@@ -100,8 +113,7 @@ class Trace:
         if self.refusal:
             return
         if threading.get_ident() != self._thread:
-            if any(self._is_ours(storage_key(storage)) for storage in storages):
-                self.refuse_function("another thread uses its tensors. Plan each thread's part")
+            self._check_other_thread(instruction, note, list(map(storage_key, storages)))
         elif len(self.events) >= limits.PLAN_INSTRUCTIONS_MAX:
             self.refuse(f"it has over {limits.PLAN_INSTRUCTIONS_MAX} operations. Plan a part of it")
         elif isinstance(instruction, ins.Call):
@@ -150,8 +162,23 @@ class Trace:
             return storage.number
         return None
 
-    def _is_ours(self, key: StorageKey) -> bool:
-        return key in self._slot_numbers or self._call.origin_of(key) is not None
+    def _check_other_thread(
+        self, instruction: ins.Instruction, note: Note, keys: list[StorageKey]
+    ) -> None:
+        """It may be working for the function. Reading is harmless until a value comes back."""
+        is_ours = [
+            key in self._slot_numbers or self._call.origin_of(key) is not None for key in keys
+        ]
+        if not any(is_ours) and self._derived.isdisjoint(keys):
+            return
+        if isinstance(instruction, ins.Call):
+            written = effects_of(note.definitions[0])[0]
+            self._derived.update(
+                [keys[index] for index in written], keys[len(instruction.operands) :]
+            )
+            if not any(is_ours[index] for index in written):
+                return
+        self.refuse_function("another thread uses its tensors. Plan each thread's part")
 
     def _site(self, place: Place) -> int:
         site = self._sites.setdefault(place.stream, len(self.places))
