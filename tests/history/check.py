@@ -1,6 +1,7 @@
 """Checks a recorded history against each promise. It never imports Farpoint."""
 
 import bisect
+import itertools
 import math
 import sys
 from collections import Counter, defaultdict
@@ -20,7 +21,7 @@ LOSSES = ("ObjectLost", "LeaseExpired", "SiteUnreachable", "SilentForLease")
 READS = ("fetch", "collect", "save", "share")
 ANSWERED = ("fetch", "save", "share", "adopt", "probe", "load", "delete", "ballast")
 """The steps that cannot succeed without an answer from their one site."""
-SHOWN_MAX = 25
+SHOWN_MAX = 5
 
 
 class Violation(NamedTuple):
@@ -286,16 +287,18 @@ def report(folder):
     history = load(folder)
     checker = Checker(history)
     violations = checker.violations()
-    print(f"{folder}: {len(history.calls)} calls, {len(history.samples)} samples")
+    lines = [f"{folder}: {len(history.calls)} calls, {len(history.samples)} samples"]
     for title, counts in (
         ("calls", Counter(call.op for call in history.calls)),
         ("faults", Counter(fault.kind for fault in history.faults)),
         ("judged", checker.judged),
         ("violations", Counter(violation.rule for violation in violations)),
     ):
-        print(f"  {title}:", ", ".join(f"{n} {name}" for name, n in counts.most_common()) or "none")
-    for violation in violations[:SHOWN_MAX]:
-        print(f"  {violation.rule}: {violation.text}")
+        listed = ", ".join(f"{count} {name}" for name, count in counts.most_common())
+        lines.append(f"  {title}: {listed or 'none'}")
+    for rule, found in itertools.groupby(violations, lambda violation: violation.rule):
+        lines += [f"  {rule}: {each.text}" for each in itertools.islice(found, SHOWN_MAX)]
+    print("\n".join(lines), flush=True)
     return int(bool(violations))
 
 

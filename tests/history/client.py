@@ -35,7 +35,7 @@ MIXES = {
         "upload": 10, "compute": 16, "view": 8, "write": 16, "move": 10, "average": 3,
         "fetch": 10, "ask": 4, "drop": 3, "fail": 0.6, "draw": 5, "replay": 6, "train": 2,
         "steal": 1, "save": 1.5, "load": 1.5, "share": 1, "adopt": 2, "synchronize": 0.5,
-        "reopen": 0.02,
+        "reopen": 0.02, "burst": 0.3, "haul": 0.7,
     },
     "saves": {"upload": 3, "write": 3, "save": 10, "load": 5},
 }  # fmt: skip
@@ -224,11 +224,28 @@ class Program:
             kind = self.random.choice(list(WRITES))
             self.call("write", [square.site], reads=[b], writes=[a], kind=kind)
 
-    def move(self):
-        if a := self.pick():
+    def burst(self):
+        """A backlog for a fault to interrupt."""
+        for _ in range(60):
+            self.random.choice([self.write, self.write, self.move])()
+            while len(self.squares) > SQUARES_MAX:
+                self.drop()
+
+    def haul(self):
+        """A value that takes many frames, up, across and down again."""
+        if uploaded := self.upload(size=512):
+            moved = self.move(uploaded)
+            self.forget([uploaded])
+            if moved:
+                self.fetch(moved)
+                self.forget([moved])
+
+    def move(self, a=None):
+        if a := a or self.pick():
             square = self.squares[a]
             target = self.random.choice([site for site in self.sites if site != square.site])
-            self.make("move", [square.site, target], square.size, reads=[a])
+            return self.make("move", [square.site, target], square.size, reads=[a])
+        return None
 
     def average(self):
         sites = self.some_sites(self.random.randint(2, len(self.sites)))

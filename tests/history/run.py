@@ -10,7 +10,7 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import farpoint as fp
@@ -24,22 +24,42 @@ WARM_UP_CALLS = 400
 PATIENCE_S = 120.0
 DRAIN_S = 35.0
 
-# Three lanes run side by side. Each takes its faults in this order once, so that a short run
-# has the chief kinds, and then shuffled. A fault is a method of `Nemesis` and its seconds.
-LANES = {
-    "links": [
-        ("cut_client", PAST_LEASE_S), ("cut_sites", 3), ("cut_client", 2), ("cut_site", 25),
-        ("cut_client", 25), ("cut_sites", 25), ("cut_sites", PAST_LEASE_S), ("cut_site", 5),
-        ("cut_site", PAST_LEASE_S),
-    ],
-    "sites": [
-        ("reset", 0), ("kill_executor", 0), ("pause", 3), ("kill_site", 1), ("reset", 0),
-        ("kill_executor", 0), ("reset", 0), ("pause", 1), ("kill_site", 0), ("reset", 0),
-        ("reset", 0), ("pause", 10), ("stop_site", 1), ("reset", 0), ("pause", PAST_LEASE_S),
-    ],
-    "clients": [("kill_client", 0), ("freeze", 4), ("freeze", PAST_LEASE_S), ("freeze", 20)],
+# Lanes run side by side. Each takes its faults in this order once, so that a short run has the
+# chief kinds, and then shuffled. A lane is its mean gap and its faults, with their seconds.
+SCHEDULES = {
+    "leases": {
+        "links": (6.0, [
+            ("cut_client", PAST_LEASE_S), ("cut_sites", 3), ("cut_client", 2), ("cut_site", 25),
+            ("cut_client", 25), ("cut_sites", 25), ("cut_sites", PAST_LEASE_S), ("cut_site", 5),
+            ("cut_site", PAST_LEASE_S),
+        ]),
+        "sites": (4.0, [
+            ("reset", 0), ("kill_executor", 0), ("pause", 3), ("kill_site", 1), ("reset", 0),
+            ("kill_executor", 0), ("reset", 0), ("pause", 1), ("kill_site", 0), ("reset", 0),
+            ("reset", 0), ("pause", 10), ("stop_site", 1), ("reset", 0), ("pause", PAST_LEASE_S),
+        ]),
+        "clients": (15.0, [
+            ("kill_client", 0), ("freeze", 4), ("freeze", PAST_LEASE_S), ("freeze", 20),
+        ]),
+    },
+    "storm": {
+        "links": (2.0, [("cut_client", 0.3), ("cut_sites", 1), ("cut_site", 0.2), ("cut_client", 3)]),
+        "resets": (0.7, [("reset", 0)]),
+        "sites": (2.0, [
+            ("kill_executor", 0), ("pause", 0.5), ("kill_site", 0), ("kill_executor", 0),
+            ("stop_site", 0.2), ("kill_executor", 0),
+        ]),
+        "clients": (8.0, [("freeze", 1), ("freeze", 0.3), ("freeze", 3), ("kill_client", 0)]),
+    },
+    # Only faults that must cost nothing, so that every loss is a violation.
+    "harmless": {
+        "silences": (5.0, [
+            ("cut_client", 25), ("pause", 5), ("cut_sites", 25), ("freeze", 20), ("cut_site", 25),
+            ("pause", 20),
+        ]),
+        "resets": (1.0, [("reset", 0)]),
+    },
 }  # fmt: skip
-GAP_S = {"links": 6.0, "sites": 4.0, "clients": 15.0}
 
 
 class Clients:
@@ -95,15 +115,15 @@ class Nemesis:
     """One lane of faults."""
 
     def __init__(self, cluster, clients, folder, seed, lane):
-        self._cluster, self._clients, self._lane = cluster, clients, lane
+        self._cluster, self._clients = cluster, clients
         self._random = random.Random(f"{seed}/{lane}")
         self._log = history.Log(folder, "faults")
 
-    def run(self, deadline):
-        faults = list(LANES[self._lane])
+    def run(self, mean_gap_s, faults, deadline):
+        faults = list(faults)
         for turn in itertools.count():
             for index, (kind, seconds) in enumerate(faults):
-                gap_s = GAP_S[self._lane] * self._random.uniform(0.3, 1.7)
+                gap_s = mean_gap_s * self._random.uniform(0.7, 1.3)
                 time.sleep(1 if turn == 0 and index == 0 else gap_s)
                 if time.monotonic() > deadline:
                     return
@@ -201,14 +221,14 @@ def wait_until(condition, seconds):
         time.sleep(0.2)
 
 
-def run(folder, seed, seconds, clients=3, sites=3):
+def run(folder, seed, seconds, schedule="leases", clients=3, sites=3):
     """Record `seconds` of faults under `folder`, and return the history."""
     records = Path(folder).resolve() / "history"
     records.mkdir(parents=True)
     settings = {"rtt_ms": 20, "mbit_s": 400, "executors_max": 2}
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(fp.LocalCluster(sites, root=folder / "cluster", **settings))
-        pool = stack.enter_context(ThreadPoolExecutor(sites + len(LANES)))
+        pool = stack.enter_context(ThreadPoolExecutor(sites + len(SCHEDULES[schedule])))
         stopped = threading.Event()
         stack.callback(stopped.set)
         for site in cluster.site_names:
@@ -219,9 +239,12 @@ def run(folder, seed, seconds, clients=3, sites=3):
             team.start()
         wait_until(lambda: all(_is_warm(records, name) for name in team.living), PATIENCE_S)
         deadline = time.monotonic() + seconds
-        lanes = [Nemesis(cluster, team, records, seed, lane) for lane in LANES]
-        for future in [pool.submit(lane.run, deadline) for lane in lanes]:
-            future.result()
+        lanes = [
+            pool.submit(Nemesis(cluster, team, records, seed, name).run, *lane, deadline)
+            for name, lane in SCHEDULES[schedule].items()
+        ]
+        for lane in lanes:
+            lane.result()
         team.finish()
         wait_until(lambda: all(_is_empty(cluster, site) for site in cluster.site_names), DRAIN_S)
         time.sleep(4 * sampler.PERIOD_S)
@@ -243,20 +266,20 @@ def _is_empty(cluster, site):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="a new folder, for histories and logs")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="run side by side")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--schedules", nargs="+", choices=SCHEDULES, default=list(SCHEDULES))
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--sites", type=int, default=3)
     options = parser.parse_args()
+    with ProcessPoolExecutor(len(options.schedules)) as pool:
+        return max(pool.map(_run_and_check, options.schedules, itertools.repeat(options)))
 
-    def record(seed):
-        folder = options.folder / f"seed-{seed}"
-        run(folder, seed, options.seconds, options.clients, options.sites)
-        return folder / "history"
 
-    with ThreadPoolExecutor(len(options.seeds)) as pool:
-        folders = list(pool.map(record, options.seeds))
-    return max([check.report(folder) for folder in folders])
+def _run_and_check(schedule, options):
+    folder = options.folder / f"{schedule}-{options.seed}"
+    run(folder, options.seed, options.seconds, schedule, options.clients, options.sites)
+    return check.report(folder / "history")
 
 
 if __name__ == "__main__":

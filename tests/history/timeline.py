@@ -1,5 +1,6 @@
 """What the faults excuse and what they make certain. The limits are the promises' own."""
 
+import bisect
 import itertools
 import math
 from collections import defaultdict
@@ -18,12 +19,15 @@ class Timeline:
     def __init__(self, history):
         self.faults = history.faults
         self._openings = defaultdict(list)
+        self._served = defaultdict(list)
         self._silences = {}
         sites = {site for call in history.calls for site in call.sites}
         for call in history.calls:
             if call.op in ("connect", "reopen"):
                 for site in call.sites or sites:
                     self._openings[call.researcher, site].append(call)
+            elif call.op == "probe" and call.ok:
+                self._served[call.researcher, call.sites[0]].append(call.begin)
 
     def silences(self, a, b):
         """The spans in which two parties may not have heard each other."""
@@ -47,8 +51,11 @@ class Timeline:
             return True
         earlier = [call for call in self._openings[researcher, site] if call.begin < since]
         opened = earlier[-1].begin
+        # A session that was served after a crash was not in it.
+        served = self._served[researcher, site]
+        alive = max([opened, *served[: bisect.bisect(served, now)][-1:]])
         for fault in self.faults:
-            if fault.targets == [site] and fault.begin < now and opened < fault.end:
+            if fault.targets == [site] and fault.begin < now and alive < fault.end:
                 hit = researcher in fault.victims or fault.begin - opened < OPENING_S
                 if fault.kind == "crash" or (fault.kind == "kill_executor" and hit):
                     return True
