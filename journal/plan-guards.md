@@ -1,0 +1,73 @@
+# Guards: when a call may be replayed
+
+Times are the least of 2,000 runs on a shared 32-core Xeon virtual machine, for the reference step at 4 sites:
+84 modules, 160 parameters and 160 gradients. Medians were up to three times that under load.
+
+## The problem
+
+A replay must equal running the function, and Python can change anything between two calls. Yet 300 clients
+share their cores with the sites, and one site's share of a step costs only 0.36 ms, so the whole check has to
+cost about a tenth of a millisecond.
+
+## Record by running, refuse by running
+
+A recording really executes the function, op by op. So every doubt has one safe answer: keep running it. A value
+read, a local draw, a counter or a thread is a slower plan and a warning, never an error or a frozen value.
+Two recordings must also agree before the first replay. That is the only defence against state that no guard
+sees, such as a clock, and costs one more recording: from `connect`, the first replay completed after 1.55 s
+at 80 ms. The first call, which has no gradients yet, counts as one of the two, because recordings are compared
+by what they did and not by the gradients that they found.
+
+## Two levels
+
+A snapshot of the reachable state takes 2.6 ms. It gives a fingerprint of the structure, in which pointers are
+positions and layouts, and a list of probes that tell whether any object was replaced. Variants are keyed by the
+fingerprint. So `p.data = mean`, a reloaded optimizer or a second model of the same shape costs a snapshot
+(2.6 ms), not a recording (63 ms).
+
+Of globals and of the user's own objects, only what reachable code names is taken. `co_names` would not do for
+globals: it mixes in attribute names, so `optimizer.step()` would guard a loop variable called `step`. The names
+come from the bytecode.
+
+## The probes
+
+| Checking the contents of the modules' dictionaries (about 1,950 values) | Time |
+|---|---|
+| Chained views, compared with `map(operator.is_)` (commit `4c31e03`) | 47 µs |
+| `gc.get_referents`, compared the same way | 46 µs |
+| The same views in a tuple, whose addresses are compared as bytes | 27 µs |
+| The version tags of the 356 dictionaries | 15 µs |
+
+Version tags won, with the identity check for a dictionary whose tag moved. Python 3.12 withdrew them, so there
+the first row applies. The second and third rows were one-line trials and have no commit. Empty hook tables,
+about 900 of them, are not probed at all: registering any hook raises one global counter.
+
+A wrong guess: that reading tensors would be the cheap part. `requires_grad` took 31 µs and `.grad` 37 µs for
+160 pointers, because PyTorch looks for a `__torch_function__` override on each read of a subclass. The guards
+now run with that lookup off. With the version tags, the least time of a replay fell from 232 to 133 µs.
+
+## Gradients
+
+Making 160 new gradients, each a pointer, a storage and later a free, took 1.2 ms: eight times all the rest.
+But if nobody else refers to the last replay's gradients, writing new values under the same ids cannot be
+observed. The test is a sum of reference counts over the pointers, their locations and their storages, plus
+PyTorch's own use counts, which see a graph or another leaf that holds one: 13 µs. If it has risen, the replay
+makes fresh gradients.
+
+## Faults found on the way
+
+- A snapshot keyed by the `id` of a model argument held the model's dictionaries but not the model. A new model
+  at the same address would have passed the dead one's probes. A snapshot now goes when its arguments do.
+- One global table of fingerprints kept alive whatever they named, which could include the plan. Each plan has
+  its own.
+- A plan that only averages weights held the gradients of the training plan, which then had to make fresh ones.
+  Gradients are now kept only after a replay that uses them.
+- Offsets of sliced arguments were inputs from the start. But `deepcopy` of a slice uses its absolute position,
+  and two recordings at one offset agree whatever the use. An offset is now fixed until it is seen to move.
+
+## Not done
+
+What remains is mostly cache misses on 320 tensors: the first replay after a sleep took 1.2 ms where the
+following ones took 0.47 ms. Pointers could count every access to `grad`, `requires_grad` and their location,
+and a replay could skip those probes while the count stands still. The autograd engine and unbound methods go
+round any such count, and each missed route would be a silently wrong step, so the probes stay.
