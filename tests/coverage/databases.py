@@ -8,7 +8,7 @@ import warnings
 from dataclasses import dataclass
 
 import torch
-from torch.utils._pytree import tree_leaves, tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
 from tests.coverage.comparison import Mover, gradients
 
@@ -75,6 +75,18 @@ def _run_operator(info, sample, style, device):
     return outputs, first, gradients(first, (args, kwargs))
 
 
+def _has_channels(value):
+    return isinstance(value, torch.Tensor) and value.dim() in (4, 5)
+
+
+def _channels_last(value):
+    if not _has_channels(value):
+        return value
+    memory_format = torch.channels_last if value.dim() == 4 else torch.channels_last_3d
+    moved = value.detach().to(memory_format=memory_format)
+    return moved.requires_grad_(value.requires_grad)
+
+
 def _styles(info, sample, turn):
     """Every sample runs plainly, and in one or two other ways by turns."""
     styles = {"plain": sample}
@@ -84,6 +96,8 @@ def _styles(info, sample, turn):
         styles["strided"] = sample.noncontiguous()
     if turn % 3 == 2 and info.inplace_variant and not sample.broadcasts_input:
         styles["in place"] = sample
+    if turn % 2 == 0 and any(map(_has_channels, tree_leaves((sample.input, sample.args)))):
+        styles["channels last"] = sample.transform(_channels_last)
     if turn % 4 == 1 and info.supports_gradgrad:
         styles["twice"] = sample
     if turn % 4 == 3 and info.supports_out:
@@ -107,9 +121,9 @@ def _operator_cases(info, samples_max, dtypes):
                 yield f"{style} {dtype} #{number}", run
 
 
-def _run_module(module, given, learns, device):
+def _run_module(module, given, learns, arrange, device):
     module = copy.deepcopy(module).to(device)
-    args, kwargs = Mover(device)((given.args, given.kwargs))
+    args, kwargs = Mover(device)(tree_map(arrange, (given.args, given.kwargs)))
     with torch.set_grad_enabled(learns):
         outputs = module(*args, **kwargs)
     found = gradients(outputs, (args, kwargs, list(module.parameters())))
@@ -127,7 +141,10 @@ def _module_cases(info, samples_max, dtypes):
             made = sample.constructor_input
             module = info.module_cls(*made.args, **made.kwargs).to(dtype).train(bool(training))
             run = functools.partial(_run_module, module, sample.forward_input, bool(learns))
-            yield f"{dtype} training={training} gradients={learns} #{number}", run
+            description = f"{dtype} training={training} gradients={learns} #{number}"
+            yield description, functools.partial(run, lambda value: value)
+            if any(map(_has_channels, sample.forward_input.args)):
+                yield f"channels last {description}", functools.partial(run, _channels_last)
 
 
 def _run_optimizer(info, options, device):

@@ -77,7 +77,10 @@ def _run_cast(overload: Any, *args: Any, **kwargs: Any) -> Any:
         return overload(*[_cast(value, dtype) for value in reversed(args)][::-1], **options)
 
 
-def _refuse(overload: Any, *args: Any, **kwargs: Any) -> None:
+def _refuse(overload: Any, *args: Any, **kwargs: Any) -> Any:
+    if not _is_eligible(args[0]):
+        with pytorch.no_autocast():
+            return overload(*args, **kwargs)
     raise errors.OperationFailed(
         f"{overload.__name__} cannot run under autocast at a site: call it inside "
         '`torch.autocast("cpu", enabled=False)`. For a transformer layer, '
@@ -111,7 +114,7 @@ def _link_switches() -> None:
         "get_autocast_dtype": on_the_cpu(torch.get_autocast_dtype),
         "set_autocast_dtype": on_the_cpu(torch.set_autocast_dtype),
     }.items():
-        setattr(torch, name, functools.wraps(getattr(torch, name))(replacement))
+        pytorch.replace_builtin(name, replacement)
     set_enabled(DEVICE_TYPE, torch.is_autocast_enabled("cpu"))
 
 

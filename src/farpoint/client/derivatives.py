@@ -11,8 +11,16 @@ from farpoint.wire import tensors
 
 aten = torch.ops.aten
 
-_ON_FACADES = ("prod", "prod.dim_int", "masked_fill.Tensor", "ormqr", "_linalg_det")
+_ON_FACADES = (
+    "prod",
+    "prod.dim_int",
+    "masked_fill.Tensor",
+    "ormqr",
+    "_linalg_det",
+    "linalg_householder_product",
+)
 _SHARED_EVENLY = ("max", "min", "median", "nanmedian")
+_CHANNELS_LAST = {4: torch.channels_last, 5: torch.channels_last_3d}
 
 
 class _OwnFormula(torch.autograd.Function):
@@ -74,17 +82,46 @@ class _SharedEvenly(torch.autograd.Function):
         return None, zeros.masked_fill_(chosen, gradient / chosen.sum())
 
 
+class _GroupNorm(_OwnFormula):
+    """Only the CPU's formula keeps channels last. Its usual case needs no facades."""
+
+    @staticmethod
+    def backward(ctx: Any, gradient: torch.Tensor | None, *unused: Any) -> Any:
+        if gradient is None or torch.is_grad_enabled():
+            return _OwnFormula.backward(ctx, gradient)
+        values, *saved, _, mean, inverse_deviation = ctx.saved_tensors
+        weight = saved[0] if 1 in ctx.positions else None
+        gradients = aten.native_group_norm_backward.default(
+            gradient.contiguous(memory_format=_CHANNELS_LAST[values.dim()]),
+            values.contiguous(memory_format=_CHANNELS_LAST[values.dim()]),
+            *(mean, inverse_deviation, weight),
+            *ctx.args[3:7],
+            list(ctx.needs_input_grad[1:4]),
+        )
+        return None, *gradients, *[None] * 5
+
+
+def _differs(overload: Any, args: tuple[Any, ...]) -> bool:
+    if overload is aten.masked_fill.Tensor:
+        return bool(args[2].requires_grad)
+    if overload is aten.native_group_norm.default and not pytorch.looks_channels_last(args[0]):
+        return False
+    return any(getattr(value, "requires_grad", False) for value in args)
+
+
 def _differentiate(function: Any, overload: Any, *args: Any, **kwargs: Any) -> Any:
-    # A mask's fill value is the one operand of `masked_fill` whose formula differs.
-    operands = args[2:] if overload is aten.masked_fill.Tensor else args
-    if torch.is_grad_enabled() and any(getattr(it, "requires_grad", False) for it in operands):
+    if torch.is_grad_enabled() and _differs(overload, args):
         with pytorch.no_function_modes():
             return function.apply(functools.partial(overload, **kwargs), *args)
     return pytorch.run_with_own_derivative(overload, *args, **kwargs)
 
 
 def register_kernels() -> None:
-    for function, names in ((_OwnFormula, _ON_FACADES), (_SharedEvenly, _SHARED_EVENLY)):
+    for function, names in (
+        (_OwnFormula, _ON_FACADES),
+        (_SharedEvenly, _SHARED_EVENLY),
+        (_GroupNorm, ("native_group_norm",)),
+    ):
         for overload in map(pytorch.overload_named, names):
             kernel = functools.partial(_differentiate, function, overload)
             pytorch.register_kernel(pytorch.AUTOGRAD_KEY, overload, kernel)

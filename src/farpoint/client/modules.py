@@ -33,7 +33,7 @@ def _keeping_parameters(move: Callable[..., Any]) -> Callable[..., Any]:
         slots = _slots(module)
         for table, name, old in slots:
             if nn.parameter.is_lazy(old):
-                table[name] = nn.Parameter(old.data, requires_grad=False)
+                table[name] = nn.Parameter(torch.empty(0, dtype=old.dtype), requires_grad=False)
         try:
             return move(module, *args, **kwargs)
         finally:

@@ -60,6 +60,17 @@ class Pointer(torch.Tensor):
     def tolist(self) -> Any:
         return futures.value_now(*self._location).tolist()
 
+    # Left to themselves, these two make their result on the first site's device.
+    def new_tensor(self, data: Any, *args: Any, **options: Any) -> torch.Tensor:
+        options["device"] = options.get("device") or self.device
+        return super().new_tensor(data, *args, **options)
+
+    def new(self, *args: Any, **options: Any) -> torch.Tensor:
+        if args and isinstance(args[0], torch.Tensor):
+            return super().new(*args)
+        made = torch.empty(0, dtype=self.dtype, device="cpu").new(*args)
+        return made.to(options.get("device") or self.device)
+
     def numpy(self, *, force: bool = False) -> Any:
         if not force:
             raise TypeError("the tensor is at a site: fetch it first, with `.cpu()`")
@@ -128,6 +139,14 @@ def point_at(storage: Storage, layout: Layout, offset: int = 0) -> Pointer:
 
 def relocate(pointer: Pointer, storage: Storage, layout: Layout, offset: int) -> None:
     """Make an existing pointer a different view, as `t_` or `resize_` does."""
+    if pointer._base is not None and (storage, layout, offset) != pointer._location:
+        # Autograd rebuilds a subclass's view by repeating the call that first made it.
+        if pointer.requires_grad and torch.is_grad_enabled():
+            raise errors.OperationFailed(
+                "autograd cannot follow a view at a site whose shape changes in place: use the "
+                "form that returns a new view, such as `t()` for `t_()`"
+            )
+        pytorch.stop_replaying_view(pointer)
     pytorch.restride(pointer, layout, offset)
     pointer._location = (storage, layout, offset)
 

@@ -10,6 +10,7 @@ import torch
 from torch.utils import backend_registration
 
 from farpoint import errors
+from farpoint.client import engine
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
 
@@ -65,8 +66,22 @@ def restride(tensor: torch.Tensor, layout: Layout, offset_bytes: int) -> None:
     """Change a wrapper's shape in place."""
     with torch.inference_mode(tensor.is_inference()):
         model = wrapper(type(tensor), layout, offset_bytes, tensor.device)
+    set_signs(tensor, layout)
     with _C._DisableTorchDispatch():
         TENSOR_DATA.__set__(tensor, model)
+
+
+def looks_channels_last(tensor: torch.Tensor) -> bool:
+    """As the CPU's kernels judge it."""
+    if tensor.dim() not in (4, 5):
+        return False
+    outline = torch.empty_strided(tensor.shape, tensor.stride(), device="meta")
+    return outline.to(outline.dtype, memory_format=torch.contiguous_format) is not outline
+
+
+def stop_replaying_view(view: torch.Tensor) -> None:
+    """Make autograd refuse a later write to this view, or to its base, that it must follow."""
+    _C._autograd._set_creation_meta(view, _C._autograd.CreationMeta.NO_GRAD_MODE)
 
 
 def swap_contents(old: torch.Tensor, new: torch.Tensor) -> None:
@@ -111,7 +126,7 @@ def run_composite(overload: Any, *args: Any, **kwargs: Any) -> Any:
 
 def run_with_own_derivative(overload: Any, *args: Any, **kwargs: Any) -> Any:
     """Run a call past a kernel that was registered for it under `AUTOGRAD_KEY`."""
-    return overload._op_dk(_C.DispatchKey.AutogradCPU, *args, **kwargs)
+    return overload._op_dk(_C.DispatchKey.Autograd, *args, **kwargs)
 
 
 def as_called(overload: Any) -> contextlib.AbstractContextManager[None]:
@@ -207,20 +222,45 @@ def register_catcher(catcher: Callable[..., Any]) -> None:
     _library("_").fallback(catcher, _CATCHER_KEY)
 
 
+def replace_builtin(name: str, replacement: Callable[..., Any]) -> None:
+    """Replace a function of `torch`. TorchScript goes on calling the operation of that name."""
+    setattr(torch, name, functools.wraps(getattr(torch, name))(replacement))
+    torch.jit._builtins._register_builtin(replacement, f"aten::{name}")
+
+
 def register_backend(name: str, module: object) -> None:
     """Make `name` a device type."""
-    backend_registration._setup_privateuseone_for_python_backend(name, module)
-    _run_backward_on_calling_thread()
-
-
-def _run_backward_on_calling_thread() -> None:
-    """Autograd has a worker for device 0 only, and the switch that avoids it is per thread."""
+    _keep_the_default_device_module()
+    # In the class itself: a lookup that goes on to a base class clears a pending exception.
+    methods = {"type_": engine.giving(_C._autograd.DeviceType.PrivateUse1)}
+    guard = type("Guard", (_C._acc.DeviceGuard,), methods)()
+    backend_registration._setup_privateuseone_for_python_backend(name, module, None, guard)
     autograd: Any = torch.autograd
-    run_backward = autograd._engine_run_backward
+    autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)
+    _tune_linear_cross_entropy_as_on_the_cpu(name)
 
-    @functools.wraps(run_backward)
-    def run_here(*args: Any, **kwargs: Any) -> Any:
-        with torch.autograd.set_multithreading_enabled(False):
-            return run_backward(*args, **kwargs)
 
-    autograd._engine_run_backward = run_here
+def _keep_the_default_device_module() -> None:
+    """With no argument, `get_device_module` would look for the new backend, and fail."""
+    find = torch.get_device_module
+    default = find()
+
+    @functools.wraps(find)
+    def find_module(device: torch.device | str | None = None) -> Any:
+        return default if device is None else find(device)
+
+    vars(torch)["get_device_module"] = find_module
+
+
+def _tune_linear_cross_entropy_as_on_the_cpu(name: str) -> None:
+    """It picks its precision by device. Older releases lack it."""
+    options: Any = getattr(torch.nn, "LinearCrossEntropyOptions", None)
+    if options is None:
+        return
+    adjust = options._adjust
+
+    def adjust_as_on_the_cpu(*args: Any, device: torch.device | None = None, **kwargs: Any) -> Any:
+        is_ours = device is not None and device.type == name
+        return adjust(*args, device=torch.device("cpu") if is_ours else device, **kwargs)
+
+    options._adjust = adjust_as_on_the_cpu

@@ -14,14 +14,23 @@ from typing import Any
 import torch
 
 from farpoint.client import pytorch
-from farpoint.wire import tensors
+from farpoint.wire import allow_list, tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB
 from farpoint.wire.operations import Operation
 
 REAL_RUN_BYTES_MAX = 64 * MIB
 """For operands and results together."""
-_SURELY_SMALL_ELEMENTS = 1 << 26
+_UNUSUAL_RUN_BYTES_MAX = 4096 * MIB
+_SMALL_ELEMENTS_MAX = 1 << 27
+_LAYERS = allow_list.LAYERS | allow_list.LOSSES | allow_list.REARRANGING
+_PAIRING = allow_list.LINEAR_ALGEBRA | allow_list.INDEXING | {"convolution"}
+_SIZES = frozenset(
+    """
+    bins col input_sizes m n num_samples num_weights output_size pad repeats row size steps
+    window_length
+    """.split()  # noqa: SIM905
+)
 _CPU = torch.device("cpu")
 
 Outcome = tuple[list[torch.Tensor], Any]
@@ -33,8 +42,9 @@ def rehearse(
 ) -> Outcome:
     """`is_threaded` says whether the site's kernels have more than one thread."""
     operand_bytes = sum(layout.span_bytes for layout in operands)
+    shapes = [layout.shape for layout in operands]
     with pytorch.plain_dispatch(), _choosing_kernels_as_the_site(operation, is_threaded):
-        if operand_bytes <= REAL_RUN_BYTES_MAX and _is_surely_small(given, operands):
+        if operand_bytes <= REAL_RUN_BYTES_MAX and _looks_small(operation, given, shapes):
             try:
                 return _run_on_constants(operation, given, operands)
             except Exception as error:
@@ -48,7 +58,7 @@ def rehearse(
             return _run_on_constants(operation, given, operands)
         produced = [output for output in flatten(guess[1]) if output is not None]
         result_bytes = sum(output.numel() * output.element_size() for output in produced)
-        if operand_bytes + result_bytes <= REAL_RUN_BYTES_MAX:
+        if operand_bytes + result_bytes <= _real_run_bytes_max(operation, operands):
             with contextlib.suppress(Exception):
                 return _run_on_constants(operation, given, operands)
         return guess
@@ -74,19 +84,31 @@ def _choosing_kernels_as_the_site(operation: Operation, is_threaded: bool) -> It
         torch.set_num_threads(threads)
 
 
-def _is_surely_small(given: dict[str, Any], operands: tuple[Layout, ...]) -> bool:
-    """A generous bound on the results: the operands broadcast, stretched by every size given."""
-    shapes = [layout.shape[::-1] for layout in operands]
-    extents = [max(sizes) for sizes in itertools.zip_longest(*shapes, fillvalue=1)]
-    if any(type(value) is list and len(value) > len(extents) + 2 for value in given.values()):
-        # The tensors of a long list do not meet, as in `cat` or an optimizer's step.
-        extents = [sum(layout.elements for layout in operands), 1]
-        longest = 1
-    else:
-        longest = max(extents, default=1)
-    sizes = [item for value in given.values() for item in flatten(value) if type(item) is int]
-    bound = math.prod(max(abs(size), 1) for size in (*extents, longest, *sizes))
-    return bound <= _SURELY_SMALL_ELEMENTS and not {"end", "step"} & given.keys()
+def _real_run_bytes_max(operation: Operation, operands: tuple[Layout, ...]) -> int:
+    """Fake kernels often get a layer's strides wrong when its operands are channels last."""
+    is_unusual = operation.packet in _LAYERS and any(
+        len(layout.shape) > 3 and layout != Layout.contiguous(layout.dtype, layout.shape)
+        for layout in operands
+    )
+    return _UNUSUAL_RUN_BYTES_MAX if is_unusual else REAL_RUN_BYTES_MAX
+
+
+def _looks_small(
+    operation: Operation, given: dict[str, Any], shapes: list[tuple[int, ...]]
+) -> bool:
+    """Small operands give a large result only by broadcasting, by pairing, or by a stated size."""
+    elements: float = sum(map(math.prod, shapes))
+    if operation.packet in allow_list.ELEMENTWISE:
+        axes = itertools.zip_longest(*map(reversed, shapes), fillvalue=1)
+        elements = math.prod(map(max, axes))
+    elif operation.packet in _PAIRING and len(shapes) > 1:
+        elements *= max(max(shape[:2] + shape[-1:], default=1) for shape in shapes[1:])
+    elif operation.packet in allow_list.FIXED_SCALARS:
+        elements = abs((given["end"] - given.get("start", 0)) / (given.get("step") or 1))
+    for name in _SIZES & given.keys():
+        stated = [size for size in flatten(given[name]) if isinstance(size, int | float)]
+        elements = max(elements, 1) * math.prod(max(abs(size), 1) for size in stated)
+    return elements <= _SMALL_ELEMENTS_MAX
 
 
 def _run_on_constants(

@@ -111,6 +111,12 @@ def _is_same_size(one: torch.Tensor, other: torch.Tensor) -> bool:
     return one.shape == other.shape
 
 
+@replaces(aten._has_same_storage_numel.default)
+def _has_same_storage_numel(one: Pointer, other: Pointer) -> bool:
+    one_bytes, other_bytes = one._location[0].size_bytes, other._location[0].size_bytes
+    return one_bytes // one.element_size() == other_bytes // other.element_size()
+
+
 @replaces(aten.is_set_to.default)
 def _is_set_to(one: torch.Tensor, other: torch.Tensor) -> bool:
     return getattr(one, "_location", None) == getattr(other, "_location", None)
@@ -211,7 +217,8 @@ def register_kernels() -> None:
         register(overload, functools.partial(_made_elsewhere, overload))
     register(aten._efficientzerotensor.default, _zeros)
     register(aten._to_copy.default, _to_copy)
-    # `torch.tensor(..., device=)` copies with `__torch_dispatch__` switched off.
+    # `torch.tensor` reads and copies with `__torch_dispatch__` switched off.
+    register(aten._local_scalar_dense.default, _item)
     register(aten._copy_from.default, lambda source, target, *_: _copy(target, source))
 
 

@@ -1,0 +1,88 @@
+"""Makes autograd's engine safe for a device that is written in Python.
+
+The engine asks the device's guard for its type from destructors, where any exception aborts the
+process. Those destructors also run while an exception from a hook or an operation is pending, and
+Python refuses to return from a call with one set. So the guard's method is made of built-ins that
+set a pending exception aside, to be raised when the engine stops. A Ctrl-C that lands in the
+engine's own code is held back in the same way.
+"""
+
+import contextlib
+import ctypes
+import functools
+import itertools
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from types import CodeType, FrameType
+from typing import Any
+
+import torch
+
+from farpoint import errors
+
+_SLOTS = 4096
+"""Each call overwrites the next slot. An exception needs its own only while the engine unwinds."""
+
+_aside = (ctypes.c_void_p * 3 * _SLOTS)()
+_fetch = ctypes.PYFUNCTYPE(None)(("PyErr_Fetch", ctypes.pythonapi))
+_restore = ctypes.PYFUNCTYPE(None, *[ctypes.c_void_p] * 3)(("PyErr_Restore", ctypes.pythonapi))
+
+
+def giving(answer: object) -> Callable[[], object]:
+    """A function made of built-ins, which sets any pending exception aside and gives `answer`."""
+    word_bytes = ctypes.sizeof(ctypes.c_void_p)
+    fields = (ctypes.byref(_aside, at * word_bytes) for at in range(3 * _SLOTS))
+    slots = itertools.cycle(list(zip(fields, fields, fields, strict=True)))
+    # At the end of its first round, `cycle` would take a pending exception for its own.
+    next(itertools.islice(slots, _SLOTS, None))
+    return map({None: answer}.get, itertools.starmap(_fetch, slots)).__next__
+
+
+def _raise_what_was_set_aside() -> None:
+    for slot in _aside:
+        if slot[0]:
+            exception, slot[:] = slot[:], [None] * 3
+            _restore(*exception)
+
+
+@contextlib.contextmanager
+def _holding_interrupts_inside(engine_code: CodeType) -> Iterator[None]:
+    handle = signal.getsignal(signal.SIGINT)
+    if not callable(handle) or threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    held = []
+
+    def hold_or_handle(number: int, frame: FrameType | None) -> None:
+        if frame and frame.f_code is engine_code:
+            held.append(number)
+        else:
+            handle(number, frame)
+
+    try:
+        signal.signal(signal.SIGINT, hold_or_handle)
+        yield
+    finally:
+        signal.signal(signal.SIGINT, handle)
+        if held:
+            handle(signal.SIGINT, None)
+
+
+def on_the_calling_thread(run_backward: Callable[..., Any]) -> Callable[..., Any]:
+    """Autograd has a worker for device 0 only, and the switch that avoids it is per thread."""
+
+    @functools.wraps(run_backward)
+    def run_here(*args: Any, **kwargs: Any) -> Any:
+        try:
+            with (
+                _holding_interrupts_inside(run_backward.__code__),
+                torch.autograd.set_multithreading_enabled(False),
+            ):
+                return run_backward(*args, **kwargs)
+        except SystemError as error:
+            lost = error
+        _raise_what_was_set_aside()
+        raise errors.OperationFailed("the backward pass failed") from lost
+
+    return run_here

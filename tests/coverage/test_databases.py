@@ -1,0 +1,39 @@
+"""A seeded part of the survey. `python -m tests.coverage.survey` runs all of it."""
+
+import pytest
+import torch
+
+from tests.coverage.comparison import MATCH, REFUSED, WRONG
+from tests.coverage.databases import subjects
+from tests.coverage.survey import examine, overall
+
+PARTS = 4
+SAMPLES = {"operator": 4, "module": 2, "optimizer": 2}
+PARTLY_REFUSED = {
+    "_batch_norm_with_update",
+    "_native_batch_norm_legit",
+    "as_strided_scatter",
+    "linalg.pinv",
+    "linalg.pinv.hermitian",
+    "linalg.pinv.singular",
+    "native_batch_norm",
+    "native_group_norm",
+    "nn.Transformer",
+    "nn.functional.bilinear",
+    "torch._scaled_mm",
+    "torch._scaled_mm_v2",
+}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("part", range(PARTS))
+def test_samples_match_the_cpu(session, part):
+    matched, faults = 0, {}
+    for subject in subjects()[part::PARTS]:
+        verdicts = examine(subject, session, SAMPLES[subject.kind], [torch.float32])
+        outcome = overall(verdicts)
+        matched += outcome == MATCH
+        if outcome == WRONG or (outcome == REFUSED and subject.name not in PARTLY_REFUSED):
+            faults[subject.name] = {key: it for key, it in verdicts.items() if it.kind == outcome}
+    assert not faults
+    assert matched >= 0.9 * len(subjects()) / PARTS
