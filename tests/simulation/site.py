@@ -146,6 +146,8 @@ class ExecutorProcess(Process):
     def _turn(self):
         self._is_turn_due = False
         if self._is_in_turn:
+            if self.executor.is_finished:
+                self.exit()
             return
         self._is_in_turn = True
         try:

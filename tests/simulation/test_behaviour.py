@@ -262,3 +262,24 @@ def test_a_client_that_ignores_its_credit_is_ended(world):
         raw.send(upload(result))
     assert world.run(1, lambda: raw.failure)
     assert "more than its credit" in raw.failure.message
+
+
+def test_a_save_cannot_fill_the_disk_with_one_expanded_number():
+    with World(session_memory_bytes=MIB) as world:
+        ada = world.connect()
+        x = ones(ada, elements=1)
+        with pytest.raises(fp.QuotaExceeded, match="expanded"):
+            ada.site("a").save("d", {"x": x.expand(MIB)})
+        ada.site("a").save("d", {"x": x.expand(1000)})
+        assert ada.site("a").dataset("d")["x"].sum().item() == 1000
+
+
+def test_a_new_session_does_not_wait_for_the_kernel_of_a_closed_one(world, ada):
+    site, x, later = world.sites["a"], ones(ada), world.connect("ada#2")
+    next_kernel_takes(site, 20)
+    x.add_(1)
+    world.after(1, ada.stream("a").caller.close)
+    fetched = at(world, 2, lambda: fp.fetch(torch.ones(1, device=later.device("a"))))
+    is_done = at(world, 3, lambda: fetched[0].done())
+    world.run(4)
+    assert (is_done, len(site.executors)) == ([True], 1)

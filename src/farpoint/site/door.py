@@ -151,6 +151,8 @@ class Door:
             case orders.Ended():
                 self._end(session, report.failure or self._closed())
                 self._forget(session)
+                if report.is_in_kernel and session.worker and not session.worker.streams:
+                    self.pool.stop(session.worker)
             case orders.Transfer() if session.ending is None:
                 self.peers.send(report)
             case orders.Output():

@@ -67,6 +67,7 @@ class Executor:
             if not session.is_ended:
                 session.report()
         except Exception as error:
+            self._running = None
             self._abort(session, error)
         self._running = None
         session.used_s += self._host.now() - began
@@ -110,4 +111,4 @@ class Executor:
     def _end(self, session: Session, failure: Failure | None) -> None:
         session.end()
         if self.sessions.pop(session.stream, None):
-            self._host.report(orders.Ended(session.stream, failure))
+            self._host.report(orders.Ended(session.stream, failure, self._running is not None))

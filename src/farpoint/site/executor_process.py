@@ -138,6 +138,8 @@ class _Process:
                 except BaseException:
                     _log.exception("executor failed")
                     self._exit()
+                if self._executor.is_finished:
+                    self._exit()
                 self._lock.release()
 
     def _flush_audit(self) -> None:

@@ -82,6 +82,8 @@ class Ended(_Message, tag=9):
 
     stream: str
     failure: Failure | None
+    is_in_kernel: bool = False
+    """The executor is still in a long kernel, which nothing but its exit can stop."""
 
 
 Order = Begin | Deliver | Arrive | Drained | End | Stop
