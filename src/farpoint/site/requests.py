@@ -118,6 +118,13 @@ class Requests:
         ]
 
     def _save(self, save: ins.Save) -> Waiting[None]:
+        layouts = [field.layout for field in save.fields.values()]
+        repeated = (max(each.elements * each.item_bytes - each.span_bytes, 0) for each in layouts)
+        if sum(repeated) > self._heap.quota_bytes:
+            raise errors.QuotaExceeded(
+                "the expanded views would take more of the disk than the session's quota of "
+                f"{self._heap.quota_bytes} bytes: save them before expanding them"
+            )
         fields: Any = dict(zip(save.fields, self._views(list(save.fields.values())), strict=True))
         interpreter = self._interpreter
         yield from self._on_disk(
