@@ -15,6 +15,7 @@ from typing import Protocol
 from farpoint import errors
 from farpoint.client.stream import Note, Stream, Waiter
 from farpoint.wire import instructions as ins
+from farpoint.wire.caller import Caller
 from farpoint.wire.limits import TICK_S
 from farpoint.wire.network import Network
 from farpoint.wire.replies import Answer, Failure, Reached, Undelivered
@@ -67,6 +68,8 @@ class Courier:
         self._unseen: dict[str, Failure] = {}
         self._losses: deque[tuple[str, Failure]] = deque(maxlen=_LOSSES_REMEMBERED)
         self._idle_losses: set[str] = set()
+        self._abandoned: list[Caller] = []
+        """Those whose sites may not know yet, and would hold their objects for a whole lease."""
         self._on_all_ended: Waiter | None = None
         loop.post(self._tick)
 
@@ -104,7 +107,8 @@ class Courier:
         ended = Waiter()
 
         def end() -> None:
-            stream.caller.end(failure)
+            stream.caller.abandon(failure)
+            self._abandoned.append(stream.caller)
             self._unseen.pop(stream.id, None)
             ended.finish(Answer(0))
 
@@ -181,6 +185,8 @@ class Courier:
             self.flush()
             for stream in list(self.streams.values()):
                 stream.caller.end(_CLOSED)
+            for caller in self._abandoned:
+                caller.end(_CLOSED)
             stopped.finish(Answer(0))
 
         try:
@@ -251,3 +257,6 @@ class Courier:
         self._timed_flush()
         for stream in list(self.streams.values()):
             stream.tick()
+        self._abandoned = [caller for caller in self._abandoned if not caller.is_ended]
+        for caller in self._abandoned:
+            caller.tick()

@@ -36,6 +36,18 @@ class Owner(Protocol):
     def ended(self, failure: Failure) -> None: ...
 
 
+class _Nobody:
+    """The owner of an abandoned stream."""
+
+    def connected(self) -> None: ...
+
+    def message(self, data: bytes | memoryview) -> None: ...
+
+    def delivered(self) -> None: ...
+
+    def ended(self, failure: Failure) -> None: ...
+
+
 class Caller:
     def __init__(self, network: Network, site: str, owner: Owner, threads: int = 1) -> None:
         self.id = secrets.token_hex(16)
@@ -52,7 +64,7 @@ class Caller:
         self._connection: Connection | None = None
         self._is_accepted = False
         self._is_closing = False
-        self._is_ended = False
+        self.is_ended = False
         self._required_incarnation: str | None = None
         self._attempt = 0
         self._hang_ups = 0
@@ -84,10 +96,17 @@ class Caller:
         else:
             self._write(frames.Close())
 
+    def abandon(self, failure: Failure) -> None:
+        """End at once for the owner, but go on dialling until the site has heard of it too."""
+        if not self.is_ended:
+            owner, self._owner = self._owner, _Nobody()
+            self.close()
+            owner.ended(failure)
+
     def end(self, failure: Failure) -> None:
-        if self._is_ended:
+        if self.is_ended:
             return
-        self._is_ended = True
+        self.is_ended = True
         self._write(frames.Close())
         self._hang_up()
         self._cancel_dials()
@@ -95,7 +114,7 @@ class Caller:
         self._owner.ended(failure)
 
     def tick(self) -> None:
-        if self._is_ended:
+        if self.is_ended:
             return
         now = self._network.now()
         if now - self._heard_at >= LEASE_S:
@@ -181,7 +200,7 @@ class Caller:
             self._channel.acknowledge(beat.ack, now)
             return
         self.require_incarnation(beat.incarnation)
-        if not self._is_closing and not self._is_ended:
+        if not self._is_closing and not self.is_ended:
             # Chunks wait for this, so that none ever reaches a site that has restarted.
             self._is_accepted = True
             self.incarnation = beat.incarnation
