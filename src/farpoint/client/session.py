@@ -139,7 +139,7 @@ def connect(profile: str | os.PathLike[str], threads: int = 1) -> Session:
     loaded = load_profile(Path(profile))
     session = Session(ThreadLoop(loaded), loaded.sites, threads)
     with _connecting:
-        _collector = _collector or Collector(_census)
+        _collector = _collector or Collector(_has_pointers)
     return session
 
 
@@ -172,10 +172,9 @@ def _seed_all(seed: int) -> None:
                 site.manual_seed(seed)
 
 
-def _census() -> tuple[int, int]:
+def _has_pointers() -> bool:
     couriers = [session._courier for session in list(_open_sessions.values())]
-    streams = [stream for courier in couriers for stream in list(courier.streams.values())]
-    return sum(len(stream.live) for stream in streams), sum(stream.work_done for stream in streams)
+    return any(stream.live for courier in couriers for stream in list(courier.streams.values()))
 
 
 def _close_all() -> None:
