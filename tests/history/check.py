@@ -72,8 +72,12 @@ class Checker:
         for call in self.history.calls:
             if call.op in ("fail", "fail_write"):
                 provoked.add((call.researcher, "OperationFailed"))
+            elif _found_nothing(call):
+                # Another thread's `synchronize` may see it before this thread does.
+                provoked.add((call.researcher, "AccessDenied"))
             elif call.op == "steal":
                 provoked.add((call.researcher, "ReleaseRefused"))
+        for call in self.history.calls:
             if call.error:
                 self.judged["losses" if call.error in LOSSES else "other errors"] += 1
                 if not self._is_justified(call, provoked):

@@ -43,7 +43,9 @@ SCHEDULES = {
         ]),
     },
     "storm": {
-        "links": (2.0, [("cut_client", 0.3), ("cut_sites", 1), ("cut_site", 0.2), ("cut_client", 3)]),
+        "links": (2.0, [
+            ("cut_client", 0.3), ("cut_sites", 1), ("cut_site", 0.2), ("cut_client", 3),
+        ]),
         "resets": (0.7, [("reset", 0)]),
         "sites": (2.0, [
             ("kill_executor", 0), ("pause", 0.5), ("kill_site", 0), ("kill_executor", 0),

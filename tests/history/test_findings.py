@@ -1,0 +1,43 @@
+"""The smallest cases of what fault runs have found."""
+
+import gc
+
+import pytest
+import torch
+
+from tests.simulation.conftest import ada, world
+from tests.simulation.scenes import ones
+from tests.system.helpers import MB, within
+
+__all__ = ["ada", "world"]
+
+
+@pytest.mark.parametrize("fault", ["reset", "cut"])
+def test_reopening_frees_the_old_session_though_its_connection_is_broken(world, ada, fault):
+    old = ones(ada)
+    ada.session.synchronize()
+    if fault == "cut":
+        world.cut("ada", "a", 2)
+    world.network.reset("ada", "a", 0)
+    ada.session.reopen("a")
+    assert world.run(5, lambda: not world.sites["a"].door.sessions), f"{old.shape} is still held"
+    assert ones(ada).tolist() == [1] * 4
+    ada.session.synchronize()
+
+
+def test_a_busy_clients_pointers_in_an_old_cycle_go_within_5_s(cluster, session):
+    site = session.sites["site-00"]
+    counter = torch.zeros(1, device=site.device)
+
+    def work_and_look():
+        counter.add_(1).item()
+        return cluster.stats(site.name).bytes < MB
+
+    # Twice, since the first may be collected for reasons that do not last.
+    for _ in range(2):
+        cycle = [torch.ones(4 * MB, device=site.device)]
+        cycle.append(cycle)
+        gc.collect()
+        assert within(5, lambda: not work_and_look())
+        del cycle
+        assert within(5, work_and_look)
