@@ -1,8 +1,12 @@
 """Outputs never change, and a plan keeps alive only what it should."""
 
+import argparse
+import collections
 import copy
+import functools
 import itertools
 import time
+import types
 
 import pytest
 import torch
@@ -165,6 +169,26 @@ def test_arguments_and_outputs_are_not_held(device, settles_at):
     assert settles_at(1)
     step.reset()
     assert settles_at(0)
+
+
+@pytest.mark.parametrize(
+    "pack",
+    [
+        lambda x: lambda: x,
+        lambda x: functools.partial(torch.clone, x),
+        lambda x: types.SimpleNamespace(scans=[x]),
+        lambda x: argparse.Namespace(scans=[x]),
+        lambda x: collections.OrderedDict(scans=x),
+        lambda x: x.requires_grad_(),
+    ],
+)
+def test_a_batch_inside_any_argument_is_not_held(device, settles_at, pack):
+    x = torch.ones(3, device=device)
+    step = fp.plan(lambda batch: x.add_(1))
+    for _ in range(5):
+        step(pack(torch.ones(3, device=device)))
+    assert step.replays == 3
+    assert settles_at(2)
 
 
 def test_a_new_model_in_place_of_a_dead_one(device):

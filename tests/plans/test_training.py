@@ -9,6 +9,7 @@ import torch
 from torch import nn, optim
 from torch.nn.functional import cross_entropy
 from torch.utils.checkpoint import checkpoint
+from torch.utils.flop_counter import FlopCounterMode
 
 import farpoint as fp
 from tests.plans.twins import compare, dataset, draw_rows, network, trainer
@@ -129,6 +130,28 @@ def test_autocast_grad_mode_and_default_type_each_get_a_variant(device):
         return results
 
     assert compare(program).replays == 8
+
+
+def test_a_site_as_the_default_device(devices):
+    def program(plan):
+        step = plan(lambda scale: torch.rand(3) * scale)
+        results = []
+        for device in devices[:2]:
+            with device:
+                results += [step(2.0) for _ in range(4)]
+        return results
+
+    assert compare(program).replays == 4
+
+
+def test_a_mode_sees_every_operation(device):
+    x = torch.ones(4, 4, device=device)
+    step = fp.plan(lambda: x @ x)
+    for _ in range(3):
+        step()
+    with FlopCounterMode(display=False) as counter:
+        step()
+    assert (counter.get_total_flops(), step.replays) == (128, 1)
 
 
 def test_several_sites_average_inside_one_plan(devices):

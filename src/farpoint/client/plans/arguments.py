@@ -1,6 +1,9 @@
 """A call's arguments, split into what selects a variant and what a replay passes on."""
 
 import functools
+import gc
+import types
+from collections import deque
 from collections.abc import Callable, Hashable
 from typing import Any
 
@@ -16,6 +19,7 @@ from farpoint.wire.layout import Layout
 
 NUMBERS = frozenset({int, float, np.int32, np.int64, np.float32, np.float64})
 _DEPTH_MAX = 16
+_BATCH_DEPTH_MAX = 4
 
 
 class Arguments:
@@ -117,12 +121,24 @@ def substitute(value: Any, change: Callable[[Any], Any], depth: int = -1) -> Any
 
 
 def holds_a_batch(root: Any) -> bool:
-    """Whether keeping this argument would keep pointers that the caller expects to go."""
+    """Whether a snapshot would keep this argument alive, and pointers that should go with it."""
     if isinstance(root, torch.nn.Module | torch.nn.Parameter):
         return False
-    contents = root.values() if isinstance(root, dict) else getattr(root, "__dict__", {}).values()
-    slots = [getattr(root, name, None) for name in getattr(type(root), "__slots__", ())]
-    return any(type(each) is Pointer for each in (root, *contents, *slots))
+    if isinstance(root, types.FunctionType):
+        contents = gc.get_referents(*root.__closure__ or (), root.__defaults__)
+    elif isinstance(root, dict):
+        contents = list(root.values())
+    elif isinstance(root, list | tuple | set | deque):
+        contents = list(root)
+    elif not type(root).__weakrefoffset__ or hasattr(root, "__slots__"):
+        contents = gc.get_referents(root)
+    else:
+        contents = [root]
+    for _ in range(_BATCH_DEPTH_MAX):
+        if any(type(each) is Pointer for each in contents):
+            return True
+        contents = [item for each in contents for item in items_of(each) or ()]
+    return False
 
 
 def _is_record(kind: type) -> bool:

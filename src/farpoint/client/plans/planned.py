@@ -75,7 +75,10 @@ class Plan(Generic[P, R]):
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         # A recording must see every operation: this call may be part of it, on any thread.
-        if issue.tracers or pytorch.is_intercepted() or self._busy.locked():
+        if issue.tracers or self._busy.locked():
+            return self._function(*args, **kwargs)
+        if pytorch.is_intercepted():
+            self.reason = f"{self._line}: it is called under a mode that must see each operation"
             return self._function(*args, **kwargs)
         with self._busy:
             result: R = self._call(args, kwargs)

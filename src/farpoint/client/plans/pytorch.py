@@ -7,6 +7,7 @@ from typing import Any
 import torch
 from torch.nn.modules import module as _module
 from torch.optim import optimizer as _optimizer
+from torch.utils._device import DeviceContext
 from torch.utils.hooks import RemovableHandle
 
 from farpoint.client.devices import DEVICE_TYPE
@@ -14,7 +15,7 @@ from farpoint.client.plans.exact import frozen
 
 increment_versions: Callable[[Any], None] = torch._C._increment_version
 use_count: Callable[[torch.Tensor], int] = vars(torch._C.TensorBase)["_use_count"]
-plain_access: Any = torch._C.DisableTorchFunctionSubclass
+plain_access: Any = torch._C.DisableTorchFunction
 """Within it, reading a pointer's `grad` skips the search for an override, which it never has."""
 dict_version: Callable[[dict[Any, Any]], int] | None = (
     vars(torch._C._dynamo)["guards"].dict_version if sys.version_info < (3, 12) else None
@@ -22,6 +23,8 @@ dict_version: Callable[[dict[Any, Any]], int] | None = (
 """A number that changes at each write to a dictionary (PEP 509, withdrawn in Python 3.12)."""
 redispatch: Any = getattr(torch.overrides, "redispatch_function", None)
 """Calls a function with the current mode still active inside it. Not in every release."""
+
+_function_modes: Callable[[], list[Any]] = torch.overrides._get_current_function_mode_stack
 
 HOOK_COUNTER = (RemovableHandle, "next_id")
 """An attribute that rises whenever a hook is registered on anything."""
@@ -55,13 +58,14 @@ def numerics() -> Hashable:
 def ambient() -> Hashable:
     """The switches that change which operations a function issues."""
     modes = torch.is_grad_enabled(), torch.is_inference_mode_enabled(), torch.is_anomaly_enabled()
-    return modes, numerics()
+    devices = [mode.device for mode in _function_modes()]
+    return modes, numerics(), *devices
 
 
 def is_intercepted() -> bool:
     """Whether a mode or a `torch.func` transform expects to see each operation."""
     return bool(
-        torch._C._len_torch_function_stack()
+        any(type(mode) is not DeviceContext for mode in _function_modes())
         or torch._C._len_torch_dispatch_stack()
         or torch._C._are_functorch_transforms_active()
     )

@@ -212,7 +212,8 @@ class _Walk:
                 if type(member) is types.MemberDescriptorType and not name.startswith("__")
                 if not source.is_runtime(base.__module__)
             ]
-            self._pending += self._world.watch_attributes(value, slots)
+            if slots:
+                self._pending += self._world.watch_attributes(value, slots)
             if hasattr(value, "__dict__"):
                 self._namespaces.append(_Namespace(value))
             elif not slots and not isinstance(value, tuple):

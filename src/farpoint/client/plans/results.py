@@ -1,6 +1,6 @@
 """What a call leaves behind in Python, described so that a replay can build it afresh."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -13,7 +13,7 @@ from farpoint.client.plans.call import Call, Origin, Table
 from farpoint.client.plans.exact import frozen, is_local_tensor, is_plain
 from farpoint.client.plans.numbers import is_tracked
 from farpoint.client.plans.observer import Observer
-from farpoint.client.plans.trace import Trace
+from farpoint.client.plans.trace import Slot, Trace
 from farpoint.client.pointer import Pointer, point_at
 from farpoint.client.storage import Storage
 from farpoint.wire.instructions import Input
@@ -29,8 +29,16 @@ class Materials(NamedTuple):
     values: list[Any]
     """The tape's."""
     inputs: list[Any]
-    storage_of: Callable[[int], Storage]
+    slots: list[Slot]
+    new_storages: dict[int, Storage]
     made: dict[int, torch.Tensor]
+
+    def storage(self, slot: int) -> Storage:
+        origin = self.slots[slot].origin
+        return self.call.storage(origin) if origin else self.new_storages[slot]
+
+    def ids(self, slots: list[int]) -> list[int]:
+        return [self.storage(slot).id for slot in slots]
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,7 +79,7 @@ class NewPointer:
             offset = self.offset
             if isinstance(offset, Input):
                 offset = materials.inputs[offset.index] + offset.plus
-            location = materials.storage_of(self.slot), self.layout, offset
+            location = materials.storage(self.slot), self.layout, offset
             materials.made[self.serial] = (
                 _with_spent_graph(location) if self.has_spent_graph else point_at(*location)
             )

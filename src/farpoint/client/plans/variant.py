@@ -1,6 +1,5 @@
 """One way in which a function has been seen to run, ready to be replayed."""
 
-import contextlib
 from typing import Any
 
 from farpoint.client.plans import pytorch
@@ -61,35 +60,26 @@ class Variant:
         if not self._tape.run(values):
             return MISS
         binding = scope.bindings.get(self) or self._bind(scope)
-        held = self._reusable_ids(call, binding)
-        storages = self._allocate(self._new_results)
-        if held is None:
-            storages |= self._allocate(self._new_gradients)
-
-        def storage_of(slot: int) -> Storage:
-            origin = self._slots[slot].origin
-            return call.storage(origin) if origin else storages[slot]
-
-        ids = held or [tuple([storage_of(s).id for s in each.held]) for each in self._programs]
         undo: Undo = []
         try:
             inputs = self._inputs(values, binding, undo)
             if inputs is None:
                 return MISS
-            self._submit(ids, storage_of, values, inputs)
+            reused = self._reusable_ids(call, binding)
+            new = self._new_results + (self._new_gradients if reused is None else [])
+            materials = Materials(call, values, inputs, self._slots, self._allocate(new), {})
+            held = reused or self._held_ids(materials)
+            self._submit(held, materials)
             undo.clear()
         finally:
             for store, value in reversed(undo):
                 store(value)
-        pytorch.increment_versions(
-            binding.written + list(map(call.pointer, self._written_elsewhere))
-        )
-        materials = Materials(call, values, inputs, storage_of, {})
-        result = self._leave_results(materials, with_gradients=held is None)
-        if held is None:
-            materials.made.clear()
-            storages.clear()
-            scope.gradients = self._remember_ids(call, binding, ids)
+        pytorch.increment_versions([*binding.written, *map(call.pointer, self._written_elsewhere)])
+        result = self._leave_results(materials, with_gradients=reused is None)
+        # Its references must not be counted among those to the new gradients.
+        del materials
+        if reused is None:
+            scope.gradients = self._remember_ids(call, binding, held)
         elif not (self._ignores_gradients and call.gradients.pointers):
             scope.gradients = call.gradients
         return result
@@ -108,6 +98,9 @@ class Variant:
             [world.pointers[n] for table, n in self._results.written if table is Table.WORLD],
         )
         return binding
+
+    def _held_ids(self, materials: Materials) -> list[tuple[int, ...]]:
+        return [tuple(materials.ids(program.held)) for program in self._programs]
 
     def _reusable_ids(self, call: Call, binding: Binding) -> list[tuple[int, ...]] | None:
         """The last replay's held ids, if this one may write any gradients over that one's."""
@@ -143,27 +136,25 @@ class Variant:
         scalars = self._rule.inputs(sources)
         return None if scalars is None else [values[n] for n in self._offset_numbers] + scalars
 
-    def _submit(
-        self, held: list[tuple[int, ...]], storage_of: Any, values: list[Any], inputs: list[Any]
-    ) -> None:
-        entries = []
+    def _submit(self, held: list[tuple[int, ...]], materials: Materials) -> None:
+        if not self._programs:
+            return
+        courier, entries = self._places[0].courier, []
         data = {
-            number: bytes(tensors.value_bytes(values[number], layout))
+            number: bytes(tensors.value_bytes(materials.values[number], layout))
             for number, layout in self._uploaded.items()
         }
         for program, ids in zip(self._programs, held, strict=True):
-            courier, stream, _ = program.place
-            passed = [storage_of(slot).id for slot in program.passed]
+            passed = materials.ids(program.passed)
             uploads = [data[number] for number, _ in program.uploads]
-            replay = ins.Replay(program.registered(), ids, passed, uploads, inputs, 0)
-            entries.append((stream, replay, program.note))
-            courier.reserve(stream, program.note)
-        if not entries:
-            return
-        with courier.ticket_order if self._ticket_count else contextlib.nullcontext():
-            first_ticket = courier.new_ids(self._ticket_count) if self._ticket_count else 0
-            for _, replay, _ in entries:
-                replay.first_ticket = first_ticket
+            replay = ins.Replay(program.registered(), ids, passed, uploads, materials.inputs, 0)
+            entries.append((program.place.stream, replay, program.note))
+            courier.reserve(program.place.stream, program.note)
+        with courier.ticket_order:
+            if self._ticket_count:
+                first_ticket = courier.new_ids(self._ticket_count)
+                for _, replay, _ in entries:
+                    replay.first_ticket = first_ticket
             courier.submit(entries)
 
     def _leave_results(self, materials: Materials, *, with_gradients: bool) -> Any:
