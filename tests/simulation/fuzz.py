@@ -61,13 +61,14 @@ def _use_everything(client):
         state.add_(batch.to(here) @ x * factor + torch.rand_like(x))
         return (state[row].relu() + 1).to(there).to(here) * 2
 
-    for row in range(4):
-        step(torch.full((4, 4), float(row)), row, 0.5 + row).cpu()
+    for call in range(6):
+        step(torch.full((4, 4), float(call)), call % 4, 0.5 + call).cpu()
     generator = torch.farpoint.get_rng_state(here)
     torch.farpoint.set_rng_state(generator, here)
     (x > 3).nonzero().cpu()
     site.save("d", {"x": x.t(), "y": x[1]}, overwrite=True)
-    (site.dataset("d")["x"] + client.session.adopt(fp.share(x, lifetime_s=1))).cpu()
+    (site.dataset("d")["x"] + state).cpu()
+    client.session.adopt(fp.share(x, lifetime_s=1))
     site.datasets()
     site.delete("d")
     client.session.synchronize()
@@ -108,6 +109,7 @@ def _layout(layout, rng):
     return rng.choice(
         [
             Layout(dtype, shape, stride),
+            Layout(dtype, shape, (0,) * rank),
             Layout.contiguous(dtype, shape),
             Layout(dtype, layout.shape, layout.stride, rng.random() < 0.5, rng.random() < 0.5),
         ]
@@ -136,6 +138,8 @@ def _nonsense(rng):
         at = rng.choice(places or range(len(instructions)))
         way = rng.random()
         if way < 0.7 and _is_well_typed(changed := _mutated(instructions[at], rng, known)):
+            if isinstance(changed, ins.Upload) and changed.layout.span_bytes < MIB and way < 0.4:
+                changed.data = rng.randbytes(changed.layout.span_bytes)
             instructions[at] = changed
         elif way < 0.85:
             instructions.insert(rng.randrange(len(instructions)), instructions[at])
@@ -156,9 +160,8 @@ def run_seed(seed):
         _answer_receives(world, raw, instructions, rng)
         world.wait(lambda: raw.failure or _LAST_REQUEST in raw.answers)
         _check_books(world.sites["a"])
-        for answer in raw.answers.values():
-            if answer.data and torch.tensor(_SECRET).numpy().tobytes() in bytes(answer.data):
-                raise checkers.WrongData("a session was shown another's memory")
+        if torch.tensor(_SECRET).numpy().tobytes() in frames.encode(raw.replies):
+            raise checkers.WrongData("a session was shown another's memory")
         checkers.check_result(secrets[0].cpu(), torch.full((4, 4), _SECRET), False)
         outcome = "ended" if raw.failure else "survived"
         raw.caller.close()

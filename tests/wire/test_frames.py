@@ -72,7 +72,7 @@ SAMPLES = {
     "opening": (frames.Opening, _OPENING),
     "parcel": (frames.Parcel, frames.Parcel("ada", "s", "t", 1, _LAYOUT, bytes(24), _FAILURE)),
     "command": (ins.Command, ins.Batch(frames.raw([1, _CALL]))),
-    "replies": (list[Reply], [Done(1), Answer(2, _FAILURE, bytes(3), [_LAYOUT, None], ["x"])]),
+    "replies": (list[Reply], [Done(1), Answer(2, _FAILURE, [bytes(3)], [_LAYOUT, None], ["x"])]),
     "instructions": (
         list[ins.Instruction],
         [

@@ -64,7 +64,7 @@ def _request_value(
 
 
 def _value(layout: Layout, answer: Answer) -> torch.Tensor:
-    return tensors.from_bytes(tensors.packed(layout), answer.data or b"")
+    return tensors.from_bytes(tensors.packed(layout), *answer.data)
 
 
 def value_now(storage: Storage, layout: Layout, offset: int) -> torch.Tensor:

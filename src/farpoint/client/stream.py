@@ -18,7 +18,7 @@ from farpoint.wire import frames, limits
 from farpoint.wire import instructions as ins
 from farpoint.wire.caller import Caller
 from farpoint.wire.network import Network
-from farpoint.wire.replies import Answer, Done, Failed, Failure, Reached, Reply, Undelivered
+from farpoint.wire.replies import Answer, Done, Failed, Failure, Piece, Reached, Reply, Undelivered
 
 WORK_MIN = 4096
 """Calls that may be unexecuted, however slow the site."""
@@ -117,6 +117,7 @@ class Stream:
         self._work_lately = 0
         self._held: dict[int, tuple[int, ...] | None] = {}
         self._requests: dict[int, Waiter] = {}
+        self._pieces: dict[int, list[memoryview]] = {}
         self._credit_waiters: list[Waiter] = []
         self._scanned_position = 0
         self._last_use: dict[int, int] = {}
@@ -188,8 +189,11 @@ class Stream:
                 case Done():
                     self._executed(reply.position)
                 case Answer():
+                    reply.data[:0] = self._pieces.pop(reply.request, ())
                     if waiter := self._requests.pop(reply.request, None):
                         waiter.finish(reply)
+                case Piece():
+                    self._pieces.setdefault(reply.request, []).append(reply.data)
                 case Failed():
                     self._watcher.failed(reply.failure)
                 case Undelivered():
@@ -201,6 +205,7 @@ class Stream:
         failure = replace(failure, origin=self.id)
         had_work = self._unexecuted_work + self._next.work > 0
         self._unexecuted.clear()
+        self._pieces.clear()
         self._next, self._outgoing = _Batch(), []
         # Reported first, so that a thread which skips a failed stream finds its loss on record.
         self._watcher.lost(self, failure, had_work)

@@ -1,7 +1,7 @@
 """Pairs a session's receives with the parcels from other sites, in whichever order they come."""
 
 from collections import deque
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -16,10 +16,12 @@ from farpoint.wire.limits import MESSAGE_BYTES_MAX, OBJECTS_MAX
 from farpoint.wire.replies import Failure
 
 
-class _Awaited(NamedTuple):
+@dataclass(slots=True)
+class _Awaited:
     cell: Cell
     layout: Layout
     source: str
+    filled_bytes: int = 0
 
 
 class Arrivals:
@@ -28,7 +30,7 @@ class Arrivals:
         self._last_ticket = -1
         self._awaited: dict[int, _Awaited] = {}
         """In the order of their tickets."""
-        self._early: dict[int, Parcel] = {}
+        self._early: dict[int, list[Parcel]] = {}
         self._early_bytes = 0
         self._cancelled: dict[int, Failure] = {}
         self._lost_sources: dict[str, Failure] = {}
@@ -47,15 +49,15 @@ class Arrivals:
         if ticket <= self._last_ticket or not layout.is_dense:
             raise errors.ProtocolError("a receive needs a dense layout and a rising ticket")
         self._last_ticket = ticket
-        parcel, failure = self._early.pop(ticket, None), self._cancelled.pop(ticket, None)
-        self._early_bytes -= len(parcel.data or b"") if parcel else 0
+        parcels, failure = self._early.pop(ticket, []), self._cancelled.pop(ticket, None)
+        self._early_bytes -= sum(len(parcel.data or b"") for parcel in parcels)
         if cell.failure:
             return
         cell.ticket = ticket
         self._awaited[ticket] = _Awaited(cell, layout, source)
-        if parcel:
+        for parcel in parcels:
             self.arrive(parcel)
-        elif failure := failure or self._lost_sources.get(source):
+        if ticket in self._awaited and (failure := failure or self._lost_sources.get(source)):
             self._fail(ticket, failure)
 
     def arrive(self, parcel: Parcel) -> None:
@@ -66,19 +68,9 @@ class Arrivals:
             return
         elif parcel.failure:
             self._fail(ticket, parcel.failure)
-        elif parcel.data is None or (parcel.source, parcel.layout, len(parcel.data)) != (
-            awaited.source,
-            awaited.layout,
-            awaited.layout.span_bytes,
-        ):
-            message = "a transfer does not match its receive"
-            self._fail(ticket, Failure.of(errors.OperationFailed, message))
-        else:
-            cell, layout, _ = self._awaited.pop(ticket)
-            # The cell loses its ticket if it is freed or given another value first.
-            if cell.ticket == ticket:
-                cell.tensor, cell.layout = tensors.from_bytes(layout, parcel.data), layout
-                cell.label, cell.size_bytes, cell.ticket = UPLOADED, layout.span_bytes, None
+        elif parcel.start == awaited.filled_bytes:
+            # Any other piece is a repeat, or follows one whose loss will cancel the receive.
+            self._fill(awaited, parcel)
 
     def cancel(self, cancel: Cancel) -> None:
         if len(self) > OBJECTS_MAX:
@@ -105,18 +97,37 @@ class Arrivals:
             completed.append(self._marks.popleft()[1])
         return completed
 
+    def _fill(self, awaited: _Awaited, parcel: Parcel) -> None:
+        cell, layout, data = awaited.cell, awaited.layout, parcel.data or b""
+        end = awaited.filled_bytes = parcel.start + len(data)
+        if (parcel.source, parcel.layout) != (awaited.source, layout) or end > layout.span_bytes:
+            message = "a transfer does not match its receive"
+            self._fail(parcel.ticket, Failure.of(errors.OperationFailed, message))
+            return
+        is_whole = end == layout.span_bytes
+        if is_whole:
+            del self._awaited[parcel.ticket]
+        # The cell loses its ticket if it is freed or given another value first.
+        if cell.ticket == parcel.ticket:
+            if parcel.start == 0:
+                cell.tensor = tensors.allocate(layout)
+            tensors.memory(cell.tensor)[parcel.start : end] = data
+            if is_whole:
+                cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, UPLOADED, end, None
+
     def _fail(self, ticket: int, failure: Failure) -> None:
         cell = self._awaited.pop(ticket).cell
         if cell.ticket == ticket:
             self._heap.poison(cell, failure)
 
     def _keep_early(self, parcel: Parcel) -> None:
-        if parcel.ticket in self._early:
+        kept = self._early.get(parcel.ticket, [])
+        if kept and (kept[-1].failure or kept[-1].start >= parcel.start):
             return
         if len(self._early) >= OBJECTS_MAX:
             raise errors.ProtocolError("too many tensors were sent ahead of their receives")
         if self._early_bytes + len(parcel.data or b"") > MESSAGE_BYTES_MAX:
             message = "too many bytes were sent ahead of their receives"
             parcel = replace(parcel, data=None, failure=Failure.of(errors.QuotaExceeded, message))
-        self._early[parcel.ticket] = parcel
+        self._early.setdefault(parcel.ticket, kept).append(parcel)
         self._early_bytes += len(parcel.data or b"")

@@ -7,8 +7,8 @@ import msgspec
 from farpoint.site import orders
 from farpoint.site.host import Host
 from farpoint.wire import frames
-from farpoint.wire.limits import CREDIT_BYTES
-from farpoint.wire.replies import Done, Reply
+from farpoint.wire.limits import CREDIT_BYTES, VALUE_PIECE_BYTES
+from farpoint.wire.replies import Answer, Done, Piece, Reply
 
 _PROGRESS_S = 0.05
 """How often a busy session with nothing else to say reports its position."""
@@ -30,12 +30,25 @@ class Replies:
         self._pending.append(frames.raw(reply))
         self._pending_bytes += len(self._pending[-1])
 
-    def transfer(self, site: str, parcel: frames.Parcel) -> None:
-        encoded = memoryview(frames.encode(parcel))
-        self.undrained_bytes += len(encoded)
-        self._host.report(
-            orders.Transfer(self._stream, site, parcel.stream, parcel.ticket, encoded)
-        )
+    def value(self, request: int, data: memoryview) -> Iterator[Callable[[], bool]]:
+        """Answer a fetch. The stream waits meanwhile, so nothing can change the bytes."""
+        while len(data) > VALUE_PIECE_BYTES:
+            self.add(Piece(request, data[:VALUE_PIECE_BYTES]))
+            data = data[VALUE_PIECE_BYTES:]
+            yield self._has_room
+        self.add(Answer(request, data=[data]))
+
+    def transfer(self, site: str, parcel: frames.Parcel) -> Iterator[Callable[[], bool]]:
+        data = parcel.data or memoryview(b"")
+        for start in range(0, max(len(data), 1), VALUE_PIECE_BYTES):
+            if start:
+                yield self._has_room
+            parcel.start, parcel.data = start, data[start : start + VALUE_PIECE_BYTES]
+            encoded = memoryview(frames.encode(parcel))
+            self.undrained_bytes += len(encoded)
+            self._host.report(
+                orders.Transfer(self._stream, site, parcel.stream, parcel.ticket, encoded)
+            )
 
     def room(self) -> Iterator[Callable[[], bool]]:
         """Waits while the door holds too much that it could not yet deliver."""

@@ -14,12 +14,13 @@ import msgspec
 from farpoint import errors
 from farpoint.site import orders
 from farpoint.site.arrivals import Arrivals
-from farpoint.site.definitions import Defined, define
+from farpoint.site.definitions import Defined
 from farpoint.site.gate import Gate
+from farpoint.site.gpu.interpreter import GpuInterpreter
 from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
 from farpoint.site.interpreter import Awaited, Interpreter, SessionEnded
-from farpoint.site.labels import UPLOADED
+from farpoint.site.labels import UPLOADED, of_upload
 from farpoint.site.plans import Fused, Item, Plan, build_plan
 from farpoint.site.replies import Replies
 from farpoint.site.requests import Requests, StoreRequest, Wait, Waiting
@@ -68,7 +69,8 @@ class Session:
         self.heap = Heap(config.name, host.ledger, config.session_memory_bytes)
         self.arrivals = Arrivals(self.heap)
         self.replies = Replies(host, begin.stream)
-        self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
+        kind = GpuInterpreter if config.device == "cuda" else Interpreter
+        self._interpreter = kind(host, self.heap, begin.threads, self._fail)
         gate = Gate(
             config.name, begin.researcher, begin.stream, host.grants, host.audit, host.store
         )
@@ -110,6 +112,7 @@ class Session:
         self._slice_end = slice_end
         try:
             self.can_go_on = next(self._steps)
+            self._interpreter.wait_for_device()
         except SessionEnded:
             self.end()
 
@@ -218,7 +221,7 @@ class Session:
                 yield from self._replay(item)
             case ins.Send():
                 yield from self.replies.room()
-                self._send(item, scope)
+                yield from self.replies.transfer(item.site, self._parcel(item, scope))
             case ins.Receive():
                 layout = tensors.interned(item.layout)
                 cell = self._allot(scope.frame, item.result, layout, "a transfer")
@@ -226,11 +229,12 @@ class Session:
             case ins.Upload():
                 self._upload(scope.frame, item)
             case ins.Mark():
+                self._interpreter.wait_for_device()
                 self.arrivals.mark(item.request)
             case ins.Define():
                 if len(scope.definitions) >= 2 * limits.DEFINITIONS_MAX:
                     raise errors.ProtocolError("too many signatures are defined")
-                scope.definitions[item.number] = define(item.signature)
+                scope.definitions[item.number] = self._interpreter.define(item.signature)
             case ins.Forget():
                 scope.definitions.clear()
             case ins.Register():
@@ -252,20 +256,18 @@ class Session:
             if isinstance(request, ins.Fetch):
                 where = (request.operand, request.layout, request.offset)
                 data = self.requests.release(self.heap.cells, *where, "researcher")
-                answer = Answer(request.request, data=data)
+                yield from self.replies.value(request.request, data)
             else:
-                answer = yield from self.requests.answer(request, self.objects)
+                self.replies.add((yield from self.requests.answer(request, self.objects)))
         except Exception as error:
-            answer = Answer(
-                request.request, self._failure_of(error, type(request).__name__.lower())
-            )
-        self.replies.add(answer)
+            failure = self._failure_of(error, type(request).__name__.lower())
+            self.replies.add(Answer(request.request, failure))
 
     def _failure_of(self, error: Exception, name: str) -> Failure:
         """For all but calls, whose errors are Farpoint's own and quote no values."""
         return self._interpreter.failure_of(error, name, ())
 
-    def _send(self, send: ins.Send, scope: _Scope) -> None:
+    def _parcel(self, send: ins.Send, scope: _Scope) -> frames.Parcel:
         ticket, layout = scope.first_ticket + send.ticket, tensors.interned(send.layout)
         parcel = frames.Parcel(
             self._researcher, send.stream, self.stream, ticket, tensors.packed(layout), None, None
@@ -277,7 +279,7 @@ class Session:
             )
         except Exception as error:
             parcel.failure = self._failure_of(error, f"the transfer to {send.site}")
-        self.replies.transfer(send.site, parcel)
+        return parcel
 
     def _allot(self, frame: Frame, key: int, layout: Layout, name: str) -> Cell:
         """A charged cell with no value yet, or a poisoned one if the quota has no room."""
@@ -304,10 +306,11 @@ class Session:
         is_next_piece = cell.layout is None and cell.size_bytes == upload.start
         if not is_next_piece or (upload.start and tensors.layout_of(cell.tensor) != layout):
             raise errors.ProtocolError("an upload's pieces are out of order")
-        tensors.memory(cell.tensor)[upload.start : end] = upload.data
+        memory = tensors.memory(cell.tensor)
+        memory[upload.start : end] = upload.data
         cell.size_bytes = end
         if end == layout.span_bytes:
-            cell.layout, cell.label = layout, UPLOADED
+            cell.layout, cell.label = layout, of_upload(layout, memory)
 
     def _use_generator(
         self, item: ins.Seed | ins.SaveGenerator | ins.LoadGenerator, frame: Frame
@@ -324,7 +327,7 @@ class Session:
             if isinstance(item, ins.Seed):
                 generator.install().manual_seed(item.seed)
             else:
-                (cell,) = self._interpreter.ready(frame, [item.operand])
+                (cell,) = self._interpreter.ready_on_host(frame, [item.operand])
                 if not cell.label.is_open:
                     raise errors.ReleaseRefused("a generator's state must be an open value")
                 generator.install().set_state(cell.view(_GENERATOR_LAYOUT, 0))

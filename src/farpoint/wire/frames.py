@@ -86,7 +86,7 @@ class Close(_Frame, tag=7):
 
 
 class Parcel(msgspec.Struct, array_like=True, gc=False):
-    """The message from site to site: one transfer's value, or why there is none."""
+    """The message from site to site: a piece of a transfer's value, or why there is none."""
 
     researcher: str
     stream: str
@@ -95,6 +95,7 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
     layout: Layout
     data: memoryview | None
     failure: Failure | None
+    start: int = 0
 
 
 class Decoder(Generic[T]):

@@ -20,6 +20,8 @@ assert COLLECT_S + OVERDUE_S + 4 * TICK_S < 5, "dropped pointers go within 5 s"
 CHUNK_BYTES = 64 * KIB
 FRAME_BYTES_MAX = 256 * KIB
 UPLOAD_PIECE_BYTES = 4 * MIB
+VALUE_PIECE_BYTES = MIB
+"""A fetch or transfer leaves in pieces, so that copying and sending overlap."""
 COMMAND_BYTES_MAX = 64 * MIB
 VALUE_BYTES_MAX = 2 * GIB
 """The largest tensor that one fetch or transfer carries."""

@@ -61,7 +61,8 @@ class Answer(_Reply, tag=0):
 
     request: int
     failure: Failure | None = None
-    data: memoryview | None = None
+    data: list[memoryview] = []
+    """A fetched value's bytes, which follow those of its `Piece` replies."""
     layouts: list[Layout | None] = []
     names: list[str] = []
     datasets: list[DatasetInfo] = []
@@ -96,4 +97,11 @@ class Reached(_Reply, tag=4):
     incarnation: str
 
 
-Reply = Answer | Failed | Done | Undelivered | Reached
+class Piece(_Reply, tag=5):
+    """Bytes of a fetched value, ahead of its answer."""
+
+    request: int
+    data: memoryview
+
+
+Reply = Piece | Answer | Failed | Done | Undelivered | Reached

@@ -73,8 +73,13 @@ def value_bytes(tensor: torch.Tensor, layout: Layout) -> memoryview:
     return memory(tensor if is_plain else allocate(target).copy_(tensor.detach()))
 
 
-def from_bytes(layout: Layout, data: bytes | memoryview) -> torch.Tensor:
-    """A new tensor of a dense layout, holding a copy of `data`."""
+def from_bytes(layout: Layout, *pieces: bytes | memoryview) -> torch.Tensor:
+    """A new tensor of a dense layout, holding a copy of its bytes."""
     tensor = allocate(layout)
-    memory(tensor)[:] = data
+    rest = memory(tensor)
+    for piece in pieces:
+        rest[: len(piece)] = piece
+        rest = rest[len(piece) :]
+    if rest:
+        raise ValueError("the bytes are too few for the layout")
     return tensor
