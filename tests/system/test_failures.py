@@ -140,3 +140,14 @@ def test_an_error_names_the_site_the_operation_and_the_line(session):
     with pytest.raises(fp.OperationFailed, match="index_select"):
         (failed + 1).cpu()
     assert values.sum().item() == 78
+
+
+def test_a_result_whose_size_depends_on_values_cannot_exhaust_the_machine(make_cluster):
+    cluster = make_cluster(sites=1, rtt_ms=0, session_memory_bytes=64 * MB)
+    with cluster.connect() as session:
+        repeats = torch.tensor([1 << 30], device=session.sites["site-00"].device)
+        session.synchronize()
+        time.sleep(1)
+        with pytest.raises(fp.OperationFailed, match="allocate"):
+            torch.repeat_interleave(repeats)
+        assert repeats.item() == 1 << 30

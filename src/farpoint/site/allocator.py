@@ -1,7 +1,10 @@
 """Keeps freed memory for reuse while sessions need it, and gives it back when they do not."""
 
 import ctypes
+import resource
 from collections import deque
+
+import psutil
 
 from farpoint.wire.limits import GIB, MIB
 
@@ -11,6 +14,7 @@ _HEAP_BLOCK_BYTES_MAX = 32 * MIB
 _SLACK_BYTES = 4 * MIB
 _RECENT_TICKS = 2
 _TRIM_EVERY_S = 2.0
+_WORKSPACE_BYTES = 4 * GIB
 
 _libc = ctypes.CDLL(None)
 
@@ -46,3 +50,14 @@ class Allocator:
     def trim(self) -> None:
         if hasattr(_libc, "malloc_trim"):
             _libc.malloc_trim(0)
+
+
+def limit_growth(quota_bytes: int) -> None:
+    """Until the next call, let this process grow by one session's quota and some workspace.
+
+    The quota is checked against the sizes that a client states. This stops a kernel that needs far
+    more, by a false statement or by its operands' values, with an error in place of the OOM killer.
+    """
+    hard = resource.getrlimit(resource.RLIMIT_DATA)[1]
+    soft = psutil.Process().memory_info().data + quota_bytes + _WORKSPACE_BYTES
+    resource.setrlimit(resource.RLIMIT_DATA, (soft if hard < 0 else min(soft, hard), hard))

@@ -19,10 +19,12 @@ from typing import Any, NoReturn
 import torch
 
 from farpoint.config import SiteConfig
+from farpoint.errors import SetupError
 from farpoint.site import compiler, ledger, monitoring, orders
-from farpoint.site.allocator import Allocator
+from farpoint.site.allocator import Allocator, limit_growth
 from farpoint.site.audit import Audit
 from farpoint.site.executor import Executor
+from farpoint.site.gpu import device
 from farpoint.site.grants import Grants
 from farpoint.site.host import Host
 from farpoint.site.share_folder import ShareFolder
@@ -83,13 +85,13 @@ class _Process:
                         self._read_orders()
                 self._tick()
                 self._tidy_when_idle()
-        self._exit()
+        self.exit()
 
     def report(self, report: orders.Report) -> None:
         try:
             self._pipe.sendall(frames.framed(report))
         except OSError:
-            self._exit()
+            self.exit()
 
     def _offload(self, work: Callable[[], Any]) -> Future[Any]:
         future = self._disk.submit(work)
@@ -105,7 +107,7 @@ class _Process:
             except OSError:
                 size = 0
             if size == 0:
-                self._exit()
+                self.exit()
             self._is_tidy = False
             for order in self._reader.feed(bytes(self._buffer[:size])):
                 self._executor.handle(order)
@@ -120,6 +122,8 @@ class _Process:
             needed_bytes = sum(session.heap.reserved_bytes for session in sessions)
             self._executor.tick()
             self._allocator.tick(needed_bytes)
+            if sessions and self.host.config.device == "cpu":
+                limit_growth(self.host.config.session_memory_bytes)
 
     def _tidy_when_idle(self) -> None:
         if not self._is_tidy and time.monotonic() - self._worked_at > _IDLE_S:
@@ -127,6 +131,8 @@ class _Process:
             compiler.release_scratch()
             gc.collect()
             self._allocator.trim()
+            # This does nothing in a process that has not started a GPU.
+            torch.cuda.empty_cache()
 
     def _stand_in(self) -> None:
         while True:
@@ -137,9 +143,9 @@ class _Process:
                     self._tick()
                 except BaseException:
                     _log.exception("executor failed")
-                    self._exit()
+                    self.exit()
                 if self._executor.is_finished:
-                    self._exit()
+                    self.exit()
                 self._lock.release()
 
     def _flush_audit(self) -> None:
@@ -150,11 +156,21 @@ class _Process:
             except Exception:
                 _log.exception("the audit log cannot be written")
 
-    def _exit(self) -> NoReturn:
+    def exit(self) -> NoReturn:
         try:
             self.host.audit.flush()
         finally:
             os._exit(0)
+
+
+def _start_gpu(process: _Process) -> None:
+    try:
+        device.start()
+    except SetupError as error:
+        process.report(orders.Ready(str(error)))
+        # The door exits on a first executor's refusal, and would report an earlier exit as a crash.
+        time.sleep(_IDLE_S)
+        process.exit()
 
 
 def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> None:
@@ -167,7 +183,13 @@ def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> 
     torch.set_num_threads(1)
     pipe.setblocking(True)
     process = _Process(config, slot, pipe)
+    if config.device == "cuda":
+        _start_gpu(process)
     if is_first:
         process.host.store.recover()
     process.report(orders.Ready())
-    process.run()
+    try:
+        process.run()
+    except device.DeviceLost:
+        _log.exception("the GPU failed")
+        process.exit()
