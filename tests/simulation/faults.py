@@ -77,6 +77,20 @@ class Faults:
         site = self._site()
         self._take_down(site, site.crash)
 
+    def shutdown(self):
+        world, site = self._world, self._site()
+        process, door = site.process, site.door
+
+        def exit_when_done():
+            world.excuses.lose([site.name], world.now + 0.25)
+            world.expect_delay(0.25)
+            if not door.pool.workers:
+                self._take_down(site, site.crash)
+
+        process.after(0, door.shut_down)
+        process.after(0, exit_when_done)
+        process.every(0.25, exit_when_done)
+
     def power_loss(self):
         site = self._site()
         if site.disk and site.is_up and self._rng.random() < 0.7:
@@ -144,6 +158,7 @@ _WEIGHTS = {
     Faults.slow_disk: 1,
     Faults.executor_crash: 1.5,
     Faults.door_crash: 2,
+    Faults.shutdown: 1,
     Faults.power_loss: 1.5,
     Faults.client_death: 0.7,
 }

@@ -37,7 +37,8 @@ class Program:
         self.client = client
         self.values = []
         self.stays = {}
-        self.streams = set()
+        self.streams = {}
+        """All that it has had, each with the resources that its cleanup depends on."""
         self._plan = None
         self._world, self._rng, self._shared = world, rng, shared
         self._fetches = collections.deque()
@@ -268,11 +269,11 @@ class Program:
         site, now, client = self.client.site(name), self._world.now, self.client.name
         stream = self.client.stream(name).id
         self._world.tell(f"{client} opens {stream[:8]} at {name}")
-        dependencies = dict.fromkeys((name, client, pair(name, client), stream), now)
+        self.streams[stream] = dict.fromkeys((name, client, pair(name, client)), now)
+        dependencies = {**self.streams[stream], stream: now}
         generator = torch.Generator().manual_seed(torch.initial_seed())
         fate = Fate(not is_seeded, dependencies)
         self.stays[name] = Stay(site, stream, dependencies, generator, fate)
-        self.streams.add(stream)
         self._all.absorb(self.stays[name].fate())
 
     def _stay(self, name=None, other_than=None):

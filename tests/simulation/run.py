@@ -21,6 +21,7 @@ from tests.simulation.world import World
 SMALL_LIMITS = (
     [(limits, "UPLOAD_PIECE_BYTES", 24)],
     [(channel, "CHUNK_BYTES", 200), (channel, "_WINDOW_BYTES_MIN", 800)],
+    [(replies, "VALUE_PIECE_BYTES", 24)],
     [(stream, "WORK_MIN", 8)],
     [(limits, "CREDIT_BYTES", 1500)],
     [(replies, "CREDIT_BYTES", 400), (orders, "DRAINED_EVERY_BYTES", 100)],
@@ -94,10 +95,8 @@ def _finish(world, programs, shared):
     for actor in programs:
         actor.drop_all()
         if not actor.client.is_dead:
-            stays = actor.stays.values()
-            streams |= {
-                each.stream for each in stays if not world.excuses.excuse(each.dependencies)
-            }
+            excuse = world.excuses.excuse
+            streams |= {key for key, needs in actor.streams.items() if not excuse(needs)}
     checkers.check_dropped_objects_go(world, streams)
     world.close_sessions()
     checkers.check_nothing_is_left(world)
