@@ -95,3 +95,12 @@ def test_a_small_consortium_gives_right_answers():
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     assert "bit-equal" in output
     assert "errors: none" in output
+
+
+def test_rows_taken_many_times_follow_pytorchs_indexing(session):
+    table = torch.arange(40.0).view(10, 4)
+    pointer = table.to(session.sites["site-00"].device)
+    for rows in [[3, 1, 9]] * 50 + [[-1, 0, -10]]:
+        assert torch.equal(pointer[torch.tensor(rows)].cpu(), table[rows])
+    with pytest.raises(fp.OperationFailed, match="out of bounds"):
+        pointer[torch.tensor([0, 1, 10])].cpu()

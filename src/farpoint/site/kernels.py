@@ -50,6 +50,15 @@ _build_small = functools.lru_cache(KERNELS_CACHED_MAX)(_build)
 _build_large = functools.lru_cache(LARGE_KERNELS_CACHED_MAX)(_build)
 
 
+def _take_rows(table: Tensor, indices: list[Tensor]) -> Tensor:
+    """`index_select` copies whole rows, not elements, but takes no negative ones."""
+    # On a GPU a negative row would end the process.
+    if table.is_cpu:
+        with contextlib.suppress(IndexError, RuntimeError):
+            return torch.index_select(table, 0, indices[0])
+    return table[indices[0]]
+
+
 class Kernel:
     """One operation with all but its operands' and scalars' values fixed."""
 
@@ -136,7 +145,19 @@ class Kernel:
             and not self.checks_values
         ):
             function = self._source.fastest_function(tensors, scalars)
+            if self._takes_rows():
+                function = _take_rows
             self.run = self._source.runner(function, self.scalar_kinds, single, self._run_carefully)
+
+    def _takes_rows(self) -> bool:
+        """Whether this is `scans[rows]` on contiguous tensors, which starts every step."""
+        if self.operation.name != "index.Tensor" or self._bound["indices"] != [Operand(1)]:
+            return False
+        layouts = (*self.operands, *(self.results or ()))
+        rows = self.operands[1]
+        return (rows.dtype, len(rows.shape)) == ("int64", 1) and all(
+            layout == Layout.contiguous(layout.dtype, layout.shape) for layout in layouts
+        )
 
     def _rehearse(self, tensors: Sequence[Tensor], scalars: Sequence[int | float]) -> None:
         """Shows, once and on copies, that the kernel leaves its operands' layouts alone."""
