@@ -17,7 +17,7 @@ import torch
 from torch import nn
 
 import farpoint as fp
-from farpoint.client.plans import PlanWarning
+from farpoint.client.plans import PlanWarning, pytorch
 from tests.plans.twins import compare, dataset, network
 
 SCALE = 1.0
@@ -103,7 +103,13 @@ CHANGES = [
 
 
 @pytest.mark.parametrize("name", CHANGES)
-def test_race_24_a_change_after_many_replays_is_noticed(device, monkeypatch, name):
+@pytest.mark.parametrize("has_version_tags", [True, False])
+def test_race_24_a_change_after_many_replays_is_noticed(
+    device, monkeypatch, name, has_version_tags
+):
+    if not has_version_tags:
+        monkeypatch.setattr(pytorch, "dict_version", None)
+
     def program(plan):
         function, change = changes_between_calls(device, monkeypatch)[name]
         step = plan(function)
@@ -152,7 +158,7 @@ def unreplayable(device):
         "writes to a CPU tensor": lambda: x * (total.add_(1) > 20),
         "another thread": in_a_thread,
         "thread uses": read_in_a_thread,
-        "replaces a tensor's data": lambda: setattr(x, "data", x + 1),
+        "shape or type of a captured tensor": lambda: x.t_() + 0,
     }
     return functions, lambda: (x, calls, log, list(recent), mailbox.qsize(), total)
 

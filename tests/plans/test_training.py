@@ -202,6 +202,28 @@ def test_weights_replaced_between_calls_need_no_new_recording(device):
     assert compare(program).recordings == 2
 
 
+@pytest.mark.parametrize("is_in_place", [True, False])
+def test_descent_written_with_data(device, is_in_place):
+    def program(plan):
+        model, (scans, labels) = network(device), dataset(device)
+
+        @plan
+        def step(rate):
+            model.zero_grad()
+            cross_entropy(model(scans), labels).backward()
+            for p in model.parameters():
+                p.grad.data = p.grad.data.clamp(-0.1, 0.1)
+                if is_in_place:
+                    p.data -= rate * p.grad
+                else:
+                    p.data = p.data - rate * p.grad
+            return model[0].weight.detach()
+
+        return [step(1 / number) for number in range(1, 9)], model.state_dict()
+
+    assert compare(program).replays == 5
+
+
 def test_hidden_state_kept_in_an_attribute(device):
     class Recurrent(nn.Module):
         def __init__(self):

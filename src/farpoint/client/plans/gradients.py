@@ -28,11 +28,13 @@ class Gradients:
         self._least_references = 0
 
     def is_current(self, world: World) -> bool:
-        are_same = all(map(operator.is_, map(grad_of, world.leaves), self.of_leaves))
-        return are_same and not self.has_moved()
+        """The locations must be the same objects, or the count of references would fall."""
+        return all(map(operator.is_, map(grad_of, world.leaves), self.of_leaves)) and all(
+            map(operator.is_, map(location_of, self.pointers), self._locations)
+        )
 
     def has_moved(self) -> bool:
-        return not all(map(operator.is_, map(location_of, self.pointers), self._locations))
+        return list(map(location_of, self.pointers)) != self._locations
 
     def mark_unshared(self) -> None:
         """Only the leaves and this object refer to the gradients now."""

@@ -3,7 +3,7 @@
 import hashlib
 import random
 import threading
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -23,7 +23,7 @@ from farpoint.client.plans.stepping import OptimizerStep, StepWatcher, watchers
 from farpoint.client.plans.tape import Tape, TapeWriter
 from farpoint.client.plans.trace import MovingStorage, Refusal, Trace
 from farpoint.client.plans.world import MISSING, are_same, location_of
-from farpoint.client.pointer import Pointer
+from farpoint.client.pointer import Pointer, point_at
 from farpoint.wire import frames
 
 
@@ -78,8 +78,8 @@ class Recorder:
             watchers[thread], issue.tracers[thread] = self._steps, self._trace
             with self._observer:
                 result = function(*given[0], **given[1])
-            if not are_same(list(map(location_of, arguments.pointers)), locations):
-                self._refuse("it changes an argument's shape in place. Use a view")
+            if list(map(location_of, arguments.pointers)) != locations:
+                self._refuse("it replaces an argument's shape or data. Use a view, or copy_")
             described = self._describe(result)
         finally:
             issue.tracers.pop(thread, None)
@@ -129,6 +129,7 @@ class Recorder:
         world = self._call.world
         describer = Describer(self._call, self._trace, self._observer)
         stores = tuple(self._stores(describer))
+        moves = tuple(self._moves(describer))
         returned = describer.describe(result)
         kept_slots = describer.take_slots()
         pairs = zip(map(grad_of, world.leaves), self._call.gradients.of_leaves, strict=True)
@@ -140,7 +141,9 @@ class Recorder:
         versions = zip(self._pointers.items(), self._versions, strict=True)
         written = tuple(key for (key, each), old in versions if pytorch.version_of(each) != old)
         slots = kept_slots, describer.take_slots()
-        return Results(returned, stores, gradients, written, *slots, describer.names_old_gradients)
+        return Results(
+            returned, stores, moves, gradients, written, *slots, describer.names_old_gradients
+        )
 
     def _stores(self, describer: Describer) -> list[tuple[int, int, Node]]:
         stores = []
@@ -156,6 +159,16 @@ class Recorder:
                     self._refuse(f"it changes {watch.describe(position)}. Do that after the call")
                 stores.append((index, position, describer.describe(now)))
         return stores
+
+    def _moves(self, describer: Describer) -> Iterator[tuple[int, Node]]:
+        world = self._call.world
+        for index, (pointer, before) in enumerate(
+            zip(world.pointers, world.locations, strict=True)
+        ):
+            if pointer._location[1] != before[1]:
+                self._refuse("it changes the shape or type of a captured tensor. Use a view")
+            elif pointer._location != before:
+                yield index, describer.describe(point_at(*pointer._location))
 
     def _clean_world(self) -> None:
         """Leave no stand-in where the function stored one."""
@@ -175,8 +188,10 @@ class Recorder:
         if self._generator_states() != self._randomness:
             self._refuse("it draws random numbers locally. Draw at the site, or pass them in")
         self._steps.check_settings()
-        if world.has_altered_tensors() or gradients.has_moved():
-            self._refuse("it replaces a tensor's data or flags, or writes an array. Use copy_")
+        if world.has_altered_tensors():
+            self._refuse("it freezes or thaws a tensor, or writes an array. Do that outside")
+        if gradients.has_moved():
+            self._refuse("it replaces the data of an earlier gradient. Use copy_")
         if any(not each.is_leaf and self._trace.uses(each._location[0]) for each in world.pointers):
             self._refuse("it uses a graph from outside. Compute that inside, or detach it")
         if pytorch.ambient() != ambient:

@@ -10,7 +10,7 @@ from farpoint import errors
 from farpoint.client.plans import pytorch
 from farpoint.client.plans.arguments import assemble, items_of
 from farpoint.client.plans.call import Call, Origin, Table
-from farpoint.client.plans.exact import frozen, is_local_tensor, is_plain
+from farpoint.client.plans.exact import Identity, frozen, is_local_tensor, is_plain
 from farpoint.client.plans.numbers import is_tracked
 from farpoint.client.plans.observer import Observer
 from farpoint.client.plans.trace import Slot, Trace
@@ -108,12 +108,14 @@ class Results(NamedTuple):
     returned: Node
     stores: tuple[tuple[int, int, Node], ...]
     """Assignments: the index of one of the world's watches, a position in it, and the value."""
+    moves: tuple[tuple[int, Node], ...]
+    """Assignments to `data`, by index among the world's pointers."""
     gradients: tuple[tuple[int, Node], ...]
     """By index among the world's leaves."""
     written: tuple[Origin, ...]
     """The pointers whose version counters rose."""
     kept_slots: frozenset[int]
-    """Those that `returned` and `stores` name."""
+    """Those that `returned`, `stores` and `moves` name."""
     gradient_slots: frozenset[int]
     names_old_gradients: bool
 
@@ -121,7 +123,7 @@ class Results(NamedTuple):
 class Describer:
     def __init__(self, call: Call, trace: Trace, observer: Observer) -> None:
         self._call, self._trace, self._observer = call, trace, observer
-        self._serials: dict[int, int] = {}
+        self._serials: dict[Identity, int] = {}
         self._containers = call.world.containers | set(map(id, call.arguments.containers))
         self._slots: set[int] = set()
         self.names_old_gradients = False
@@ -170,7 +172,7 @@ class Describer:
         if slot in self._trace.uploads:
             return self._refuse("a result is an uploaded tensor as it came. Return a clone")
         self._slots.add(slot)
-        serial = self._serials.setdefault(id(pointer), len(self._serials))
+        serial = self._serials.setdefault(Identity(pointer), len(self._serials))
         moving = self._trace.offset_of(storage, offset)
         return NewPointer(serial, slot, layout, moving, pointer.requires_grad)
 

@@ -161,6 +161,8 @@ class Variant:
         results, world = self._results, materials.call.world
         for watch, position, node in results.stores:
             world.watches[watch].write(position, node.build(materials))
+        for number, node in results.moves:
+            world.pointers[number].data = node.build(materials)
         if with_gradients:
             for leaf, node in results.gradients:
                 world.leaves[leaf].grad = node.build(materials)

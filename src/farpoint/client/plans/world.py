@@ -1,6 +1,6 @@
 """A snapshot of the Python state that a function can reach, and a quick test that it still holds.
 
-Everything is compared by identity, in C loops. A replaced value, even by an equal one, only costs
+Values are compared by identity, in C loops. A replaced value, even by an equal one, only costs
 a new snapshot: variants are found by the snapshot's fingerprint, and name pointers by position.
 """
 
@@ -15,7 +15,7 @@ import torch
 
 from farpoint.client.plans import pytorch
 from farpoint.client.plans.exact import Fingerprint, Fingerprints, frozen
-from farpoint.client.pointer import Pointer
+from farpoint.client.pointer import Location, Pointer
 from farpoint.client.storage import Storage
 
 MISSING = object()
@@ -92,6 +92,7 @@ class World:
     fingerprints: Fingerprints
     fingerprint: Fingerprint = field(default_factory=Fingerprint)
     pointers: list[Pointer] = field(default_factory=list)
+    locations: list[Location] = field(default_factory=list)
     pointer_numbers: dict[int, int] = field(default_factory=dict)
     """Positions in `pointers`, by `id`."""
     storages: list[Storage] = field(default_factory=list)
@@ -122,7 +123,6 @@ class World:
     _absent: list[tuple[Any, str]] = field(default_factory=list)
     _expected: list[Any] = field(default_factory=list)
     _sizes: list[int] = field(default_factory=list)
-    _locations: list[Any] = field(default_factory=list)
     _flags: list[bool] = field(default_factory=list)
     _contents: list[Hashable] = field(default_factory=list)
 
@@ -176,7 +176,7 @@ class World:
         self.probe_attribute(*pytorch.HOOK_COUNTER)
         self._expected = list(self._probe())
         self._sizes = list(map(len, self._sized))
-        self._locations = list(map(location_of, self.pointers))
+        self.locations = list(map(location_of, self.pointers))
         self._flags = list(map(_requires_grad, self.leaves))
         self._contents = list(map(frozen, self.arrays))
 
@@ -187,6 +187,7 @@ class World:
                 and not any(self._empties)
                 and self._are_dictionaries_same()
                 and are_same(list(self._probe()), self._expected)
+                and list(map(location_of, self.pointers)) == self.locations
                 and not self.has_altered_tensors()
                 and all(_attribute(*absent) is MISSING for absent in self._absent)
             )
@@ -194,10 +195,9 @@ class World:
             return False
 
     def has_altered_tensors(self) -> bool:
-        """Whether a pointer was moved, frozen or thawed, or an array written."""
+        """Whether a pointer was frozen or thawed, or an array written."""
         return (
-            not all(map(operator.is_, map(location_of, self.pointers), self._locations))
-            or list(map(_requires_grad, self.leaves)) != self._flags
+            list(map(_requires_grad, self.leaves)) != self._flags
             or list(map(frozen, self.arrays)) != self._contents
         )
 
