@@ -15,6 +15,7 @@ import tomli_w
 from farpoint.errors import SetupError
 
 Role = Literal["site", "researcher"]
+Device = Literal["cpu", "cuda"]
 
 UNIX_PATH_BYTES_MAX = 107
 
@@ -115,7 +116,8 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Another executor is started once every running one has this many sessions."""
     threads_max: _Positive = msgspec.field(default_factory=lambda: max(usable_cores(), 8))
     metrics: Address | None = None
-    device: str = "cpu"
+    device: Device = "cpu"
+    """Where sessions compute. "cuda" is the first GPU that the site's process can see."""
 
     def __post_init__(self) -> None:
         for name in (self.name, *self.peers):

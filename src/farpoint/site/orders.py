@@ -53,7 +53,8 @@ class Stop(_Message, tag=5):
 
 
 class Ready(_Message, tag=6):
-    pass
+    refusal: str | None = None
+    """Why the executor cannot serve, in which case it exits."""
 
 
 class Output(_Message, tag=7):

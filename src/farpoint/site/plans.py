@@ -160,7 +160,7 @@ def _is_fusable(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -
     if not isinstance(item, ins.Call):
         return False
     defined = definitions[item.definition]
-    if not isinstance(defined, Runnable) or defined.rule.reads_values:
+    if not isinstance(defined, Runnable) or not defined.may_fuse(item):
         return False
     kernel = defined.kernel
     return (
@@ -228,7 +228,7 @@ def _runs(
             unread.add(item.result)
         if is_fusable:
             assert isinstance(item, ins.Call)
-            size_bytes += _runnable(item, definitions).kernel.result_bytes
+            size_bytes += _runnable(item, definitions).cost_bytes
         else:
             yield range(index, index + 1)
             start = index + 1

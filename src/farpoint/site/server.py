@@ -97,7 +97,7 @@ class _Server:
         self._ledger = ledger.open_entries(config.run_dir)
         self._allocator = Allocator()
         self._shares = ShareFolder(config.run_dir)
-        self._started: asyncio.Future[None] = self._loop.create_future()
+        self._started: asyncio.Future[str | None] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def run(self, on_ready: Callable[[], None]) -> None:
@@ -107,7 +107,8 @@ class _Server:
         listener = await self._bind()
         self._tick()
         self._sweep()
-        await self._started
+        if refusal := await self._started:
+            raise SetupError(refusal)
         await listener.start_serving()
         admin_listener = await asyncio.start_unix_server(
             self._answer_admin, self._config.admin_socket
@@ -154,7 +155,7 @@ class _Server:
 
     def _report(self, report: orders.Report) -> None:
         if isinstance(report, orders.Ready) and not self._started.done():
-            self._started.set_result(None)
+            self._started.set_result(report.refusal)
         self._door.report(report)
 
     def _exited(self, worker: Worker) -> None:
