@@ -39,6 +39,8 @@ def print_start(records: list[Record]) -> None:
 def print_errors(records: list[Record]) -> None:
     errors = [(r.researcher.kind, r.error.partition(":")[0]) for r in records if r.error]
     print(f"errors: {dict(Counter(errors)) or 'none'}")
+    for message, count in Counter(r.error for r in records if r.error).most_common(3):
+        print(f"  {count} x {message}")
 
 
 def print_rates(records: list[Record], begin: float, end: float) -> None:

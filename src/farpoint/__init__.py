@@ -17,7 +17,7 @@ from farpoint.errors import (
 )
 
 if TYPE_CHECKING:
-    from farpoint.client.plans import plan
+    from farpoint.client.plans import Plan, PlanWarning, plan
     from farpoint.client.session import Session, connect, fetch, share
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
@@ -30,7 +30,9 @@ __all__ = [
     "LocalCluster",
     "ObjectLost",
     "OperationFailed",
+    "Plan",
     "PlanError",
+    "PlanWarning",
     "QuotaExceeded",
     "ReleaseRefused",
     "Session",
@@ -52,6 +54,8 @@ __all__ = [
 # Imported on first use, so that a site's door and the command line start without PyTorch.
 _MODULES = {
     "LocalCluster": "farpoint.cluster",
+    "Plan": "farpoint.client.plans",
+    "PlanWarning": "farpoint.client.plans",
     "Session": "farpoint.client.session",
     "Site": "farpoint.client.site",
     "SiteLost": "farpoint.training",
