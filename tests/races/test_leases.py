@@ -111,10 +111,10 @@ def test_race_14_neither_disk_nor_compute_is_on_the_lease_path(world, ada):
     assert x.tolist() == [1] * 4
 
 
-@pytest.mark.parametrize("kbit_s", [1000, 200, 64])
+@pytest.mark.parametrize("kbit_s", [1000, 200, 64, 40, 16])
 def test_race_15_a_long_upload_and_fetch_on_a_thin_link_do_not_starve_renewal(world, ada, kbit_s):
     world.network.bytes_per_s[pair("ada", "a")] = kbit_s * 125
-    world.expect_delay(400)
+    world.expect_delay(200)
     local, began = torch.arange(kbit_s * 125 * 60 // 4), world.now
     assert torch.equal(local.int().to(ada.device("a")).cpu(), local)
     assert world.now - began > 120

@@ -21,6 +21,7 @@ from tests.simulation.world import World
 SMALL_LIMITS = (
     [(limits, "UPLOAD_PIECE_BYTES", 24)],
     [(channel, "CHUNK_BYTES", 200), (channel, "_WINDOW_BYTES_MIN", 800)],
+    [(channel, "_THIN_WINDOW_BYTES", 60)],
     [(replies, "VALUE_PIECE_BYTES", 24)],
     [(stream, "WORK_MIN", 8)],
     [(limits, "CREDIT_BYTES", 1500)],

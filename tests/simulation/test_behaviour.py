@@ -218,7 +218,6 @@ MALFORMED = {
     "oversized frame": [hello(), (limits.FRAME_BYTES_MAX + 1).to_bytes(4)],
     "deep nesting": [hello(), _command(b"\x92\x00" + b"\x91" * 60_000 + b"\x00")],
     "chunk out of order": [hello(), chunk(1, upload(1))],
-    "short inner chunk": [hello(), frames.Chunk(0, 0, False, memoryview(b"x"))],
     "ack of nothing": [hello(), frames.Ack(5)],
     "not a command": [hello(), _command(b"\xc1")],
     "not an instruction": [hello(), chunk(0, upload(1), "text")],

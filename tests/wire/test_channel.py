@@ -94,6 +94,29 @@ def test_little_is_written_ahead_of_the_first_acknowledgement():
     assert 0 < len(sides[0].written) < 5 * CHUNK_BYTES
 
 
+def test_a_message_of_endless_empty_chunks_is_refused():
+    receiver = channel.Channel(MIB)
+    with pytest.raises(ProtocolError, match="limit"):
+        for number in range(MIB):
+            receiver.receive(frames.Chunk(number, 0, False, memoryview(b"")), 0.0)
+
+
+def test_the_window_shrinks_after_a_fruitless_connection_and_grows_back():
+    sender, receiver = sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+    sender.send(MIB, 0.0)
+    reconnect(sides, 0.0)
+    assert len(sender.written) < CHUNK_BYTES // 8
+    for _ in range(12):
+        receiver.read(sender, len(sender.written), 0.0)
+        sender.read(receiver, len(receiver.written), 0.0)
+    assert receiver.messages == sender.sent
+    receiver.beat()
+    sender.read(receiver, len(receiver.written), 0.0)
+    sender.send(MIB, 100.0)
+    assert len(sender.written) > 4 * CHUNK_BYTES
+
+
 def test_a_message_past_the_limit_is_refused_before_its_end():
     sides = [Side(), Side()]
     reconnect(sides, 0.0)

@@ -14,6 +14,10 @@ from farpoint.wire.network import Connection
 
 _WINDOW_BYTES_MIN = 256 * KIB
 _WINDOW_BYTES_MAX = 32 * MIB
+_THIN_WINDOW_BYTES = 4 * KIB
+"""The window and the chunk after a connection that got nothing through."""
+_PART_BYTES_MIN = 256
+"""What a short chunk counts for against a message's limit."""
 _WINDOW_S = 0.5
 _ACKS_A_WINDOW = 4
 
@@ -32,10 +36,11 @@ class Channel:
         self._flying: deque[_Piece] = deque()
         self._flying_bytes = 0
         self._acknowledged = 0
-        self._window_bytes = _WINDOW_BYTES_MIN
+        self._acknowledged_at_attach = 0
+        self._window_bytes = self._floor_bytes = _WINDOW_BYTES_MIN
         self._period_end = 0.0
         self._period_bytes = 0
-        self._parts: list[memoryview] = []
+        self._parts: list[bytes | memoryview] = []
         self._parts_bytes = 0
         self._unasked_bytes = 0
         self._owes_ack = False
@@ -44,10 +49,14 @@ class Channel:
         """Carry on over a new connection, from the first chunk that the other end lacks."""
         self._connection = None
         self.acknowledge(ack, now)
+        if self._flying and self._acknowledged == self._acknowledged_at_attach:
+            # The link may be too thin to carry a whole chunk before renewals are late.
+            self._floor_bytes = _THIN_WINDOW_BYTES
+        self._acknowledged_at_attach = self._acknowledged
         self._waiting.extendleft(reversed(self._flying))
         self._flying.clear()
         self._flying_bytes = self._period_bytes = 0
-        self._window_bytes = _WINDOW_BYTES_MIN
+        self._window_bytes = self._floor_bytes
         self._connection = connection
         self._write(now)
 
@@ -78,16 +87,16 @@ class Channel:
         """The message that this chunk completes, if any."""
         if chunk.number != self.received:
             raise ProtocolError(f"chunk {chunk.number} came when {self.received} was due")
-        self._parts_bytes += len(chunk.payload)
+        self._parts_bytes += max(len(chunk.payload), 0 if chunk.is_last else _PART_BYTES_MIN)
         if self._parts_bytes > self._message_bytes_max:
             raise ProtocolError(f"a message passes the limit of {self._message_bytes_max} bytes")
-        if not chunk.is_last and len(chunk.payload) != CHUNK_BYTES:
-            raise ProtocolError("only a message's last chunk may be short")
         self.received += 1
         self._owes_ack |= chunk.wants_ack
         self.acknowledge(chunk.ack, now)
         if not chunk.is_last:
-            self._parts.append(chunk.payload)
+            # A short one is copied, so that it keeps no large buffer alive.
+            is_short = len(chunk.payload) < CHUNK_BYTES
+            self._parts.append(bytes(chunk.payload) if is_short else chunk.payload)
             return None
         parts, self._parts, self._parts_bytes = self._parts, [], 0
         return b"".join([*parts, chunk.payload]) if parts else chunk.payload
@@ -101,16 +110,22 @@ class Channel:
     def _write(self, now: float) -> None:
         if self._connection is None:
             return
+        if self._floor_bytes < _WINDOW_BYTES_MIN:
+            self._floor_bytes = min(max(self._floor_bytes, self._period_bytes), _WINDOW_BYTES_MIN)
+        floor_bytes = self._floor_bytes
         if now >= self._period_end:
             recent_bytes = self._period_bytes if now < self._period_end + _WINDOW_S else 0
-            self._window_bytes = max(recent_bytes, _WINDOW_BYTES_MIN)
+            self._window_bytes = max(recent_bytes, floor_bytes)
             self._period_end, self._period_bytes = now + _WINDOW_S, 0
         window_bytes = min(
-            max(self._window_bytes, _WINDOW_BYTES_MIN + self._period_bytes), _WINDOW_BYTES_MAX
+            max(self._window_bytes, floor_bytes + self._period_bytes), _WINDOW_BYTES_MAX
         )
         frames = []
         while self._waiting and self._flying_bytes < window_bytes:
             payload, is_last = piece = self._waiting.popleft()
+            if len(payload) > floor_bytes:
+                self._waiting.appendleft((payload[floor_bytes:], is_last))
+                payload, is_last = piece = payload[:floor_bytes], False
             number = self._acknowledged + len(self._flying)
             self._unasked_bytes += len(payload)
             if wants_ack := self._unasked_bytes >= window_bytes // _ACKS_A_WINDOW:
