@@ -89,13 +89,34 @@ def test_a_site_that_restarts_during_a_fit_returns_during_it(sites, tmp_path):
     settings = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", "checkpoint_every": 7}
     with sites.connect() as session:
         trainer = trainer_on(session, **settings)
-        trainer.fit(40, once_at(10, lambda: sites.restart("site-02")))
+        restart = once_at(10, lambda: sites.restart("site-02"))
+
+        def until_it_is_back(event):
+            restart(event)
+            if isinstance(event, fp.SiteReturned):
+                raise StopIteration
+
+        with pytest.raises(StopIteration):
+            trainer.fit(10_000, until_it_is_back)
+        trainer.fit(trainer.step + 10)
         assert [type(event) for event in trainer.events] == [fp.SiteLost, fp.SiteReturned]
         expected = played(trainer)
         assert_same(trainer, expected)
         resumed = trainer_on(session, **settings)
-        resumed.fit(45)
-        assert_same(resumed, expected.fit(45))
+        resumed.fit(trainer.step + 5)
+        assert_same(resumed, expected.fit(trainer.step + 5))
+
+
+def test_short_fits_that_start_in_mid_round_take_a_site_back(sites):
+    with sites.connect() as session:
+        trainer = trainer_on(session, on_site_loss="continue", average_every=3)
+        sites.kill("site-02")
+        trainer.fit(4)
+        sites.restart("site-02")
+        while len(trainer.sites) < 3:
+            assert trainer.step < 100
+            trainer.fit(trainer.step + 3)
+        assert_same(trainer, played(trainer, average_every=3))
 
 
 def test_two_sites_die_together_and_then_the_last(sites):

@@ -1,6 +1,7 @@
 """Finds out which sites are lost, and notices when they answer again."""
 
 import contextlib
+import logging
 import time
 from collections.abc import Iterable
 from concurrent.futures import Future, wait
@@ -13,12 +14,15 @@ import farpoint as fp
 LOSSES = (fp.ObjectLost, fp.LeaseExpired, fp.SiteUnreachable)
 RETRY_S = 1.0
 
+log = logging.getLogger("farpoint.trainer")
+
 
 class Roster:
     def __init__(self, session: "fp.Session") -> None:
         self._session = session
         self._calls: dict[str, tuple[float, Future[Tensor]]] = {}
         """When each absent site was last called, and its answer."""
+        self._refusals: dict[str, type] = {}
 
     def lost_among(self, names: Iterable[str]) -> dict[str, str]:
         """The sites that fail a fetch, with the reasons. A silent one takes a lease to fail."""
@@ -26,23 +30,28 @@ class Roster:
         failures = {name: answer.exception() for name, answer in answers.items()}
         return {name: str(failure) for name, failure in failures.items() if failure}
 
-    def returned_among(self, names: Iterable[str], patience_s: float = 0) -> list[str]:
+    def returned_among(self, names: Iterable[str]) -> list[str]:
         """The absent sites that have answered a new stream. Others are called again in time."""
+        # A first call is waited for, or a short `fit` would always hang up before the answer.
+        patience_s = 0 if self._calls else RETRY_S
         now_s = time.monotonic()
         for name in names:
             called_s, answer = self._calls.get(name, (0.0, None))
-            is_refused = answer is not None and answer.done() and answer.exception() is not None
-            if answer is None or (is_refused and now_s > called_s + RETRY_S):
+            failure = answer.exception() if answer and answer.done() else None
+            if answer is None or (failure and now_s > called_s + RETRY_S):
                 self._session.reopen(name)
                 self._calls[name] = (now_s, self._call(name))
         wait([answer for _, answer in self._calls.values()], patience_s)
-        returned = [
-            name
-            for name, (_, answer) in self._calls.items()
-            if answer.done() and not answer.exception()
-        ]
-        for name in returned:
-            del self._calls[name]
+        returned = []
+        for name, (_, answer) in list(self._calls.items()):
+            if not answer.done() or isinstance(failure := answer.exception(), LOSSES):
+                continue
+            if failure is None:
+                returned.append(name)
+                del self._calls[name]
+            elif self._refusals.get(name) is not type(failure):
+                self._refusals[name] = type(failure)
+                log.warning("%s answers, but cannot take part: %s", name, failure)
         return returned
 
     def hang_up(self) -> None:

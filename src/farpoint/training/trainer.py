@@ -1,7 +1,6 @@
 """The ready-made loop: it issues steps, collects what the sites confirm, and outlives a site."""
 
 import dataclasses
-import logging
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
@@ -21,7 +20,7 @@ from farpoint.training.federation import Federation
 from farpoint.training.member import Recipe
 from farpoint.training.progress import progress_bar
 from farpoint.training.replication import copy_on
-from farpoint.training.roster import LOSSES, RETRY_S, Roster
+from farpoint.training.roster import LOSSES, Roster, log
 from farpoint.training.settings import Loss, Metric, Settings, check_choice, check_count
 from farpoint.training.state import Snapshot
 
@@ -33,7 +32,6 @@ ROUNDS_AHEAD_MAX = 4
 """Snapshots taken and not yet confirmed, beyond `delay`. Each is a copy of a site's state."""
 
 _CPU = torch.device("cpu")
-_log = logging.getLogger("farpoint.trainer")
 
 
 class Trainer(Generic[M]):
@@ -163,7 +161,7 @@ class Trainer(Generic[M]):
     def _try_to_reach(self, steps: int) -> bool:
         """False if sites were lost on the way, and the others have been set back."""
         try:
-            self._take_back_returned(patience_s=RETRY_S)
+            self._take_back_returned()
             while self.step < steps:
                 self._take_step()
             self._finish()
@@ -267,11 +265,11 @@ class Trainer(Generic[M]):
             return True
         return False
 
-    def _take_back_returned(self, patience_s: float = 0) -> None:
+    def _take_back_returned(self) -> None:
         if len(self.sites) == len(self._sites) or not self._federation.is_between_rounds:
             return
         absent = [name for name in self._sites if name not in self.sites]
-        if returned := self._roster.returned_among(absent, patience_s):
+        if returned := self._roster.returned_among(absent):
             start = self._confirm_now()
             self._report_losses(ahead=0)
             try:
@@ -293,7 +291,7 @@ class Trainer(Generic[M]):
     def _tell(self, event: Event) -> None:
         if not isinstance(event, StepDone):
             self.events.append(event)
-            _log.warning("%s", event)
+            log.warning("%s", event)
         for listener in self._listeners:
             listener(event)
 
