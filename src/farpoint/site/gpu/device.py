@@ -51,4 +51,4 @@ def copy_to(device: torch.device, tensor: Tensor, layout: Layout) -> Tensor:
     start = tensor.storage_offset() * layout.item_bytes
     if layout.span_bytes:
         span.set_(tensor.untyped_storage(), start, (layout.span_bytes,), (1,))
-    return view(span.to(device), layout)
+    return view(span.to(device, copy=True), layout)
