@@ -1,6 +1,7 @@
 """A running site: the door on real sockets, and its executor processes."""
 
 import asyncio
+import contextlib
 import fcntl
 import logging
 import multiprocessing
@@ -33,6 +34,8 @@ _EXECUTOR_MODULE = "farpoint.site.executor_process"
 _LISTEN_BACKLOG = 4096
 _SHUTDOWN_S_MAX = 60.0
 _SWEEP_S = 1.0
+_DOOR_NICENESS = -10
+_EXECUTOR_NICENESS = 5
 _PIPE_BUFFER_BYTES = 4 * MIB
 
 _log = logging.getLogger(__name__)
@@ -43,6 +46,8 @@ def _run_executor(config: SiteConfig, slot: int, pipe: socket.socket, is_first: 
     # Imported here, so that the door never loads PyTorch. The fork server has it loaded.
     from farpoint.site import executor_process
 
+    # Leases and every session's traffic pass the one door, so it goes first on a busy machine.
+    os.nice(max(_EXECUTOR_NICENESS - os.nice(0), _EXECUTOR_NICENESS))
     executor_process.main(config, slot, pipe, is_first)
 
 
@@ -114,6 +119,8 @@ class _Server:
             self._answer_admin, self._config.admin_socket
         )
         _log.info("site ready", extra={"site": self._config.name, "listen": self._config.listen})
+        with contextlib.suppress(PermissionError):
+            os.nice(_DOOR_NICENESS)
         on_ready()
         await stop.wait()
         listener.close()

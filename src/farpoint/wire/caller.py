@@ -18,8 +18,9 @@ _QUIET_S = 3.0
 _RENEWAL_LAG_S_MAX = 10.0
 """Renewals or beats this late are stuck in the connection's buffers, or on a one-way link."""
 _REDIAL_S = 0.45
-_FIRST_REDIAL_S = 2.0
-"""Slower, since no lease is at stake yet and the site may be facing a stampede."""
+_PATIENT_REDIAL_S = 3.0
+"""While a dial is pending and the lease has time. More handshakes would sink a busy site."""
+_URGENT_AFTER_S = LEASE_S - 6
 _DIAL_TIMEOUT_S = 10.0
 _HANG_UPS_MAX = 5
 
@@ -68,7 +69,7 @@ class Caller:
         self._required_incarnation: str | None = None
         self._attempt = 0
         self._hang_ups = 0
-        self._heard_at = network.now()
+        self._heard_at = self._renewed_at = network.now()
         self._opened_at = self._dialled_at = self._beaten_at = float("-inf")
         self._is_lagging = False
 
@@ -193,6 +194,7 @@ class Caller:
 
     def _beat(self, connection: Connection, beat: frames.Beat, now: float) -> None:
         self._beaten_at = now
+        self._renewed_at = now + beat.lease_left_s - LEASE_S
         self._is_lagging = (
             beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S
         )
@@ -209,8 +211,8 @@ class Caller:
             self._owner.connected()
 
     def _redial(self, now: float) -> None:
-        is_first = self.incarnation is None and self._dials
-        if now - self._dialled_at >= (_FIRST_REDIAL_S if is_first else _REDIAL_S):
+        is_patient = self._dials and now - self._renewed_at < _URGENT_AFTER_S
+        if now - self._dialled_at >= (_PATIENT_REDIAL_S if is_patient else _REDIAL_S):
             self._dialled_at = now
             self._dials[self._network.dial(self._site, self)] = now
 
