@@ -18,7 +18,7 @@ from farpoint.client import (
     pytorch,
     special,
 )
-from farpoint.client.pointer import Pointer, location_of, point_at
+from farpoint.client.pointer import Pointer, handlers, location_of, point_at
 from farpoint.client.storage import Storage
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
@@ -89,6 +89,7 @@ class Backend:
 def register(seed_all: Callable[[int], None]) -> None:
     """Called at the first `connect`, never on import: it breaks CUDA backward in this process."""
     Pointer.handler_for = staticmethod(dispatch.handler_for)
+    pytorch.dispatch_directly(Pointer, handlers)
     pytorch.register_backend(devices.DEVICE_TYPE, Backend(seed_all))
     special.register_kernels()
     composites.register_kernels()

@@ -10,7 +10,8 @@ from farpoint import errors
 from farpoint.client import issue
 from farpoint.client.devices import DEVICE_TYPE, place_of
 from farpoint.client.inference import Recipe, infer_call, measured
-from farpoint.client.pointer import Handler, Location, Pointer, point_at, relocate
+from farpoint.client.pointer import Handler, Pointer, point_at, relocate
+from farpoint.client.pytorch import STRIDED, make_wrapper
 from farpoint.client.storage import OUTGROWN, Place, Storage
 from farpoint.client.traits import Traits, traits_of
 from farpoint.wire import instructions as ins
@@ -19,25 +20,87 @@ from farpoint.wire.layout import Layout
 
 aten = torch.ops.aten
 
-_RECIPES_MAX = 65_536
-_recipes: dict[tuple[Any, ...], Recipe] = {}
+_RECIPES_MAX = 16_384
+"""For each operation."""
+
+_default_dtype = torch.get_default_dtype
 
 
 @functools.cache
 def handler_for(overload: Any) -> Handler:
-    """What runs a call as it stands, with no special treatment."""
-    return functools.partial(_call, traits_of(overload))
+    """What runs a call as it stands, with no special treatment. It is the client's hot path."""
+    traits = traits_of(overload)
+    recipes: dict[tuple[Any, ...], Recipe] = {}
+    is_scalar = [name in traits.scalar_parameters for name in traits.parameters]
+
+    def call(
+        _: Any, __: Any, ___: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None
+    ) -> Any:
+        key: list[Any] = [_default_dtype()]
+        operands: list[Any] = []
+        scalars: list[Any] = []
+        for value in args:
+            if type(value) is Pointer:
+                operands.append(value)
+                key.append(value._location[1])
+            else:
+                key.append(_gather(value, is_scalar[len(key) - 1], operands, scalars))
+        place = None
+        if kwargs:
+            for name, value in kwargs.items():
+                key += name, _gather(value, name in traits.scalar_parameters, operands, scalars)
+            if (device := kwargs.get("device")) is not None:
+                place = _place_named(traits, device)
+        storages, ids, offsets = [], [], []
+        for operand in operands:
+            if type(operand) is Pointer:
+                storage, _, offset = operand._location
+            else:
+                storage, offset = _upload(traits, operand, operands, place), 0
+            if storage.place is not place:
+                if place is not None:
+                    raise _mixed(traits, place, storage.place)
+                place = storage.place
+            storages.append(storage)
+            ids.append(storage.id)
+            offsets.append(offset)
+        assert place is not None, "PyTorch sends only calls that name a site"
+        key.append(place.courier._threads)
+        recipe = recipes.get(tuple(key))
+        if recipe is None:
+            if len(recipes) >= _RECIPES_MAX:
+                recipes.clear()
+            given = traits.named(args, kwargs)
+            recipe = recipes[tuple(key)] = _infer(traits, given, operands, place)
+        if recipe.form is None:
+            instruction = ins.Call(recipe.number, ids, offsets, scalars, [])
+            if not recipe.resized:
+                return _finish(traits, place, instruction, recipe, operands, storages)
+            del storages, storage  # A tensor can grow only if nothing else holds its storage.
+            for index, layout in recipe.resized:
+                resize(operands[index], layout)
+            return call(None, None, None, args, kwargs)
+        storage = Storage(place, recipe.size_bytes)
+        storages.append(storage)
+        instruction = ins.Call(recipe.number, ids, offsets, scalars, [storage.id])
+        issue.issue(place, instruction, recipe.note, storages)
+        layout, shape, stride, dtype = recipe.form
+        pointer = make_wrapper(Pointer, shape, stride, 0, None, dtype, STRIDED, place.device)
+        pointer._location = (storage, layout, 0)
+        return pointer
+
+    return call
 
 
 def run(overload: Any, *args: Any, **kwargs: Any) -> Any:
-    return handler_for(overload)(args, kwargs)
+    return handler_for(overload)(None, None, None, args, kwargs)
 
 
 def run_and_wait(overload: Any, *args: Any, **kwargs: Any) -> Any:
     """Run a call on one pointer, and raise here if it fails at the site."""
     traits, (storage, layout, offset) = traits_of(overload), args[0]._location
     recipe = measured(traits, traits.named(args, kwargs), (layout,))
-    call = ins.Call(recipe.note.definitions[0].number, [storage.id], [offset], [], [])
+    call = ins.Call(recipe.number, [storage.id], [offset], [], [])
     return _measure(traits, storage.place, call, recipe, [storage])
 
 
@@ -59,40 +122,30 @@ def _gather(
         return (kind, repr(value))
     if isinstance(value, torch.Tensor):
         operands.append(value)
-        return tensors.packed(tensors.layout_of(value))
+        return (kind, tensors.packed(tensors.layout_of(value)))
     return kind if kind is torch.device else value
 
 
-def _call(traits: Traits, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-    operands: list[Any] = []
-    scalars: list[Any] = []
-    given, is_scalar = traits.named(args, kwargs), traits.scalar_parameters
-    parts = [_gather(value, name in is_scalar, operands, scalars) for name, value in given.items()]
-    place = _common_place(traits, operands, given.get("device"))
-    locations = [_locate(operand, place) for operand in operands]
-    is_threaded = place.courier._threads > 1
-    key = (traits, is_threaded, torch.get_default_dtype(), *given, *parts)
-    recipe = _recipes.get(key)
-    if recipe is None:
-        if len(_recipes) >= _RECIPES_MAX:
-            _recipes.clear()
-        layouts = tuple(location[1] for location in locations)
-        recipe = _recipes[key] = infer_call(traits, given, layouts, is_threaded)
+def _infer(traits: Traits, given: dict[str, Any], operands: list[Any], place: Place) -> Recipe:
+    layouts = tuple(
+        it._location[1] if type(it) is Pointer else tensors.packed(tensors.layout_of(it))
+        for it in operands
+    )
+    recipe = infer_call(traits, given, layouts, place.courier._threads > 1)
     if any(type(operands[index]) is not Pointer for index in recipe.written):
         raise errors.OperationFailed(f"{traits.name} at a site cannot write to a local tensor")
-    if recipe.resized:
-        del locations
-        for index, layout in recipe.resized:
-            resize(operands[index], layout)
-        return _call(traits, args, kwargs)
-    storages = [location[0] for location in locations]
-    call = ins.Call(
-        recipe.note.definitions[0].number,
-        [storage.id for storage in storages],
-        [location[2] for location in locations],
-        scalars,
-        [],
-    )
+    return recipe
+
+
+def _finish(
+    traits: Traits,
+    place: Place,
+    call: ins.Call,
+    recipe: Recipe,
+    operands: list[Any],
+    storages: list[Storage],
+) -> Any:
+    """Issue a call that gives anything but one new tensor."""
     if recipe.returned is None:
         return _measure(traits, place, call, recipe, storages)
     outputs: list[torch.Tensor | None] = []
@@ -110,35 +163,26 @@ def _call(traits: Traits, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     return recipe.nesting(outputs)
 
 
-def _locate(operand: torch.Tensor, place: Place) -> Location:
-    return operand._location if type(operand) is Pointer else (*issue.upload(place, operand), 0)
-
-
-def _common_place(traits: Traits, operands: list[Any], device: torch.device | None) -> Place:
-    if device is not None and device.type != DEVICE_TYPE:
+def _place_named(traits: Traits, device: torch.device) -> Place:
+    if device.type != DEVICE_TYPE:
         raise errors.OperationFailed(
             f"{traits.name} cannot make a tensor on {device} from one at a site: make it at the "
             "site, and move it"
         )
-    place = None if device is None else place_of(device)
-    for operand in operands:
-        if type(operand) is not Pointer:
-            _check_local_operand(traits, operand, operands)
-        elif place is None:
-            place = operand._location[0].place
-        elif place is not operand._location[0].place:
-            raise _mixed(traits, place, operand._location[0].place)
-    assert place, "PyTorch sends only calls that name a site"
-    return place
+    return place_of(device)
 
 
-def _check_local_operand(traits: Traits, operand: torch.Tensor, operands: list[Any]) -> None:
+def _upload(
+    traits: Traits, operand: torch.Tensor, operands: list[Any], place: Place | None
+) -> Storage:
     """As on a GPU, a CPU tensor may be a single number or an index."""
     is_index = traits.takes_local_indices and operand is not operands[0]
     if not (operand.is_cpu and (operand.dim() == 0 or is_index)):
         raise errors.OperationFailed(
             f"{traits.name} got tensors on {operand.device} and at a site: move them to one device"
         )
+    place = place or next(it._location[0].place for it in operands if type(it) is Pointer)
+    return issue.upload(place, operand)[0]
 
 
 def _mixed(traits: Traits, one: Place, other: Place) -> errors.FarpointError:

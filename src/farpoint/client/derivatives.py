@@ -19,6 +19,7 @@ _ON_FACADES = (
     "_linalg_det",
     "linalg_householder_product",
 )
+_NOT_READING_THE_RESULT = (aten.masked_fill.Tensor, aten.native_group_norm.default)
 _SHARED_EVENLY = ("max", "min", "median", "nanmedian")
 _CHANNELS_LAST = {4: torch.channels_last, 5: torch.channels_last_3d}
 
@@ -32,8 +33,11 @@ class _OwnFormula(torch.autograd.Function):
         ctx.call = call
         ctx.args = [None if isinstance(value, torch.Tensor) else value for value in args]
         ctx.positions = [at for at, value in enumerate(args) if isinstance(value, torch.Tensor)]
-        ctx.save_for_backward(*[args[at] for at in ctx.positions], *flatten(results))
-        ctx.mark_non_differentiable(*flatten(results)[1:])
+        first, *rest = flatten(results)
+        # Saving a result that the formula never reads would forbid writing to it.
+        kept = None if call.func in _NOT_READING_THE_RESULT else first
+        ctx.save_for_backward(*[args[at] for at in ctx.positions], kept, *rest)
+        ctx.mark_non_differentiable(*rest)
         ctx.set_materialize_grads(False)
         return results
 
@@ -51,7 +55,8 @@ class _OwnFormula(torch.autograd.Function):
                 args[at].requires_grad_(pointer.requires_grad)
             results = flatten(ctx.call(*args))
         for result, pointer in zip(results, saved[len(ctx.positions) :], strict=True):
-            facades.stand_for(result, pointer)
+            if pointer is not None:
+                facades.stand_for(result, pointer)
         wanted = [at for at in ctx.positions if args[at].requires_grad]
         differentiate = functools.partial(
             torch.autograd.grad,

@@ -28,7 +28,7 @@ def handler_for(overload: Any) -> Handler:
     replacement = _replacements.get(overload)
     if pytorch.is_composite(overload):
         body = replacement or functools.partial(pytorch.run_composite, overload)
-        return functools.partial(_split, overload, body)
+        return _spread(functools.partial(_split, overload, body))
     if replacement:
         return _spread(replacement)
     if overload.namespace != "aten":
@@ -41,11 +41,11 @@ def handler_for(overload: Any) -> Handler:
     return views.handler_for(traits) if traits.is_view else calls.handler_for(overload)
 
 
-def _split(overload: Any, body: Callable[..., Any], args: Any, kwargs: dict[str, Any]) -> Any:
+def _split(overload: Any, body: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     """A composite arrives whole only where autograd, which would split it, is off."""
     with pytorch.as_called(overload):
         return body(*args, **kwargs)
 
 
 def _spread(function: Callable[..., Any]) -> Handler:
-    return lambda args, kwargs: function(*args, **kwargs)
+    return lambda kind, overload, types, args, kwargs: function(*args, **kwargs or {})

@@ -21,7 +21,7 @@ import torch
 
 from farpoint import errors
 
-_SLOTS = 4096
+_SLOTS = 1024
 """Each call overwrites the next slot. An exception needs its own only while the engine unwinds."""
 
 _aside = (ctypes.c_void_p * 3 * _SLOTS)()

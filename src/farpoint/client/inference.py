@@ -3,7 +3,7 @@
 import itertools
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import torch
@@ -31,7 +31,7 @@ class Returned(NamedTuple):
     size_bytes: int
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Recipe:
     note: Note
     returned: tuple[Returned | None, ...] | None
@@ -40,6 +40,16 @@ class Recipe:
     written: tuple[int, ...] = ()
     resized: tuple[tuple[int, Layout], ...] = ()
     """`out=` operands that must take another layout first."""
+    number: int = field(init=False)
+    form: pytorch.Form | None = field(init=False, default=None)
+    """With `size_bytes`, for the usual call, which gives one new tensor."""
+    size_bytes: int = field(init=False, default=0)
+
+    def __post_init__(self) -> None:
+        self.number = self.note.definitions[0].number
+        only = self.returned[0] if self.returned and self.nesting is _only else None
+        if only and only.operand is None and not self.resized:
+            self.form, self.size_bytes = pytorch.form_of(only.layout), only.size_bytes
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,6 +57,8 @@ class ViewRecipe:
     views: tuple[tuple[Layout, int], ...]
     """Each one's layout, and its offset in bytes from the operand's."""
     nesting: Nesting
+    form: pytorch.Form | None
+    """For the usual operation, which gives one view at its operand's offset."""
 
 
 def infer_view(
@@ -64,7 +76,9 @@ def infer_view(
         if viewed.span_bytes and start + viewed.span_bytes > size_bytes:
             raise errors.OperationFailed(f"{traits.name}: the view passes the end of its storage")
         views.append((viewed, start - offset))
-    return ViewRecipe(tuple(views), _nesting(outputs))
+    is_usual = isinstance(outputs, torch.Tensor) and views[0][1] == 0
+    form = pytorch.form_of(views[0][0]) if is_usual else None
+    return ViewRecipe(tuple(views), _nesting(outputs), form)
 
 
 def infer_call(

@@ -14,10 +14,10 @@ from farpoint.wire.tensors import packed
 
 Location = tuple[Storage, Layout, int]
 """The storage, the layout and the offset in bytes."""
-Handler = Callable[[tuple[Any, ...], dict[str, Any]], Any]
-"""Runs one overload, given its positional and keyword arguments."""
+Handler = Callable[[Any, Any, Any, tuple[Any, ...], dict[str, Any] | None], Any]
+"""Runs one overload. It has the parameters of `__torch_dispatch__`, and uses the last two."""
 
-_handlers: dict[int, Handler] = {}
+handlers: dict[int, Handler] = {}
 """By the id of an overload, whose hash is slow."""
 _handled: list[Any] = []
 """Keeps those ids from being reused."""
@@ -36,11 +36,11 @@ class Pointer(torch.Tensor):
     def __torch_dispatch__(  # type: ignore[override]
         cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
-        handler = _handlers.get(id(func))
+        handler = handlers.get(id(func))
         if handler is None:
             _handled.append(func)
-            handler = _handlers[id(func)] = cls.handler_for(func)
-        return handler(args, kwargs or {})
+            handler = handlers[id(func)] = cls.handler_for(func)
+        return handler(cls, func, types, args, kwargs)
 
     @property
     def data(self) -> torch.Tensor:

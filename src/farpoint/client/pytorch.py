@@ -15,12 +15,15 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
 
 T = TypeVar("T", bound=torch.Tensor)
+Form = tuple[Layout, tuple[int, ...], tuple[int, ...], torch.dtype]
 
 NO_TORCH_FUNCTION: Any = torch._C._disabled_torch_function_impl
 TENSOR_DATA: Any = vars(torch._C.TensorBase)["data"]
 DEVICE_KEY = "PrivateUse1"
 AUTOGRAD_KEY = "AutogradPrivateUse1"
 AUTOCAST_KEY = "AutocastPrivateUse1"
+
+STRIDED = torch.strided
 
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 no_function_modes: Any = torch._C.DisableTorchFunction
@@ -43,6 +46,13 @@ _AUTOCASTS = _keys("AutocastCPU", AUTOCAST_KEY)
 _ALWAYS_INCLUDED = _keys("BackendSelect", "ADInplaceOrView")
 _VIEW_TRACKING = _keys("ADInplaceOrView")
 _SIGNS = _keys("Conjugate", "Negative")
+
+
+def form_of(layout: Layout) -> Form | None:
+    """What `make_wrapper` needs, for a layout without sign bits."""
+    if layout.conjugated or layout.negated:
+        return None
+    return layout, layout.shape, layout.stride, DTYPES[layout.dtype]
 
 
 def wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch.device) -> T:
@@ -220,6 +230,21 @@ def register_fallthrough(key: str) -> None:
 
 def register_catcher(catcher: Callable[..., Any]) -> None:
     _library("_").fallback(catcher, _CATCHER_KEY)
+
+
+def dispatch_directly(kind: type, handlers: dict[int, Any]) -> None:
+    """Let PyTorch find `kind`'s handlers, by the id of an overload, in one Python call, not four.
+
+    PyTorch keeps the first lookup function that it finds. If it has one already, calls go on
+    reaching `__torch_dispatch__`.
+    """
+    registry: Any = importlib.import_module("torch._library.simple_registry")
+    find = registry.find_torch_dispatch_rule
+
+    def find_handler(overload: Any, asking: type) -> Any:
+        return handlers.get(id(overload)) if asking is kind else find(overload, asking)
+
+    registry.find_torch_dispatch_rule = find_handler
 
 
 def replace_builtin(name: str, replacement: Callable[..., Any]) -> None:

@@ -29,8 +29,8 @@ class Traits:
     takes_local_indices: bool
     """As on a GPU, its indices or lengths may be on the CPU."""
 
-    def named(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:
-        return dict(zip(self.parameters, args, strict=False), **kwargs)
+    def named(self, args: tuple[Any, ...], kwargs: dict[str, Any] | None) -> dict[str, Any]:
+        return dict(zip(self.parameters, args, strict=False), **kwargs or {})
 
 
 def traits_of(overload: Any) -> Traits:
