@@ -34,8 +34,8 @@ _EXECUTOR_MODULE = "farpoint.site.executor_process"
 _LISTEN_BACKLOG = 4096
 _SHUTDOWN_S_MAX = 60.0
 _SWEEP_S = 1.0
-_DOOR_NICENESS = -10
-_EXECUTOR_NICENESS = 5
+_DOOR_PRIORITY = 10
+"""Leases and all traffic pass the one door, so it runs this far ahead of the executors."""
 _PIPE_BUFFER_BYTES = 4 * MIB
 
 _log = logging.getLogger(__name__)
@@ -46,8 +46,7 @@ def _run_executor(config: SiteConfig, slot: int, pipe: socket.socket, is_first: 
     # Imported here, so that the door never loads PyTorch. The fork server has it loaded.
     from farpoint.site import executor_process
 
-    # Leases and every session's traffic pass the one door, so it goes first on a busy machine.
-    os.nice(max(_EXECUTOR_NICENESS - os.nice(0), _EXECUTOR_NICENESS))
+    os.nice(_DOOR_PRIORITY)
     executor_process.main(config, slot, pipe, is_first)
 
 
@@ -119,8 +118,6 @@ class _Server:
             self._answer_admin, self._config.admin_socket
         )
         _log.info("site ready", extra={"site": self._config.name, "listen": self._config.listen})
-        with contextlib.suppress(PermissionError):
-            os.nice(_DOOR_NICENESS)
         on_ready()
         await stop.wait()
         listener.close()
@@ -220,6 +217,8 @@ def serve(config: SiteConfig, on_ready: Callable[[], None] = lambda: None) -> No
         raise SetupError(f"the certificate is not for the site {config.name}: correct `name`")
     _claim_state(config)
     monitoring.log_as_json()
+    with contextlib.suppress(PermissionError):
+        os.nice(-_DOOR_PRIORITY)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     # NumPy would start a thread for each core in the fork server, and nothing here uses them.
