@@ -103,7 +103,6 @@ class Stream:
         self.live: dict[int, weakref.ref[object]] = {}
         """A weak reference for each id that is still to be freed."""
         self.defined: dict[int, Definition] = {}
-        self.work_done = 0
         self.caller = Caller(network, site, self, threads)
         self.id = self.caller.id
         self._network = network
@@ -240,7 +239,6 @@ class Stream:
             self._unexecuted_bytes -= batch.size_bytes
             work += batch.work
         self._unexecuted_work -= work
-        self.work_done += work
         self._work_lately += work
         self._executed_lately.append((self._network.now(), work))
         self._grant_credit()
