@@ -6,14 +6,12 @@ import pytest
 
 from farpoint.client.stream import Stream
 from farpoint.site.door import Door
-from farpoint.site.executor import Executor
 from farpoint.site.heap import Heap
 from farpoint.site.interpreter import Interpreter
 from farpoint.site.requests import Requests
 from farpoint.site.session import Session
 from farpoint.site.store import _copies
 from farpoint.site.store._folder import Incoming
-from farpoint.wire import instructions as ins
 from tests.simulation import checkers
 from tests.simulation.run import run_seed
 
@@ -30,8 +28,11 @@ def a_fetch_frees_its_operand(patch):
 
 
 def a_free_ignores_the_last_use(patch):
-    patch(ins, "ids_named", lambda instruction: [])
-    patch("farpoint.wire.limits.OVERDUE_S", 0.0)
+    def free_at_once(self):
+        while self._frees_ahead:
+            self._free(self._frees_ahead.pop()[1])
+
+    patch(Session, "_free_ahead", free_at_once)
 
 
 def a_batch_is_repeated_after_a_reconnection(patch):
@@ -83,7 +84,6 @@ def a_lease_is_three_seconds_too_short(patch):
 
 def an_ended_session_keeps_its_reservation(patch):
     patch(Heap, "give_back_room", lambda self, **_: None)
-    patch(Executor, "is_finished", False)
 
 
 def receives_from_a_lost_site_are_not_cancelled(patch):
