@@ -1,6 +1,7 @@
 """Backward passes of every kind, and autocast, give the CPU's bits."""
 
 import contextlib
+import itertools
 import signal
 import subprocess
 import sys
@@ -216,6 +217,63 @@ def test_a_recurrent_layer_used_twice_and_on_packed_sequences(matches, kind, mod
 
 def test_a_batch_of_one_is_broadcast_as_on_the_cpu(matches):
     matches(lambda device: torch.randn(1, 40, 50).to(device) @ torch.randn(7, 50, 3).to(device))
+
+
+def test_interpolation_with_deterministic_algorithms(matches):
+    def program(device):
+        flat, solid = torch.randn(2, 3, 5, 7).to(device), torch.randn(2, 3, 4, 5, 7).to(device)
+        return F.interpolate(flat, 9, mode="bilinear"), F.interpolate(solid, 9, mode="trilinear")
+
+    torch.use_deterministic_algorithms(True)
+    try:
+        matches(program)
+    finally:
+        torch.use_deterministic_algorithms(False)
+
+
+def test_a_weighted_smoothed_loss_in_a_plan_is_right_or_fails(device):
+    scores, weight = torch.randn(40, 3), torch.rand(3)
+
+    def loss(scores, target, weight):
+        return F.cross_entropy(scores, target, weight, label_smoothing=0.1)
+
+    planned, there = fp.plan(loss), (scores.to(device), weight.to(device))
+    for _ in range(4):
+        target = torch.randint(3, (40,))
+        found = planned(there[0], target.to(device), there[1])
+        assert torch.equal(found.cpu(), loss(scores, target, weight))
+    target[3] = -100
+    with pytest.raises(fp.OperationFailed, match="-100"):
+        planned(there[0], target.to(device), there[1]).cpu()
+
+
+def test_attention_inside_a_transform_is_refused(device):
+    with pytest.raises(fp.OperationFailed, match=r"torch\.func"):
+        attend = torch.func.grad(lambda x: F.scaled_dot_product_attention(x, x, x).sum())
+        attend(torch.ones(1, 1, 2, 4, device=device))
+
+
+def test_ctc_loss_takes_its_lengths_from_the_cpu(matches):
+    def program(device):
+        scores = torch.randn(9, 2, 4).to(device).requires_grad_()
+        targets, lengths = torch.randint(1, 4, (2, 3)).to(device), torch.tensor([[9, 8], [3, 2]])
+        loss = F.ctc_loss(scores.log_softmax(2), targets, *lengths)
+        return loss, torch.autograd.grad(loss, scores)
+
+    matches(program)
+
+
+def test_gradients_with_different_strides_add_up_as_on_the_cpu(matches):
+    def program(device):
+        x = torch.randn(2, 3, 4, 5).to(device).requires_grad_()
+        uses = x.permute(0, 2, 3, 1).contiguous().sin(), x.cos(), x, x.mT.contiguous().exp()
+        orders = itertools.permutations(range(4), 3)
+        return [
+            torch.autograd.grad(sum(uses[at].sum() for at in order), x, retain_graph=True)
+            for order in orders
+        ]
+
+    matches(program)
 
 
 def test_one_hot_refuses_a_bad_class(device):

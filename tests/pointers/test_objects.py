@@ -198,6 +198,16 @@ def test_what_sites_lack_raises_and_harms_nothing(device, name):
     assert pointer.tolist() == [1, 1, 1]
 
 
+def test_another_tensor_subclass_is_told_to_become_plain(device):
+    class Tagged(torch.Tensor):
+        pass
+
+    tagged = torch.ones(2).as_subclass(Tagged)
+    with pytest.raises(fp.OperationFailed, match="plain tensor"):
+        tagged.to(device)
+    assert tagged.as_subclass(torch.Tensor).to(device).as_subclass(torch.Tensor).tolist() == [1, 1]
+
+
 def test_repr_does_not_wait_and_shows_no_values(make_cluster):
     cluster = make_cluster(sites=1, rtt_ms=0)
     with cluster.connect() as session:

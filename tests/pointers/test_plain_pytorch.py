@@ -28,6 +28,12 @@ def train(make_optimizer, wrap=lambda model: model):
         optimizer.step()
     return model[0].weight.tolist()
 
+def checkpointed(model):
+    return lambda x: checkpoint(model, x, use_reentrant=False)
+
+def compiled(model):
+    return torch.compile(model, backend="aot_eager", fullgraph=True)
+
 def forked():
     torch.manual_seed(0)
     with torch.random.fork_rng():
@@ -42,9 +48,9 @@ class Casting(nn.Module):
 checks = {
     "adam": lambda: train(torch.optim.Adam),
     "fused": lambda: train(lambda weights: torch.optim.AdamW(weights, fused=True)),
-    "checkpoint": lambda: train(torch.optim.SGD, lambda m: lambda x: checkpoint(m, x, use_reentrant=False)),
-    "compile": lambda: train(torch.optim.SGD, lambda m: torch.compile(m, backend="aot_eager", fullgraph=True)),
-    "compiled autocast": lambda: torch.compile(Casting(), backend="aot_eager", fullgraph=True)(torch.ones(2, 2)),
+    "checkpoint": lambda: train(torch.optim.SGD, checkpointed),
+    "compile": lambda: train(torch.optim.SGD, compiled),
+    "compiled autocast": lambda: compiled(Casting())(torch.ones(2, 2)),
     "script": lambda: torch.jit.script(Casting())(torch.ones(2, 2)),
     "workers": lambda: list(DataLoader(torch.arange(4), 2, num_workers=1, pin_memory=True)),
     "fork_rng": forked,

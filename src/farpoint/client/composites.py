@@ -66,6 +66,16 @@ def _cross_entropy(
     return run(aten.cross_entropy_loss.default, *arguments)
 
 
+def _ctc_loss(scores: torch.Tensor, targets: torch.Tensor, *args: Any) -> Any:
+    """The path for subclasses cannot take lengths that are on the CPU, where they usually are."""
+    lengths, options = args[:2], args[2:]
+    if all(each.is_cpu and not each.is_floating_point() for each in lengths):
+        listed = [each.reshape(-1).tolist() for each in lengths]
+        return aten.ctc_loss.IntList(scores, targets, *listed, *options)
+    moved = [each.to(scores.device) for each in lengths]
+    return pytorch.run_composite(aten.ctc_loss.Tensor, scores, targets, *moved, *options)
+
+
 def register_kernels() -> None:
     kernels: dict[Any, Callable[..., Any]] = {
         overload: functools.partial(_on_facades, overload)
@@ -74,6 +84,7 @@ def register_kernels() -> None:
     kernels[aten.matmul.default] = _matmul
     kernels[aten.one_hot.default] = _one_hot
     kernels[aten.cross_entropy_loss.default] = _cross_entropy
+    kernels[aten.ctc_loss.Tensor] = _ctc_loss
     pytorch.register_catcher(facades.forward)
     for overload, kernel in kernels.items():
         pytorch.register_kernel(pytorch.AUTOGRAD_KEY, overload, kernel)

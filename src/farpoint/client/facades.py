@@ -27,7 +27,13 @@ _running = threading.local()
 def run(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
     """Call `function` with a facade for each pointer."""
     outer = getattr(_running, "device", None)
-    _running.device = next(it.device for it in _leaves((args, kwargs)) if type(it) is Pointer)
+    given = [it for it in _leaves((args, kwargs)) if isinstance(it, torch.Tensor) and not it.is_cpu]
+    if any(type(tensor) is not Pointer for tensor in given):
+        raise errors.OperationFailed(
+            "sites cannot run dropout, attention or a recurrent layer inside `torch.func` or "
+            "`torch.compile`: use `torch.autograd` and `fp.plan`"
+        )
+    _running.device = given[0].device
     try:
         with pytorch.no_function_modes():
             args, kwargs = _mapped((args, kwargs), functools.partial(_facade, {}))

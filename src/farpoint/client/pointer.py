@@ -85,6 +85,14 @@ class Pointer(torch.Tensor):
     data_ptr = const_data_ptr = untyped_storage = _refuse_memory
     share_memory_ = __dlpack__ = __dlpack_device__ = _refuse_memory
 
+    def as_subclass(self, cls: Any) -> Any:
+        if cls not in (torch.Tensor, Pointer):
+            raise errors.OperationFailed(
+                f"a tensor at a site cannot be a {cls.__name__}: move a plain tensor, such as "
+                "`tensor.as_subclass(torch.Tensor)`"
+            )
+        return torch.ops.aten.alias.default(self)
+
     def is_shared(self) -> bool:
         return False
 

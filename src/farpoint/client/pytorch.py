@@ -158,11 +158,12 @@ def python_body(overload: Any) -> Callable[..., Any] | None:
     return body
 
 
-def call_by_name(overload: Any, arguments: dict[str, Any]) -> Any:
+def call_by_name(function: Any, overload: Any, arguments: dict[str, Any]) -> Any:
+    """Call `function` with arguments that are named as in `overload`'s schema."""
     names = [item.name for item in overload._schema.arguments if not item.kwarg_only]
     count = next((at for at, name in enumerate(names) if name not in arguments), len(names))
     rest = {name: value for name, value in arguments.items() if name not in names[:count]}
-    return overload(*[arguments[name] for name in names[:count]], **rest)
+    return function(*[arguments[name] for name in names[:count]], **rest)
 
 
 def call_native_meta(overload: Any, tensor: torch.Tensor, arguments: dict[str, Any]) -> Any:
@@ -263,6 +264,19 @@ def register_backend(name: str, module: object) -> None:
     autograd: Any = torch.autograd
     autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)
     _tune_linear_cross_entropy_as_on_the_cpu(name)
+    _interpolate_as_on_the_cpu(name)
+
+
+def _interpolate_as_on_the_cpu(name: str) -> None:
+    """With deterministic algorithms on, `interpolate` sends all other devices to this function."""
+    module: Any = importlib.import_module("torch._decomp.decompositions")
+    decomposed = module._upsample_linear_vec
+
+    def upsample(image: torch.Tensor, *args: Any) -> Any:
+        native = _C._nn.upsample_bilinear2d if image.dim() == 4 else _C._nn.upsample_trilinear3d
+        return (native if image.device.type == name else decomposed)(image, *args)
+
+    module._upsample_linear_vec = upsample
 
 
 def _keep_the_default_device_module() -> None:

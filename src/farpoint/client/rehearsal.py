@@ -146,14 +146,16 @@ def _run(operation: Operation, given: dict[str, Any], stand_ins: list[torch.Tens
         return _CPU if isinstance(value, torch.device) else value
 
     arguments = {name: replace(value) for name, value in given.items()}
-    with _keeping_the_generator() if operation.random else contextlib.nullcontext():
-        return stand_ins, pytorch.call_by_name(operation.overload, arguments)
-
-
-@contextlib.contextmanager
-def _keeping_the_generator() -> Iterator[None]:
-    state = torch.default_generator.get_state()
-    try:
-        yield
-    finally:
-        torch.default_generator.set_state(state)
+    if operation.packet == "native_dropout" and arguments["train"] is not False:
+        # It takes no generator, so this repeats how its kernel makes the results.
+        mask = torch.empty_like(
+            stand_ins[0], dtype=torch.bool, memory_format=torch.contiguous_format
+        )
+        return stand_ins, (stand_ins[0] * mask, mask)
+    function = operation.overload
+    if operation.random and operation.packet != "native_dropout":
+        # The process's own generator must not move, even for a moment: other threads draw from it.
+        arguments["generator"] = torch.Generator()
+        if all(parameter.name != "generator" for parameter in operation.parameters):
+            function = function.overloadpacket
+    return stand_ins, pytorch.call_by_name(function, operation.overload, arguments)
