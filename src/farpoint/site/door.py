@@ -221,6 +221,9 @@ class Door:
             link = self._links[stream] = Tenancy(stream, identity, None)
             link.lease = Lease(self._incarnation, now, limits.MESSAGE_BYTES_MAX, lambda: None)
             return link
+        replaced = self.sessions.get(opening.predecessor or "")
+        if replaced and replaced.identity == identity:
+            self._end(replaced, self._closed())
         if len(self.sessions) >= config.sessions_max:
             raise errors.QuotaExceeded(
                 f"the site is serving its limit of {config.sessions_max} sessions: try again later"

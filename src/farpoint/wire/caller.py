@@ -55,6 +55,8 @@ class Caller:
         self.round_trip_s: float | None = None
         self.incarnation: str | None = None
         """The run of the site that accepted the stream."""
+        self.predecessor: str | None = None
+        """The session's last stream before this one that the site accepted."""
         self._network = network
         self._site = site
         self._owner = owner
@@ -144,7 +146,12 @@ class Caller:
         self._is_lagging = False
         self._attempt += 1
         opening = frames.Opening(
-            self.id, self._attempt, self.incarnation, self._channel.received, self._threads
+            self.id,
+            self._attempt,
+            self.incarnation,
+            self._channel.received,
+            self._threads,
+            self.predecessor,
         )
         self._write(frames.Hello(VERSION, frames.raw(opening)))
         if self._is_closing:

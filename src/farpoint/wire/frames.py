@@ -36,6 +36,8 @@ class Opening(msgspec.Struct, array_like=True):
     """None opens a stream. Otherwise it resumes one, at that run of the site only."""
     ack: Count
     threads: Count
+    predecessor: StreamId | None = None
+    """The stream that this one replaces. It ends first, so that no save of its lands later."""
 
 
 class Refusal(_Frame, tag=1):
