@@ -108,6 +108,10 @@ def _range(a: Arguments) -> None:
     """The length is found by a division that can overflow."""
     for name, bound in a.present("start end"):
         a.require(type(bound) is not int or abs(bound) < 2**62, f"{name} is too large")
+    if a.dtype == torch.int64 or (a.out is not None and a.out.dtype == "int64"):
+        # PyTorch 2.11 rounds the step down to zero, divides by it, and stops the process.
+        is_fraction = type(a.step) is float and abs(a.step) < 1
+        a.require(a.operation.startswith("range") or not is_fraction, "step must be nonzero")
 
 
 @rule("_linalg_eigvals")
