@@ -93,6 +93,7 @@ class GpuKernel(Kernel):
     ) -> Sequence[Tensor | None]:
         if self._is_large and not torch.cuda.is_current_stream_capturing():
             device.wait()
+        assert all(tensors[index].is_cuda for index in self.written), "a write would be lost"
         tensors = [
             tensor if tensor.is_cuda else device.copy_to(GPU, tensor, layout)
             for tensor, layout in zip(tensors, self.operands, strict=True)
