@@ -218,6 +218,19 @@ def test_replay_equals_op_by_op_beside_another_session(cluster, site, optimizer)
     assert all(map(torch.equal, *outcomes))
 
 
+def test_a_plan_that_averages_equals_op_by_op(session):
+    sites, outcomes = list(session.sites.values()), []
+    for wrap in (lambda step: step, fp.plan):
+        models = fp.replicate(reference.Classifier(), sites)
+        federation = reference.Federation(models, [s.dataset("chest") for s in sites], fp.average)
+        step = wrap(federation.shared_step)
+        for rows in reference.shuffled_batches(0)[:8]:
+            step(rows)
+        outcomes += [weights.cpu() for weights in federation.weights()]
+    assert step.replays > 3
+    assert all(torch.equal(outcome, outcomes[0]) for outcome in outcomes)
+
+
 def test_training_is_close_to_the_cpus(site):
     model = _network(0).to(site.device)
     remote, _ = _train(model, site.dataset("chest"), fp.plan, torch.optim.SGD)
