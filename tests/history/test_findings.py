@@ -25,6 +25,27 @@ def test_reopening_frees_the_old_session_though_its_connection_is_broken(world, 
     ada.session.synchronize()
 
 
+def test_a_save_from_before_a_reopen_cannot_overwrite_a_later_one(world, ada):
+    site, elsewhere = ada.site("a"), ones(ada, "b")
+    ones(ada).tolist()
+    world.cut("a", "b", 1.5)
+    late = elsewhere.to(site.device)
+
+    def interrupt():
+        raise KeyboardInterrupt
+
+    world.after(0.3, interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        site.save("weights", {"value": late}, overwrite=True)
+    # New connections get through again, but the old one is left in TCP's backoff.
+    world.cut("ada", "a", 0.1, backoff_s=10)
+    ada.session.reopen(site)
+    world.run(0.2)
+    site.save("weights", {"value": ones(ada) * 2}, overwrite=True)
+    world.run(12)
+    assert site.dataset("weights")["value"].tolist() == [2] * 4
+
+
 def test_a_busy_clients_pointers_in_an_old_cycle_go_within_5_s(cluster, session):
     site = session.sites["site-00"]
     counter = torch.zeros(1, device=site.device)

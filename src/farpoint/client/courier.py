@@ -68,6 +68,7 @@ class Courier:
         self._unseen: dict[str, Failure] = {}
         self._losses: deque[tuple[str, Failure]] = deque(maxlen=_LOSSES_REMEMBERED)
         self._idle_losses: set[str] = set()
+        self._last_callers: dict[str, Caller] = {}
         self._abandoned: list[Caller] = []
         """Those whose sites may not know yet, and would hold their objects for a whole lease."""
         self._on_all_ended: Waiter | None = None
@@ -93,6 +94,9 @@ class Courier:
         stream = Stream(self.loop, site, self._threads, self)
 
         def start() -> None:
+            if last := self._last_callers.get(site):
+                stream.caller.predecessor = last.id if last.incarnation else last.predecessor
+            self._last_callers[site] = stream.caller
             self.streams[stream.id] = stream
             stream.caller.tick()
             # A transfer may have been queued for this stream before its source was lost.
