@@ -1,0 +1,93 @@
+# Fault runs on real processes
+
+**The problem.** The simulation runs the production logic, but not TLS, TCP, signals, the fork server,
+Python's collector or a disk, and it was written with the code in view. `tests/history/` was written from
+the promises and the public names. Its checker never imports Farpoint.
+
+## Choices
+
+- **Record, then judge.** A client that compared as it went would be simpler, but it dies with what it
+  knows, and cannot say whether a fault explains an error. Each call is written before and after; the
+  checker runs the programs again in plain PyTorch and tracks which sites and links each value rests on.
+- **Errors need a reason.** "Right or an error" is met by a system that always fails. So a loss passes only
+  after a crash of that site, the death of that session's executor, a `reopen`, or over 25.5 s of silence.
+- **Ballast.** A busy session's byte count cannot be predicted, so it holds and drops 16 MiB, more than all
+  its other objects. One number then shows both early and late frees, under load.
+- **One writer a dataset**, so versions have one order and no search is needed. Any thread reads.
+
+## What was run
+
+Three sites; four clients of one to three threads here, and three on real machines. Resets come in bursts.
+"Writes" are acknowledged saves and deletes.
+
+| Code | Schedule, seed | Seconds | Calls | Values | Writes | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 4c31e03 | leases, 1 and 2 | 150 each | 139,268 | 13,704 | 815 | 94 | Finding 1; my wrong guesses |
+| e7b4386 | leases, 3 and 4 | 150 each | 185,343 | 18,773 | 1,125 | 98 | None |
+| 007797b | all three, 5 | 150 each | 163,333 | 15,192 | 904 | 950 | Finding 3 |
+| db972ef | all three, 8 | 420 each | 325,904 | 31,061 | 1,671 | 2,682 | None |
+| A changing tree, after db972ef | all three, 10 | 300 each | 355,633 | 33,376 | 1,713 | 1,957 | None |
+| b1ba721 and the rest of fix 4 | all three, 11 | 180 each | 199,086 | 18,706 | 966 | 1,155 | None |
+
+Seed 8's faults were 2,281 resets, 158 cuts, 78 killed executors, 59 killed or stopped sites, 47 frozen
+and 15 killed clients, and 44 pauses.
+
+On four 2-core AMD EPYC virtual machines, with sites set up by the `farpoint` commands. Partitions dropped
+packets silently, and a power loss dropped all that was not synced.
+
+| Code | Faults | Calls | Writes | Violations |
+|---|---|---|---|---|
+| 4c31e03 | 2 partitions of 25 s, 2 of 36 s, 6 power losses | 150,055 | 9,353 | Finding 2. Values not judged: see below |
+| 6afbbe6, saves only | 10 power losses at each site, 6 of them on a disk capped at 400 operations/s | 13,517 | 1,852 at the two sound sites | None there. The third had a planted bug |
+| ca0fc96 | 3 partitions of 25 s (one of them one-way), 2 of 36 s, 2 power losses (one inside a partition) | 95,217 | 6,898 | Finding 2 |
+| db972ef | The same partitions, 10 power losses | 112,328 | 7,423 | None |
+
+## Findings
+
+None was a wrong value. `tests/history/test_findings.py` has the smallest cases of 2 to 4.
+
+1. **A transfer whose session never opened stayed 56 s.** 1995613 had just bounded it by one lease.
+2. **A busy client's pointers in an old reference cycle stayed over 5 s.** The collector ran only when
+   the client was idle, its object count was at a new peak, or that took under 2% of the time. It now runs
+   every 2 s while any pointer lives (8164014). A collection took 0.18 to 0.23 s on the busy machine, so a
+   client can lose a tenth of its time, against a fiftieth before. The effect on steps a second was not
+   measured. `gc.freeze` was rejected untried: a cycle through a model built before it would never go.
+3. **`reopen` just after a reset left the old session for a whole lease**, because its one `Close` had no
+   connection. An abandoned stream now dials until the site has heard (062b8b2).
+4. **An acknowledged save could be overwritten by an older one.** No run hit this; I asked what else a
+   late `Close` allows. A save waits for a transfer, Ctrl-C ends the wait, the session reopens and saves
+   again, and then the transfer arrives. In the simulation, 19 of 140 timings lost the newer save before
+   the fix for 3, and none after it. That was luck: with the old connection in TCP's backoff it failed
+   again. A new stream now names its predecessor, and the door ends that one first (288502a).
+   **Still open:** the door does not wait for the old executor to hear of it. One that is stopped for the
+   whole of the new stream's opening and save could still commit. So could a crashed client's queued save,
+   within its lease, against a successor with a new session.
+
+## The checker can fail
+
+The suite forges 13 kinds of history. These bugs were also planted in the source, once each:
+
+| Planted | Caught by |
+|---|---|
+| A skipped write poisons nothing | 16 `right_values` |
+| The last batch is repeated after a reconnection | 23 `right_values`, 1,183 `justified_errors`, 5 others |
+| Every 500th id is freed 0.3 s after it is made | 2 `justified_errors`, 1 `cleanup` |
+| The gate lets any transfer through | 2 `scans_stay` |
+| No `fsync` of a saved file, at one of three real sites | 1,072 `justified_errors`, all at that site: "every copy is damaged" |
+
+## My wrong guesses
+
+- That `fp.average` lays its results out as the formula does. Each has its own input's strides, the values
+  are equal, and later sums then differ in their last bit. The programs now make means contiguous.
+- That a plan with a poisoned operand must poison the generator. A draw that only sits beside a failed
+  operation runs, op by op too.
+- That a history can be checked anywhere. On a Xeon, 5,900 of the EPYC sites' 12,668 values differed; on an
+  EPYC, none of the next runs' did.
+- That `synchronize` raises only its own thread's failures. It once raised another thread's refused open,
+  which that thread had not yet seen.
+
+## Not covered
+
+Quotas, full disks, revoked grants, Ctrl-C and forks have their own tests and are not among these faults.
+Memory is read from the sites' counters, not from the kernel. Long silences block the clients, so `leases`
+carries little load for much of its time; `storm` is the answer to that.
