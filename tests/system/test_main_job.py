@@ -104,3 +104,24 @@ def test_rows_taken_many_times_follow_pytorchs_indexing(session):
         assert torch.equal(pointer[torch.tensor(rows)].cpu(), table[rows])
     with pytest.raises(fp.OperationFailed, match="out of bounds"):
         pointer[torch.tensor([0, 1, 10])].cpu()
+
+
+def test_a_replayed_gather_counts_the_rows_of_each_replay(four_sites):
+    with four_sites.connect() as session:
+        scans = session.sites["site-00"].dataset("chest")["scans"]
+        shift = torch.zeros(12, dtype=torch.int64, device=scans.device)
+
+        @fp.plan
+        def means(rows):
+            direct = (scans[rows] * 2).mean(0)
+            shift.copy_(rows.to(scans.device))
+            return direct, (scans[shift] * 2).mean(0)
+
+        local = reference.synthetic_scans(0)["scans"]
+        for start in range(6):
+            rows = torch.arange(start, start + 12)
+            harness.check_equal(means(rows), [(local[rows] * 2).mean(0)] * 2)
+        for mean in means(torch.full((12,), 7)):
+            with pytest.raises(fp.ReleaseRefused):
+                mean.cpu()
+        assert means.replays >= 4

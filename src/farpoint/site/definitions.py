@@ -28,7 +28,7 @@ class Runnable:
         return self.kernel.result_bytes
 
     def may_fuse(self, call: Call) -> bool:
-        return not self.rule.reads_values
+        return True
 
 
 @dataclass(frozen=True, slots=True)

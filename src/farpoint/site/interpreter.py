@@ -189,8 +189,9 @@ class Interpreter:
         if fused.random:
             self.generator.install()
         try:
-            new_labels = rule.apply(labels, values)
-            results = self.unlocked(runner.run, list(map(_tensor, cells)), reused, values)
+            inputs = list(map(_tensor, cells))
+            new_labels = rule.apply(labels, values, inputs)
+            results = self.unlocked(runner.run, inputs, reused, values)
         except Exception as error:
             self._fail_block(frame, fused, error, labels)
             return True

@@ -2,13 +2,13 @@
 
 import functools
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from farpoint.errors import ProtocolError
 from farpoint.site.block import Block, Step
 from farpoint.site.compiler import Runner, compile_block
 from farpoint.site.definitions import Defined, Runnable
-from farpoint.site.heap import fits
+from farpoint.site.heap import Cell, Frame, fits
 from farpoint.site.labels import BlockRule
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
@@ -61,6 +61,8 @@ class Plan:
     size_bytes: int
     held: tuple[int, ...] = ()
     held_set: frozenset[int] = frozenset()
+    held_cells: Sequence[Cell | None] = ()
+    held_frame: Frame = field(default_factory=dict)
 
     def bind(self, replay: ins.Replay) -> None:
         """Check a replay. Two slots with one storage would let a write dodge the labels."""
@@ -78,6 +80,16 @@ class Plan:
             )
         ):
             raise ProtocolError("a replay does not match its plan")
+
+    def frame(self, passed: Sequence[int], cells: Frame) -> Frame:
+        """The cells for the bound slots. An id that is new gets an empty one, to be an output."""
+        if list(map(cells.get, self.held)) != self.held_cells:
+            held_cells = [cells.get(key) or cells.setdefault(key, Cell()) for key in self.held]
+            self.held_cells, self.held_frame = held_cells, dict(enumerate(held_cells))
+        frame = self.held_frame.copy()
+        for slot, key in enumerate(passed, self.held_count):
+            frame[slot] = cells.get(key) or cells.setdefault(key, Cell())
+        return frame
 
 
 def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
@@ -180,16 +192,14 @@ def _is_fusable(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -
 def _hoisted(
     body: Sequence[ins.PlanInstruction], definitions: Mapping[int, Defined]
 ) -> list[ins.PlanInstruction]:
-    """Moves a small gather ahead of the run that it would split, if it owes that run nothing."""
+    """Moves a small item ahead of the run that it would split, if it owes that run nothing."""
     ordered: list[ins.PlanInstruction] = []
     run: list[ins.PlanInstruction] = []
     changed: set[int] = set()
     for item in body:
         if _is_fusable(item, definitions):
-            assert isinstance(item, ins.Call)
             run.append(item)
-            changed.update(item.results)
-            changed.update(item.operands[at] for at in _runnable(item, definitions).written)
+            changed.update(_changed_by(item, definitions))
             continue
         if not _is_small_and_pure(item, definitions) or not changed.isdisjoint(ins.ids_named(item)):
             ordered += run
@@ -212,7 +222,12 @@ def _is_small_and_pure(item: ins.PlanInstruction, definitions: Mapping[int, Defi
 def _runs(
     body: Sequence[ins.PlanInstruction], definitions: Mapping[int, Defined]
 ) -> Iterator[range]:
-    """Splits the body. The first read of an arrival starts a run, so earlier work need not wait."""
+    """Splits the body. The first read of an arrival starts a run, so earlier work need not wait.
+
+    So does a gather from what the run has changed: a block is labelled before it runs, and a
+    gather's label depends on its operands' values.
+    """
+    changed: set[int] = set()
     start = size_bytes = 0
     unread: set[int] = set()
     for index, item in enumerate(body):
@@ -220,14 +235,16 @@ def _runs(
         is_full = size_bytes > _BLOCK_BYTES_MAX or index - start >= _BLOCK_STEPS_MAX
         is_small = size_bytes <= _SMALL_BYTES and index - start < _SMALL_STEPS
         would_wait = not unread.isdisjoint(ins.ids_named(item))
-        if not is_fusable or is_full or (would_wait and not is_small):
+        is_gather = is_fusable and _runnable(item, definitions).rule.reads_values
+        needs_values = is_gather and not changed.isdisjoint(ins.ids_named(item))
+        if not is_fusable or is_full or needs_values or (would_wait and not is_small):
             yield range(start, index)
-            start, size_bytes = index, 0
+            start, size_bytes, changed = index, 0, set()
         unread.difference_update(ins.ids_named(item))
         if isinstance(item, ins.Receive):
             unread.add(item.result)
         if is_fusable:
-            assert isinstance(item, ins.Call)
+            changed.update(_changed_by(item, definitions))
             size_bytes += _runnable(item, definitions).cost_bytes
         else:
             yield range(index, index + 1)
@@ -235,7 +252,13 @@ def _runs(
     yield range(start, len(body))
 
 
-def _runnable(call: ins.Call, definitions: Mapping[int, Defined]) -> Runnable:
+def _changed_by(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> list[int]:
+    assert isinstance(call, ins.Call)
+    return call.results + [call.operands[at] for at in _runnable(call, definitions).written]
+
+
+def _runnable(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> Runnable:
+    assert isinstance(call, ins.Call)
     defined = definitions[call.definition]
     assert isinstance(defined, Runnable)
     return defined

@@ -348,18 +348,14 @@ class Session:
         if plan is None:
             raise errors.ProtocolError("a replay names a plan that is not registered")
         plan.bind(replay)
-        cells, ids = self.heap.cells, (*plan.held, *replay.passed)
-        frame = self._replay_frame = {
-            slot: cells.get(key) or cells.setdefault(key, Cell()) for slot, key in enumerate(ids)
-        }
-        for slot, (layout, data) in enumerate(
-            zip(plan.uploads, replay.uploads, strict=True), len(ids)
-        ):
+        frame = self._replay_frame = plan.frame(replay.passed, self.heap.cells)
+        uploads = range(len(frame), len(frame) + len(plan.uploads))
+        for slot, layout, data in zip(uploads, plan.uploads, replay.uploads, strict=True):
             self._upload(frame, ins.Upload(slot, layout, data))
         yield from self._execute(
             plan.program, _Scope(frame, plan.definitions, replay.values, replay.first_ticket)
         )
-        for slot in range(len(ids), len(ids) + len(plan.uploads)):
+        for slot in uploads:
             self.heap.free(frame, slot)
         self._replay_frame = {}
 

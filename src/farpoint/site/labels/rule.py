@@ -43,7 +43,11 @@ class Rule:
     def __init__(self, kernel: Kernel) -> None:
         self._kernel = kernel
         self._family = table.family_of(kernel.operation.packet)
-        self._writes_several = len(kernel.written) > 1
+        self._may_alias = len(kernel.written) > 1 or (
+            # PyTorch itself refuses dense operands of an elementwise kernel that partly overlap.
+            bool(kernel.written)
+            and not (kernel.operation.elementwise and all(o.is_dense for o in kernel.operands))
+        )
         self._memo = _Memo()
         self._sliced: frozenset[tuple[int, int]] = frozenset()
         self.reads_values = self._family in table.READS_VALUES
@@ -59,14 +63,14 @@ class Rule:
         """Call this just before the kernel runs. The caller must not change the answer.
 
         Of the tensors it reads the values only if `reads_values`, and the addresses only if the
-        kernel writes several operands, which may share a storage."""
+        kernel writes an operand that may share a storage with another."""
         if self._sliced:
             labels, offsets, sizes = list(labels), list(offsets), list(sizes)
             for at, span_bytes in self._sliced:
                 narrow = _narrowed(labels[at], offsets[at], span_bytes, sizes[at])
                 labels[at], offsets[at], sizes[at] = narrow
         key = (*map(_form, labels), *offsets, *sizes)
-        if self._writes_several:
+        if self._may_alias:
             key += _aliases(tensors)
         for program in self._memo.get(key, ()):
             result = program(labels, scalars, tensors)
@@ -109,7 +113,7 @@ class Rule:
     ) -> Step:
         trace = Trace()
         storages = [Storage(trace.label(i, label), sizes[i]) for i, label in enumerate(labels)]
-        if self._writes_several:
+        if self._may_alias:
             storages = [storages[first] for first in _aliases(tensors)]
         return Step(
             trace,
@@ -215,11 +219,15 @@ class BlockRule:
         self._sizes = tuple(sizes)
         self._memo = _Memo()
 
-    def apply(self, labels: Sequence[Label], values: Scalars) -> Sequence[Label]:
-        """The caller must not change the answer."""
+    def apply(
+        self, labels: Sequence[Label], values: Scalars, tensors: Sequence[Tensor] = ()
+    ) -> Sequence[Label]:
+        """The caller must not change the answer.
+
+        A step whose rule reads values must have only inputs for operands, unwritten until then."""
         key = tuple(map(_form, labels))
         for program in self._memo.get(key, ()):
-            result = program(labels, values, ())
+            result = program(labels, values, tensors)
             if result is not None:
                 return result
         block, trace = self._block, Trace()
@@ -235,7 +243,12 @@ class BlockRule:
                 inputs[item.index] if isinstance(item, Input) else trace.fixed(item)
                 for item in step.scalars
             ]
-            traced = Step(trace, kernel, storages, step.offsets, scalars, ())
+            operands = zip(step.operands, kernel.operands, step.offsets, strict=True)
+            read = [
+                trace.view(tensors, block.inputs.index(slot), layout, offset)
+                for slot, layout, offset in (operands if rule_for(kernel).reads_values else ())
+            ]
+            traced = Step(trace, kernel, storages, step.offsets, scalars, read)
             created = traced.run(kernel.signature.results or ())
             for slot, layout, value in zip(
                 step.results, kernel.results or (), created, strict=True

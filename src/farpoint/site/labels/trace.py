@@ -13,6 +13,8 @@ from typing import Any, NamedTuple, TypeVar
 
 from farpoint.site.labels import rows
 from farpoint.site.labels.label import Form, Label, interned
+from farpoint.wire.layout import Layout
+from farpoint.wire.tensors import view
 
 SOURCES_CACHED_MAX = 4096
 
@@ -60,6 +62,15 @@ class Trace:
 
     def tensor(self, index: int, value: object) -> Ref:
         return Ref(f"tensors[{index}]", value)
+
+    def view(self, tensors: Sequence[Any], index: int, layout: Layout, offset: int) -> Ref:
+        """A view of a block's input, which a program makes only where a rule reads it."""
+        key = (index, layout, offset)
+        if key not in self._known:
+            make = functools.partial(view, layout=layout, offset_bytes=offset)
+            code = f"{self._constant(make)}(tensors[{index}])"
+            self._known[key] = Ref(code, make(tensors[index]))
+        return self._known[key]
 
     def compute(self, function: Callable[..., object], *arguments: Hashable) -> Ref:
         key = (function, *arguments)
