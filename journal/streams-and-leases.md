@@ -37,8 +37,8 @@ Ctrl-C can leave a `threading.Condition` held. A test fires 1,500 interrupts at 
 
 "Block while the oldest batch is over a second old" was the first idea, and is wrong: a client can
 issue thousands of replays in that second. The backlog is instead held to the work that the site
-completed in the last second, with a floor of 4,096 calls. A blocked client wakes only when a
-quarter of the window is free, or at full load every replay would be a message of its own.
+completed in the last second, with a floor of 4,096 calls. A blocked client wakes only when
+half of the window is free, or at full load every replay would be a message of its own.
 
 ## A wrong guess
 

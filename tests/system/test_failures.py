@@ -151,3 +151,10 @@ def test_a_result_whose_size_depends_on_values_cannot_exhaust_the_machine(make_c
         with pytest.raises(fp.OperationFailed, match="allocate"):
             torch.repeat_interleave(repeats)
         assert repeats.item() == 1 << 30
+
+
+def test_a_tensor_with_too_many_axes_is_refused_and_the_session_goes_on(session):
+    one = torch.ones(1, device=session.sites["site-00"].device)
+    with pytest.raises(ValueError, match="64 axes"):
+        one.view([1] * 65).cpu()
+    assert one.item() == 1

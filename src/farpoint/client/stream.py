@@ -251,8 +251,8 @@ class Stream:
         self.room_bytes = limits.CREDIT_BYTES - self._unexecuted_bytes
         has_room = self.room_bytes > 0 and not self.failure
         self.room = window - self._unexecuted_work if has_room else 0
-        # Waking only when a quarter is free keeps batches large at full load.
-        if self.failure or self.room >= window // 4:
+        # Waking only when half is free keeps batches large at full load.
+        if self.failure or self.room >= window // 2:
             while self._credit_waiters:
                 self._credit_waiters.pop().finish(Answer(0))
 

@@ -11,6 +11,7 @@ from typing import Annotated
 import msgspec
 
 DIMENSIONS_MAX = 64
+COUNT_MAX = 2**62
 ITEM_BYTES = {
     "bool": 1,
     "uint8": 1,
@@ -30,7 +31,7 @@ ITEM_BYTES = {
     "complex128": 16,
 }
 
-Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+Count = Annotated[int, msgspec.Meta(ge=0, le=COUNT_MAX)]
 Extents = Annotated[tuple[Count, ...], msgspec.Meta(max_length=DIMENSIONS_MAX)]
 
 
@@ -48,6 +49,10 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, dict
             raise TypeError(f"sites do not hold tensors of type {self.dtype}")
         if len(self.shape) != len(self.stride):
             raise ValueError("shape and stride differ in length")
+        if len(self.shape) > DIMENSIONS_MAX or max(self.shape + self.stride, default=0) > COUNT_MAX:
+            raise ValueError(
+                f"a tensor at a site has {DIMENSIONS_MAX} axes at most, of up to 2**62 elements"
+            )
 
     @classmethod
     def contiguous(cls, dtype: str, shape: tuple[int, ...]) -> "Layout":
