@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from farpoint.site.labels.call import Call, NoRule
 from farpoint.site.labels.flow import LAYER, PLAIN, Axes, Manner, Operands, broadcast, flow
-from farpoint.site.labels.label import OPEN, ZEROS
+from farpoint.site.labels.label import OPEN, ZEROS, Kind
 from farpoint.site.labels.view import View, sealed, whole_axes
 
 Results = Sequence[View | None]
@@ -61,6 +61,9 @@ def _pointwise(call: Call, views: Sequence[View], manner: Manner = PLAIN) -> Res
 
 
 def elementwise(call: Call) -> Results:
+    if isinstance(scalars := call.arguments.get("scalars"), View) and scalars.kind is not Kind.OPEN:
+        # It holds a number for each tensor of a `_foreach_` call, not for each element.
+        raise NoRule
     return _pointwise(call, list(call.tensors().values()))
 
 

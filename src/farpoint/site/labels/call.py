@@ -6,7 +6,7 @@ from typing import Any
 from farpoint.site.labels.trace import Ref, Trace
 from farpoint.site.labels.view import Shape, View
 
-_AXIS_ARGUMENTS = frozenset({"dim", "dims", "keepdim", "memory_format", "non_blocking"})
+_AXIS_ARGUMENTS = frozenset({"dim", "keepdim", "memory_format", "non_blocking"})
 
 
 class NoRule(Exception):

@@ -66,5 +66,8 @@ def of_copy(label: Label, offset_bytes: int, layout: Layout, name: str) -> Label
         # Without the storage's size, a part of a partial cannot be told from the whole.
         view = ripened(view)
         view = view.but(form=view.form.but(recipe=None))
+    if label.is_open and layout != Layout.contiguous(layout.dtype, layout.shape):
+        # A share keeps an open value's strides, so the axes of a contiguous copy may not be its.
+        view = view.but(even=())
     to = Destination.fresh(Layout.contiguous(layout.dtype, layout.shape))
     return write(trace, name, to, view).label()

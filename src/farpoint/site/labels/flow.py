@@ -8,20 +8,22 @@ evenly. An axis named None, or not named, is mixed in any way, and records on it
 import math
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
+from itertools import zip_longest
 from typing import NamedTuple
 
 from farpoint.site.labels import pooling, rows
 from farpoint.site.labels.call import Call, NoRule
-from farpoint.site.labels.geometry import Factor
+from farpoint.site.labels.geometry import Factor, sizes_per_record
 from farpoint.site.labels.label import Form, Kind
 from farpoint.site.labels.trace import Value
-from farpoint.site.labels.view import Shape, View, derived, extended, sealed
+from farpoint.site.labels.view import Shape, View, derived, drops_repeats, extended, sealed
 
 Axes = Sequence[Hashable]
 Operands = Sequence[tuple[View, Axes]]
 
-_MOVES = frozenset({"clone", "copy", "_to_copy", "index", "index_select", "flip", "sum", "mean"})
+_KEEP_RECIPE = frozenset({"clone", "copy", "_to_copy", "index", "index_select", "sum"})
 """These leave a recipe as it is, if each record keeps its size and type."""
+_MOVES = _KEEP_RECIPE | {"flip", "mean"}
 _KEEP_RAW_BLANKS = _MOVES | {"mul", "mm", "bmm", "mv", "cat", "stack"}
 _KEEP_GRADIENT_BLANKS = _KEEP_RAW_BLANKS | {
     *("add", "sub", "neg", "div", "where", "masked_fill", "cumsum", "constant_pad_nd"),
@@ -62,18 +64,26 @@ def flow(call: Call, operands: Operands, axes: Axes, shape: Shape, manner: Manne
         return sealed(views, shape, "")
     if (total := pooling.raw_sum(call, views, shape)) is not None:
         return total
-    operands = [(_prepared(call, view, views), names) for view, names in operands]
+    given, operands = operands, [(_prepared(call, view, views), names) for view, names in operands]
     if any(view.factor for view, _ in operands):
         result = _with_records(call, operands, axes, shape, manner)
         if result.kind is not Kind.SEALED or any(v.factor and v.form.support > 1 for v in views):
-            return (
-                result if manner.picks and not result.factor else _with_recipe(call, views, result)
-            )
+            if _shares_between_records(operands, manner) or (manner.picks and not result.factor):
+                return result
+            return _with_recipe(call, given, axes, result, manner)
         operands = [(_single(call, view), names) for view, names in operands]
     result = pooling.combine(call, [view for view, _ in operands], shape, manner.layer)
     if result.kind is Kind.SEALED:
         return result
-    return _with_recipe(call, views, result.but(even=_even(operands, axes, shape, manner)))
+    result = result.but(even=_even(operands, axes, shape, manner))
+    return _with_recipe(call, given, axes, result, manner)
+
+
+def _shares_between_records(operands: Operands, manner: Manner) -> bool:
+    """Whether a row of the result depends on the rest of its batch, which no recipe describes."""
+    return any(view.kind is Kind.PARTIAL for view, _ in operands) or any(
+        along.name == manner.scans for along in _coordinates(operands)
+    )
 
 
 def _single(call: Call, view: View) -> View:
@@ -135,7 +145,8 @@ def _even(operands: Operands, axes: Axes, shape: Shape, manner: Manner) -> tuple
     return tuple(found)
 
 
-def _with_recipe(call: Call, views: Sequence[View], result: View) -> View:
+def _with_recipe(call: Call, operands: Operands, axes: Axes, result: View, manner: Manner) -> View:
+    views = [view for view, _ in operands]
     recipes = [view.form.recipe for view in views]
     form = result.form
     if result.rows is None or form.modelled or form.shuffled or result.peers or None in recipes:
@@ -144,15 +155,31 @@ def _with_recipe(call: Call, views: Sequence[View], result: View) -> View:
     if uneven_rows and not result.factor and call.family != "sum":
         # A mean over repeats or blanks weighs each record less than its rows say.
         return result
-    sizes = [view.elements_per_row for view in views] + [result.elements_per_row]
     dtype = call.arguments.get("dtype") or (call.target and call.target.dtype)
-    recipe = recipes[0]
-    if len(views) > 1 or call.family not in _MOVES or sizes[0] != sizes[1] or dtype:
+    recipe, resized = recipes[0], views[0].elements_per_row != result.elements_per_row
+    if len(views) > 1 or call.family not in _KEEP_RECIPE or resized or dtype:
         settings = call.settings()
         others = [step for other in recipes[1:] for step in other or ()]
-        step = f"{call.family} {sizes} {[view.dtype for view in views]} {dtype} {settings}"
+        # Only a sum treats a record alike in batches of any size.
+        counts = [v.factor.length for v in views if v.factor and not result.factor]
+        count = 1 if call.family == "sum" else max(counts, default=1)
+        flows = _flows([*operands, (result, axes)], manner)
+        step = f"{call.family} {flows} {count} {[v.dtype for v in views]} {dtype} {settings}"
         recipe = None if settings is None else extended(recipe, *others, step)
     return result.but(form=result.form.but(recipe=recipe))
+
+
+def _flows(tensors: Operands, manner: Manner) -> list[list[tuple[int, int]]]:
+    """Each tensor's axes within a record, as their sizes and a number for each name."""
+    numbers: dict[Hashable, int] = {manner.scans: -1, None: -2}
+    return [
+        [
+            (size, numbers.setdefault(name, len(numbers)))
+            for size, name in zip_longest(sizes_per_record(view.shape, view.factor), names)
+            if size > 1
+        ]
+        for view, names in tensors
+    ]
 
 
 def _with_records(call: Call, operands: Operands, axes: Axes, shape: Shape, manner: Manner) -> View:
@@ -199,6 +226,8 @@ def _aligned(call: Call, records: Sequence[View]) -> Value:
             return Value(form)
         elif call.family not in pooling.UPDATES:
             value = trace.rows(form, rows.overlap, value.rows, view.rows)
+            if any(_must_stay_whole(other.form, value.form) for other in records):
+                return Value(form)
         elif (form.blanks or view.form.blanks) and form.modelled and view.form.modelled:
             value = _overlaid(call, Value(form, value.rows), Value(view.form, view.rows))
         else:
@@ -206,6 +235,11 @@ def _aligned(call: Call, records: Sequence[View]) -> Value:
         if value.rows is None:
             break
     return value
+
+
+def _must_stay_whole(before: Form, after: Form) -> bool:
+    """Blanks in a product select rows as a slice does."""
+    return drops_repeats(before, after) or (before.split and not before.modelled)
 
 
 def _overlaid(call: Call, a: Value, b: Value) -> Value:
@@ -232,13 +266,7 @@ def _with_foreign_partial(
     ]
     if not foreign:
         return None
-    if all(view.form.modelled for view in foreign):
-        return pooling.combine(call, [_as_debt(view, foreign) for view in views], shape, False)
     return sealed(views, shape, f"{call.name} spreads a value of a few records over other records")
-
-
-def _as_debt(view: View, kept: Sequence[View]) -> View:
-    return view if view in kept else View(derived(Kind.AGGREGATE, [view]), view.shape)
 
 
 def _records_form(
@@ -253,7 +281,11 @@ def _records_form(
         return sealed(views, (), cause).form
     noise = [view for view, names in operands if view.form.noisy and set(along) & set(names)]
     if noise and summed and manner.layer:
-        return sealed(views, (), f"{call.name} sums records with random weights").form
+        cause = (
+            f"{call.name} sums records with weights that are only noise, from which the seed gives "
+            "them back. So does the gradient of a layer fed noise alone: feed it records too"
+        )
+        return sealed(views, (), cause).form
     modelled = modelled or (manner.layer and bool(others) and not summed)
     thinned = call.family != "add" and any(
         math.prod(view.shape) != math.prod(records[0].shape) for view in noise
@@ -267,6 +299,7 @@ def _records_form(
         pooled=common.pooled,
         rescaled=pooling.rescales(call, views, manner.layer),
         shuffled=common.shuffled,
+        split=any(view.form.split for view in records),
         positions=common.positions and call.family == "clone",
         modelled=modelled,
         uneven=not modelled and (thinned or any(view.form.uneven for view in records)),

@@ -4,6 +4,7 @@ Sites never see view operations, so this is where slicing, transposing, expandin
 `as_strided` and changes of element type all get their meaning.
 """
 
+import itertools
 from typing import NamedTuple
 
 from farpoint.site.labels.label import Tiling
@@ -46,8 +47,9 @@ def locate(layout: Layout, offset_bytes: int, tiling: Tiling) -> Placement | Non
         if (size - 1) * stride_bytes < period:
             reach_bytes += (size - 1) * stride_bytes
             continue
-        if stride_bytes % period == 0:
-            inner, step = 1, stride_bytes // period % count
+        if stride_bytes % period == 0 and stride_bytes < period * count:
+            # A longer step would be a diagonal: another row, and another part of it too.
+            inner, step = 1, stride_bytes // period
         elif period % stride_bytes == 0 and size % (period // stride_bytes) == 0:
             inner, step = period // stride_bytes, 1
             reach_bytes += period - stride_bytes
@@ -109,6 +111,20 @@ def merged(tilings: list[Tiling]) -> tuple[Tiling, ...]:
 
 def fills(layout: Layout, offset_bytes: int, size_bytes: int) -> bool:
     return offset_bytes == 0 and layout.span_bytes == size_bytes and layout.is_dense
+
+
+def within_records(layout: Layout, factor: Factor | None) -> list[tuple[int, int]]:
+    """The size and stride of each axis that moves within a record."""
+    sizes = sizes_per_record(layout.shape, factor)
+    return [axis for axis in zip(sizes, layout.stride, strict=True) if axis[0] > 1]
+
+
+def sizes_per_record(shape: tuple[int, ...], factor: Factor | None) -> list[int]:
+    return [n // factor.length if factor and factor.axis == i else n for i, n in enumerate(shape)]
+
+
+def is_in_order(axes: list[tuple[int, int]]) -> bool:
+    return all(outer[1] > inner[1] for outer, inner in itertools.pairwise(axes))
 
 
 def overlaps_itself(layout: Layout) -> bool:

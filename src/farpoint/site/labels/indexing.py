@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 import torch
@@ -13,7 +13,7 @@ from farpoint.site.labels.call import Call, NoRule
 from farpoint.site.labels.flow import Axes, broadcast, flow
 from farpoint.site.labels.geometry import Factor
 from farpoint.site.labels.label import Kind
-from farpoint.site.labels.view import Shape, View, derived, sealed, selected
+from farpoint.site.labels.view import PICKS_PARTS, Shape, View, derived, sealed, selected
 
 BATCHES_CACHED_MAX = 64
 BATCH_ROWS_MAX = 4096
@@ -106,6 +106,17 @@ def _taken(source: rows.Rows, index: torch.Tensor, mask_axis: int, inner: int) -
     return rows.Rows(tuple([entries[position // inner % count] for position in positions]))
 
 
+def _parts_taken(index: torch.Tensor, mask_axis: int, size: int, factor: Factor) -> int | None:
+    """Of a merged axis: 1 part of each record, 2 for more, or None if records give other parts."""
+    parts: defaultdict[int, Counter[tuple[int, int]]] = defaultdict(Counter)
+    for position in _positions(index, mask_axis):
+        rest, inner = divmod(position % size, factor.inner)
+        outer, row = divmod(rest, factor.length)
+        parts[row][outer, inner] += 1
+    first = next(iter(parts.values()), Counter())
+    return min(len(first), 2) if all(taken == first for taken in parts.values()) else None
+
+
 def _batch(source: rows.Rows, index: torch.Tensor) -> rows.Rows:
     """`_taken` for a short, flat index, which is on every training step's path."""
     if type(source.entries) is not range:
@@ -183,7 +194,15 @@ def index(call: Call) -> Results:
     shape, axes = list(base.shape), list(plan.base_axes)
     shape[base.factor.axis], axes[base.factor.axis] = length, name
     taken = base.but(shape=tuple(shape), factor=Factor(base.factor.axis, 1, length))
-    taken = selected(taken, value, base.factor.length, call.name)
+    by_data = chooser.kind is Kind.RECORDS
+    taken = selected(taken, value, base.factor.length, call.name, by_data)
+    if taken.rows and base.factor.length < (size := base.shape[base.factor.axis]):
+        parts = None
+        if not by_data:
+            parts = call.trace.ask(_parts_taken, chooser.tensor, mask_axis, size, base.factor)
+            if parts is None:
+                return [sealed(call.tensors().values(), call.shape, f"{call.name} {PICKS_PARTS}")]
+        taken = taken.but(form=taken.form.but(recipe=None, split=base.form.split or parts != 1))
     if length <= 1 and taken.factor:
         taken = taken.without_axis(f"{call.name} selected one record")
     operands = [(taken, axes), *plan.others(chooser)]
@@ -209,10 +228,11 @@ def nonzero(call: Call) -> Results:
         return each(call, [(source, ())], [()])
     rows.check_count(call.shape[0])
     found = call.trace.compute(torch.Tensor.bool, source.tensor)
-    form = source.form.but(recipe=None, positions=not source.form.shuffled)
+    split = source.form.split or source.elements_per_row > 1
+    form = source.form.but(recipe=None, positions=not source.form.shuffled, split=split)
     value = call.trace.rows(form, _taken, source.rows, found, *source.factor[:2])
     result = View(form, call.shape, factor=Factor(0, 1, call.shape[0]))
-    result = selected(result, value, source.factor.length, call.name)
+    result = selected(result, value, source.factor.length, call.name, by_data=True)
     if call.shape[0] <= 1 and result.factor:
         result = result.without_axis("nonzero found one record")
     return [result]

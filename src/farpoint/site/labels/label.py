@@ -68,6 +68,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     recipe: tuple[str, ...] | None = None
     """The steps from the dataset to here, while none of them has a number that the researcher
     chose. Values with equal recipes weigh their records equally."""
+    recipe_dtype: str = ""
+    """The type that the recipe's last step wrote. Reading it as another is a step too."""
     uneven: bool = False
     """The rows were prepared in different ways, so only a model may reduce them."""
     rescaled: bool = False
@@ -75,6 +77,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     blanks: bool = False
     shuffled: bool = False
     """The rows hold these records in an order that depends on their values."""
+    split: bool = False
+    """A record has several rows, with different parts of it: to choose rows is to choose parts."""
     positions: bool = False
     """The values are distinct positions along a record axis, as `sort` gives them."""
 

@@ -77,6 +77,10 @@ def _joined(call: Call, pieces: list[View], axis: int) -> View:
         )
         return sealed(pieces, call.shape, cause)
     inner = math.gcd(*(p.factor.inner if p.factor else p.shape[axis] for p in pieces))
+    if any(
+        piece.shape[axis] > inner * (piece.factor.length if piece.factor else 1) for piece in filled
+    ):
+        form = form.but(split=True)
     value = trace.rows(form, rows.joined, *(_rows_of(call, p, axis, inner) for p in pieces))
     return View(value.form, call.shape, value.rows, Factor(axis, inner, call.shape[axis] // inner))
 

@@ -7,6 +7,7 @@ from typing import Any
 from farpoint.site.kernels import Kernel
 from farpoint.site.labels import arithmetic, table
 from farpoint.site.labels.call import Call, NoRule
+from farpoint.site.labels.geometry import Factor, span
 from farpoint.site.labels.trace import Ref, Trace, Value
 from farpoint.site.labels.view import Shape, View, read
 from farpoint.site.labels.write import Destination, write
@@ -86,7 +87,23 @@ class Step:
         storage, layout = self.storages[item.index], self.kernel.operands[item.index]
         name, offset = self.kernel.operation.packet, self.offsets[item.index]
         view = read(self.trace, storage.value, storage.size_bytes, offset, layout, name)
+        for target in self.kernel.written:
+            if self.storages[target] is storage and target != item.index:
+                view = self._under_write(view, item.index, target)
         return view.but(tensor=self.tensors[item.index]) if self.tensors else view
+
+    def _under_write(self, view: View, source: int, target: int) -> View:
+        """A kernel that reads what it has just written can make equal rows unequal."""
+        places = [(self.kernel.operands[at], self.offsets[at]) for at in (source, target)]
+        even: list[Factor] = []
+        if self.kernel.operation.elementwise:
+            if places[0] == places[1]:
+                return view
+            for tiling in self.storages[source].value.form.even:
+                read_along, written_along = (span(*place, tiling) for place in places)
+                if read_along and read_along == written_along:
+                    even.append(read_along)
+        return view.but(form=view.form.but(zero=False, recipe=None), even=tuple(even))
 
     def _run_part(
         self, arguments: dict[str, Any], returned: Sequence[Layout | None]

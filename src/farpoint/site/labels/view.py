@@ -8,11 +8,12 @@ from typing import Any
 
 from farpoint.site.labels import geometry, rows
 from farpoint.site.labels.geometry import Factor
-from farpoint.site.labels.label import UNLIMITED, ZEROS, Form, Kind
+from farpoint.site.labels.label import UNLIMITED, ZEROS, Form, Kind, Tiling
 from farpoint.site.labels.trace import Ref, Trace, Value
 from farpoint.wire.layout import Layout
 
 RECIPE_STEPS_MAX = 12
+PICKS_PARTS = "picks different parts of different records. Give the records an axis of their own"
 
 Shape = tuple[int, ...]
 
@@ -59,6 +60,7 @@ class View:
             cause=cause,
             blanks=False,
             shuffled=False,
+            split=False,
             positions=False,
             pooled=False,
         )
@@ -104,11 +106,21 @@ def extended(recipe: tuple[str, ...] | None, *steps: str) -> tuple[str, ...] | N
     return recipe + steps
 
 
-def selected(view: View, value: Value, length_before: int, name: str) -> View:
+def selected(view: View, value: Value, length_before: int, name: str, by_data: bool) -> View:
     """The view with some of its rows. Sorted rows can be told apart only if all are distinct."""
     if view.form.shuffled and view.form.support < length_before:
         return sealed([view], view.shape, f"{name} picks among sorted records that repeat")
+    if view.form.split and not by_data:
+        return sealed([view], view.shape, f"{name} {PICKS_PARTS}")
+    if drops_repeats(view.form, value.form):
+        cause = f"{name} picks among rows that were mostly copies of a few records"
+        return sealed([view], view.shape, cause)
     return view.holding(value)
+
+
+def drops_repeats(before: Form, after: Form) -> bool:
+    """The repeats may have been spread over the rows that stay, by a mean or a running sum."""
+    return before.support < min(before.min_records, after.support)
 
 
 def read(
@@ -116,6 +128,8 @@ def read(
 ) -> View:
     """The view that the operation `name` has of a storage."""
     form = value.form
+    if form.positions and layout.dtype != "int64":
+        form = form.but(positions=False)
     view = View(axisless(form), layout.shape, value.rows, dtype=layout.dtype)
     if form.kind is Kind.SEALED:
         return view
@@ -126,21 +140,37 @@ def read(
         place = geometry.locate(layout, offset_bytes, tiling)
         even.extend(place.factors if place else ())
     view = view.but(even=tuple(even))
-    row_bytes, period_bytes = size_bytes, size_bytes
     if form.tiling and form.peers:
         first, second = (geometry.span(layout, offset_bytes, t) for t in (form.tiling, form.peers))
         if first is None or second is None or first == second:
             return sealed([view], view.shape, f"{name} was given a part of all pairs of records")
         return view.but(factor=first, peers=second)
     if form.tiling:
-        row_bytes, period_bytes = size_bytes // form.tiling.count, form.tiling.period_bytes
         place = geometry.locate(layout, offset_bytes, form.tiling)
         view = _read_records(trace, view, place, form.tiling.count, name)
-    taken_bytes = view.elements_per_row * layout.item_bytes
-    if view.form.recipe and (taken_bytes != row_bytes or geometry.overlaps_itself(layout)):
-        step = f"view {offset_bytes % max(period_bytes, 1)} {taken_bytes} {0 in layout.stride}"
-        view = view.but(form=view.form.but(recipe=extended(view.form.recipe, step)))
+    if view.form.recipe:
+        steps = _viewing_steps(
+            view, form.tiling or Tiling(size_bytes, 1), size_bytes, offset_bytes, layout
+        )
+        view = view.but(form=view.form.but(recipe=extended(view.form.recipe, *steps)))
     return view
+
+
+def _viewing_steps(
+    view: View, tiling: Tiling, size_bytes: int, offset_bytes: int, layout: Layout
+) -> list[str]:
+    """No step, if the view takes each record whole, in order and as the type that it has."""
+    axes, written_as = geometry.within_records(layout, view.factor), view.form.recipe_dtype
+    if (
+        view.elements_per_row * layout.item_bytes * tiling.count == size_bytes
+        and written_as in ("", layout.dtype)
+        and geometry.is_in_order(axes)
+        and not geometry.overlaps_itself(layout)
+    ):
+        return []
+    period = tiling.period_bytes
+    start = (offset_bytes // (period * tiling.count), offset_bytes % period)
+    return [f"view {start} {axes} {written_as or layout.dtype} {layout.dtype}"]
 
 
 def _read_records(
@@ -157,7 +187,7 @@ def _read_records(
     factor = place.factors[0] if place.factors else None
     length, step = (factor.length, place.steps[0]) if factor else (1, 1)
     value = trace.rows(view.form, rows.sliced, view.rows, place.first, length, step)
-    view = selected(view, value, count, name)
+    view = selected(view, value, count, name, by_data=False)
     if view.kind is Kind.SEALED:
         return view
     return view.but(factor=factor) if factor else view.without_axis(one_record)

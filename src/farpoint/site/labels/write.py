@@ -8,7 +8,7 @@ from farpoint.site.labels.flow import flow
 from farpoint.site.labels.geometry import Factor, Placement
 from farpoint.site.labels.label import ZEROS, Form, Kind, Tiling
 from farpoint.site.labels.trace import Trace, Value
-from farpoint.site.labels.view import View, axisless, derived, sealed
+from farpoint.site.labels.view import View, axisless, derived, extended, sealed
 from farpoint.wire.layout import Layout
 
 BUFFER_ROWS_MAX = 1 << 16
@@ -45,6 +45,10 @@ def write(trace: Trace, name: str, to: Destination, new: View) -> Value:
         level = () if new.factor or new.form.zero else new.even
         even = geometry.merged([geometry.tiling_of(layout, factor) for factor in level])
         form = new.form.but(tiling=tiling, peers=peers, even=even)
+        if form.recipe:
+            axes = geometry.within_records(layout, new.factor)
+            steps = [] if geometry.is_in_order(axes) else [f"write {axes}"]
+            form = form.but(recipe=extended(form.recipe, *steps), recipe_dtype=layout.dtype)
         if name == "copy_" and form.kind is Kind.PARTIAL and form.modelled and form.support > 1:
             # This is how InstanceNorm, for one, updates its running statistics.
             form = form.but(weights=True)
@@ -143,7 +147,10 @@ def _write_some_rows(
     if new.factor and old.factor and (unlike or not may_join([old, new])):
         return None
     incoming = new.rows if new.factor else trace.compute(rows.as_one_row, new.rows)
-    form = form.but(tiling=tiling)
+    in_order = geometry.is_in_order(geometry.within_records(to.layout, new.factor))
+    if not in_order or old.form.recipe_dtype not in ("", to.layout.dtype):
+        form = form.but(recipe=None)
+    form = form.but(tiling=tiling, recipe_dtype=to.layout.dtype if form.recipe else "")
     return trace.rows(form, rows.replaced, before, incoming, place.first, step)
 
 
@@ -159,6 +166,7 @@ def joint_form(pieces: list[View]) -> Form:
         rescaled=any(piece.form.rescaled for piece in pieces),
         uneven=not alike or any(piece.form.uneven for piece in pieces),
         shuffled=any(piece.form.shuffled for piece in pieces),
+        split=any(piece.form.split for piece in pieces),
         owing=any(piece.form.owing for piece in pieces),
     )
 
