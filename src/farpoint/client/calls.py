@@ -51,7 +51,8 @@ def handler_for(overload: Any) -> Handler:
                 key += name, _gather(value, name in traits.scalar_parameters, operands, scalars)
             if (device := kwargs.get("device")) is not None:
                 place = _place_named(traits, device)
-        storages, ids, offsets = [], [], []
+        storages, ids = [], []
+        offsets: list[Any] = []
         for operand in operands:
             if type(operand) is Pointer:
                 storage, _, offset = operand._location
@@ -65,7 +66,7 @@ def handler_for(overload: Any) -> Handler:
             ids.append(storage.id)
             offsets.append(offset)
         assert place is not None, "PyTorch sends only calls that name a site"
-        key.append(place.courier._threads)
+        key.append(place.courier.threads)
         recipe = recipes.get(tuple(key))
         if recipe is None:
             if len(recipes) >= _RECIPES_MAX:
@@ -115,6 +116,8 @@ def _gather(
     if is_scalar and (kind is float or kind is int):
         scalars.append(value)
         return kind
+    if kind is int or value is None:
+        return value
     if kind is list or kind is tuple:
         return tuple([_gather(item, is_scalar, operands, scalars) for item in value])
     if kind is float or kind is bool or kind is complex:
@@ -131,7 +134,7 @@ def _infer(traits: Traits, given: dict[str, Any], operands: list[Any], place: Pl
         it._location[1] if type(it) is Pointer else tensors.packed(tensors.layout_of(it))
         for it in operands
     )
-    recipe = infer_call(traits, given, layouts, place.courier._threads > 1)
+    recipe = infer_call(traits, given, layouts, place.courier.threads > 1)
     if any(type(operands[index]) is not Pointer for index in recipe.written):
         raise errors.OperationFailed(f"{traits.name} at a site cannot write to a local tensor")
     return recipe

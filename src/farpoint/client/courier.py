@@ -21,6 +21,9 @@ from farpoint.wire.network import Network
 from farpoint.wire.replies import Answer, Failure, Reached, Undelivered
 
 _FLUSH_DELAY_S = 0.004
+_BUSY_FLUSH_DELAY_S = 0.016
+"""Each flush takes the interpreter from the issuing thread several times, so a busy one waits."""
+_BUSY_ENTRIES = 128
 _UNSEEN_MAX = 10_000
 _LOSSES_REMEMBERED = 256
 _CLOSED = Failure.of(errors.ObjectLost, "the session is closed")
@@ -63,7 +66,8 @@ class Courier:
         """Held from taking a transfer's ticket to queueing it, so that tickets rise."""
         self.is_flush_due = False
         self._end: Failure | None = None
-        self._threads = threads
+        self._flush_delay_s = _FLUSH_DELAY_S
+        self.threads = threads
         self._ids = itertools.count(1)
         self._unseen: dict[str, Failure] = {}
         self._losses: deque[tuple[str, Failure]] = deque(maxlen=_LOSSES_REMEMBERED)
@@ -91,7 +95,7 @@ class Courier:
 
     def open(self, site: str) -> Stream:
         self.check_open()
-        stream = Stream(self.loop, site, self._threads, self)
+        stream = Stream(self.loop, site, self.threads, self)
 
         def start() -> None:
             if last := self._last_callers.get(site):
@@ -145,7 +149,7 @@ class Courier:
         self.queue.extend(entries)
         if not self.is_flush_due:
             self.is_flush_due = True
-            self.loop.post(lambda: self.loop.later(_FLUSH_DELAY_S, self._timed_flush))
+            self.loop.post(lambda: self.loop.later(self._flush_delay_s, self._timed_flush))
 
     def wait(self, waiter: Waiter) -> Answer:
         """Flush every stream, since what is awaited may hang on another, and wait."""
@@ -252,6 +256,8 @@ class Courier:
 
     def _timed_flush(self) -> None:
         self.is_flush_due = False
+        is_busy = len(self.queue) >= _BUSY_ENTRIES
+        self._flush_delay_s = _BUSY_FLUSH_DELAY_S if is_busy else _FLUSH_DELAY_S
         self.flush()
 
     def _tick(self) -> None:
