@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from msgspec import Raw
 from msgspec.structs import replace
 
 from farpoint.wire import frames, limits
@@ -30,6 +31,7 @@ _BATCH_INSTRUCTIONS = 16_384
 _FREES_A_FRAME = 8192
 
 _decode_replies: frames.Decoder[list[Reply]] = frames.Decoder(list[Reply])
+_decode_batch: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -92,6 +94,12 @@ class _Batch:
     size_bytes: int = 0
     first_position: int = 0
     sent_at: float = 0.0
+    last_position: int = 0
+    encoded: Raw | None = None
+    """Stands for `instructions` once sent, if it says all that they do. A backlog of small
+    objects would make Python run a full collection every few steps."""
+    is_abridged: bool = False
+    """A replay was sent without its `held`."""
 
 
 class Stream:
@@ -137,7 +145,7 @@ class Stream:
         batch.instructions.append(instruction)
         if type(instruction) is ins.Replay:
             if self._held.get(instruction.plan) is instruction.held:
-                instruction = replace(instruction, held=None)
+                instruction, batch.is_abridged = replace(instruction, held=None), True
             else:
                 self._held[instruction.plan] = instruction.held
         self._outgoing.append(instruction)
@@ -156,12 +164,15 @@ class Stream:
         batch = self._next
         if batch.instructions:
             batch.first_position, batch.sent_at = self._position + 1, self._network.now()
-            self._position += len(batch.instructions)
+            self._position = batch.last_position = self._position + len(batch.instructions)
             self._unexecuted.append(batch)
             self._unexecuted_work += batch.work
             self._unexecuted_bytes += batch.size_bytes
             outgoing, self._outgoing, self._next = self._outgoing, [], _Batch()
-            self.caller.send(frames.encode(ins.Batch(frames.raw(outgoing))))
+            encoded = frames.raw(outgoing)
+            if not batch.is_abridged:
+                batch.encoded, batch.instructions = encoded, []
+            self.caller.send(frames.encode(ins.Batch(encoded)))
         self._grant_credit()
 
     def await_credit(self, waiter: Waiter) -> None:
@@ -233,7 +244,7 @@ class Stream:
         work = 0
         while self._unexecuted:
             batch = self._unexecuted[0]
-            if batch.first_position + len(batch.instructions) - 1 > position:
+            if batch.last_position > position:
                 break
             self._unexecuted.popleft()
             self._unexecuted_bytes -= batch.size_bytes
@@ -268,7 +279,8 @@ class Stream:
                 break
             if batch.first_position <= self._scanned_position:
                 continue
-            for position, instruction in enumerate(batch.instructions, batch.first_position):
+            sent = batch.instructions if batch.encoded is None else _decode_batch(batch.encoded)
+            for position, instruction in enumerate(sent, batch.first_position):
                 if isinstance(instruction, int):
                     frees.append((self._last_use.pop(instruction, 0), instruction))
                 else:
