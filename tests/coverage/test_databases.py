@@ -1,5 +1,8 @@
 """A seeded part of the survey. `python -m tests.coverage.survey` runs all of it."""
 
+import random
+import re
+
 import pytest
 import torch
 
@@ -7,8 +10,9 @@ from tests.coverage.comparison import MATCH, REFUSED, WRONG
 from tests.coverage.databases import subjects
 from tests.coverage.survey import examine, overall
 
-PARTS = 4
+PARTS = 2
 SAMPLES = {"operator": 4, "module": 2, "optimizer": 2}
+SPECIAL = "nn.functional|prod|max|median|masked_fill|ormqr|det|matmul|vals|rank|norm"
 PARTLY_REFUSED = {
     "_batch_norm_with_update",
     "_native_batch_norm_legit",
@@ -25,15 +29,25 @@ PARTLY_REFUSED = {
 }
 
 
+def chosen():
+    """Those that need special handling, and a quarter of the other operators."""
+    draw = random.Random(0).random
+    return [
+        subject
+        for subject in subjects()
+        if draw() < 0.25 or subject.kind != "operator" or re.search(SPECIAL, subject.name)
+    ]
+
+
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("part", range(PARTS))
 def test_samples_match_the_cpu(session, part):
-    matched, faults = 0, {}
-    for subject in subjects()[part::PARTS]:
+    matched, faults, some = 0, {}, chosen()[part::PARTS]
+    for subject in some:
         verdicts = examine(subject, session, SAMPLES[subject.kind], [torch.float32])
         outcome = overall(verdicts)
         matched += outcome == MATCH
         if outcome == WRONG or (outcome == REFUSED and subject.name not in PARTLY_REFUSED):
             faults[subject.name] = {key: it for key, it in verdicts.items() if it.kind == outcome}
     assert not faults
-    assert matched >= 0.9 * len(subjects()) / PARTS
+    assert matched >= 0.9 * len(some)

@@ -69,9 +69,10 @@ def test_a_generator_argument_is_refused(device):
         torch.ones(3, device=device).normal_(generator=torch.Generator())
 
 
-def test_a_bad_call_fails_at_once_with_the_message_of_pytorch(device):
+def test_a_bad_call_fails_at_once_with_the_message_of_pytorch(device, capfd):
     with pytest.raises(RuntimeError, match="shapes cannot be multiplied"):
         torch.ones(2, 3, device=device) @ torch.ones(2, 3, device=device)
+    assert not capfd.readouterr().err
 
 
 def test_a_failed_factorisation_raises(device):

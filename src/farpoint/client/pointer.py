@@ -65,7 +65,7 @@ class Pointer(torch.Tensor):
         options["device"] = options.get("device") or self.device
         return super().new_tensor(data, *args, **options)
 
-    def new(self, *args: Any, **options: Any) -> torch.Tensor:
+    def new(self, *args: Any, **options: Any) -> torch.Tensor:  # type: ignore[override]
         if args and isinstance(args[0], torch.Tensor):
             return super().new(*args)
         made = torch.empty(0, dtype=self.dtype, device="cpu").new(*args)

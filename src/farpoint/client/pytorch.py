@@ -3,6 +3,8 @@
 import contextlib
 import functools
 import importlib
+import logging
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
@@ -196,13 +198,22 @@ def catching_calls(is_on: bool) -> contextlib.AbstractContextManager[None]:
     return guard
 
 
-def fake_tensors() -> contextlib.AbstractContextManager[Any]:
+@contextlib.contextmanager
+def fake_tensors() -> Iterator[None]:
     """Inside, tensors have no memory, yet kernels know them to be on the CPU."""
     module = importlib.import_module("torch._subclasses.fake_tensor")
-    mode: contextlib.AbstractContextManager[Any] = module.FakeTensorMode(
-        allow_fallback_kernels=False
-    )
-    return mode
+    thread = threading.get_ident()
+
+    def is_from_elsewhere(record: logging.LogRecord) -> bool:
+        """The mode logs each exception as well as raising it."""
+        return record.thread != thread
+
+    module.log.addFilter(is_from_elsewhere)
+    try:
+        with module.FakeTensorMode(allow_fallback_kernels=False):
+            yield
+    finally:
+        module.log.removeFilter(is_from_elsewhere)
 
 
 def no_fake_kernel_errors() -> tuple[type[Exception], ...]:
