@@ -17,6 +17,7 @@ from farpoint.errors import SetupError
 Role = Literal["site", "researcher"]
 Device = Literal["cpu", "cuda"]
 
+PORT_MAX = 65535
 UNIX_PATH_BYTES_MAX = 107
 
 # A site's name is checked as a host name, and those ignore case: so lower case only.
@@ -56,8 +57,8 @@ class Address:
     @classmethod
     def parse(cls, text: str) -> "Address":
         match = _ADDRESS.fullmatch(text)
-        if match is None or not 0 < int(match["port"]) < 65536:
-            raise SetupError(f"{text!r} is not an address: write host:port, port 1 to 65535")
+        if match is None or not 0 < int(match["port"]) <= PORT_MAX:
+            raise SetupError(f"{text!r} is not an address: write host:port, port 1 to {PORT_MAX}")
         return cls(match["ipv6"] or match["host"], int(match["port"]))
 
     def __str__(self) -> str:
@@ -110,12 +111,16 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What all sessions together may hold."""
     session_memory_bytes: _Positive = 0
     """What one session may hold. Left out, it becomes a quarter of `memory_bytes`."""
+    researcher_disk_bytes: _Positive | None = None
+    """What one researcher's saves may take of each store. Left out, a tenth of the least disk."""
     sessions_max: _Positive = 1024
     executors_max: _Positive = msgspec.field(default_factory=usable_cores)
     sessions_per_executor: _Positive = 1
     """Another executor is started once every running one has this many sessions."""
     threads_max: _Positive = msgspec.field(default_factory=lambda: max(usable_cores(), 8))
-    metrics: Address | None = None
+    metrics_port: Annotated[int, msgspec.Meta(gt=0, le=PORT_MAX)] | None = None
+    metrics_host: Annotated[str, msgspec.Meta(min_length=1)] = "127.0.0.1"
+    """The metrics have no authentication, so only this machine may ask unless this is changed."""
     device: Device = "cpu"
     """Where sessions compute. "cuda" is the first GPU that the site's process can see."""
 

@@ -80,7 +80,7 @@ def test_unreadable_files_are_named(tmp_path):
 
 def test_a_site_config_survives_writing(tmp_path):
     peers = {"south": Address("::1", 1)}
-    site = msgspec.structs.replace(load(tmp_path), peers=peers, metrics=Address("localhost", 9))
+    site = msgspec.structs.replace(load(tmp_path), peers=peers, metrics_port=9)
     config.write_site_config(site, tmp_path / "copy.toml")
     assert config.load_site_config(tmp_path / "copy.toml") == site
 

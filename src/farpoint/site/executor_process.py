@@ -62,7 +62,7 @@ class _Process:
             ledger=ledger.Ledger(ledger.open_entries(config.run_dir), slot, config.memory_bytes),
             grants=Grants(config.state),
             audit=Audit(config.state),
-            store=Store(config.stores, config.run_dir),
+            store=Store(config.stores, config.run_dir, config.researcher_disk_bytes),
             shares=Shares(ShareFolder(config.run_dir)),
         )
         self._executor = Executor(self.host)

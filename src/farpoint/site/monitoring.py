@@ -47,7 +47,7 @@ class _SiteCollector(Collector):
 
 
 def serve_metrics(config: SiteConfig) -> None:
-    if config.metrics:
+    if config.metrics_port:
         registry = CollectorRegistry()
         registry.register(_SiteCollector(config))
-        start_http_server(config.metrics.port, config.metrics.host, registry)
+        start_http_server(config.metrics_port, config.metrics_host, registry)

@@ -134,7 +134,8 @@ class _Server:
         try:
             monitoring.serve_metrics(config)
         except OSError as error:
-            raise _cannot_listen("metrics", config.metrics, error) from None
+            address = f"{config.metrics_host}:{config.metrics_port}"
+            raise _cannot_listen("metrics_port", address, error) from None
         try:
             return await self._loop.create_server(
                 lambda: sockets.TlsConnection(self._door),

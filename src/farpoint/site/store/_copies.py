@@ -12,6 +12,7 @@ data is verified or replaced, so listing datasets never waits for a verification
 
 import contextlib
 import errno
+import hashlib
 import logging
 import os
 import re
@@ -26,6 +27,7 @@ from farpoint.site.store._chunks import Checksum, checksum_of, read_chunks
 from farpoint.site.store._folder import Folder, Incoming, names_in
 from farpoint.site.store._head import Description, Head, decode, encode, place
 
+_KEY = re.compile(r"[0-9a-f]{64}")
 _MARK = re.compile(r"([0-9]{20})\.(head|deleted)")
 _log = logging.getLogger(__name__)
 
@@ -41,6 +43,10 @@ class Copies:
 
     def data_lock(self) -> contextlib.AbstractContextManager[None]:
         return self._lock(2)
+
+    def owner_lock(self) -> contextlib.AbstractContextManager[None]:
+        """For the key of an owner's name. It is taken between the data lock and the head lock."""
+        return self._lock(3)
 
     @contextlib.contextmanager
     def _lock(self, kind: int) -> Iterator[None]:
@@ -191,6 +197,16 @@ class Copies:
     def _sync(self) -> None:
         for directory in self._directories:
             sync_directory(directory)
+
+
+def key_of(name: str) -> str:
+    return hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()
+
+
+def every_dataset(folders: Sequence[Folder]) -> list[Copies]:
+    """Deleted ones too."""
+    keys = {key for folder in folders for key in names_in(folder.datasets)}
+    return [Copies(folders, key) for key in filter(_KEY.fullmatch, keys)]
 
 
 def _data_name(description: Description) -> str:

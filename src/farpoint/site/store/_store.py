@@ -2,11 +2,9 @@
 
 import contextlib
 import dataclasses
-import hashlib
 import logging
 import mmap
 import os
-import re
 import secrets
 import warnings
 import weakref
@@ -17,9 +15,10 @@ import torch
 
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed, SetupError
 from farpoint.site.durable import opened
-from farpoint.site.store._copies import Copies
-from farpoint.site.store._folder import Folder, names_in
+from farpoint.site.store._copies import Copies, every_dataset, key_of
+from farpoint.site.store._folder import Folder
 from farpoint.site.store._head import Description, Head, check, place
+from farpoint.site.store._quota import Quota
 from farpoint.site.store._writer import Writer
 from farpoint.wire.layout import ITEM_BYTES, Layout
 from farpoint.wire.tensors import DTYPES, dtype_name
@@ -27,7 +26,6 @@ from farpoint.wire.tensors import DTYPES, dtype_name
 # PyTorch has no read-only tensors. The mapping enforces what the warning asks for.
 warnings.filterwarnings("ignore", "The given buffer is not writable", UserWarning)
 
-_KEY = re.compile(r"[0-9a-f]{64}")
 _log = logging.getLogger(__name__)
 
 
@@ -45,12 +43,15 @@ class Stored:
 class Store:
     """Safe for any number of threads and processes, whether or not the site is running."""
 
-    def __init__(self, folders: Sequence[Path], run_dir: Path) -> None:
+    def __init__(
+        self, folders: Sequence[Path], run_dir: Path, researcher_disk_bytes: int | None = None
+    ) -> None:
         # Sorted, so that every process takes the folders' locks in one order.
         paths = sorted({folder.resolve() for folder in folders})
         if not paths or len(paths) != len(folders):
             raise SetupError("a store needs at least one folder, and each folder only once")
         self._folders = [Folder(path) for path in paths]
+        self._quota = Quota(self._folders, researcher_disk_bytes)
         self._verified = run_dir / "verified"
         self._mappings: weakref.WeakValueDictionary[tuple[str, int], mmap.mmap] = (
             weakref.WeakValueDictionary()
@@ -119,13 +120,14 @@ class Store:
         with _disk_errors("save", name), contextlib.ExitStack() as stack:
             with copies.head_lock():
                 self._check_replaceable(copies, description, overwrite)
+            self._quota.check(description)
             for folder in self._folders:
                 folder.sweep_incoming()
             files = [stack.enter_context(folder.incoming()) for folder in self._folders]
             writer = Writer(fields, files)
             yield writer
             checksum = writer.finish()
-            with copies.data_lock(), copies.head_lock():
+            with copies.data_lock(), self._quota.admitting(description), copies.head_lock():
                 self._check_replaceable(copies, description, overwrite)
                 copies.commit(description, files, checksum, still_wanted)
 
@@ -167,22 +169,19 @@ class Store:
         """Every dataset, in name order. One that is lost is logged, and fails when opened."""
         found = []
         with _disk_errors("list", "the store"):
-            keys = {key for folder in self._folders for key in names_in(folder.datasets)}
-            for key in filter(_KEY.fullmatch, keys):
-                copies = Copies(self._folders, key)
+            for copies in every_dataset(self._folders):
                 try:
                     with copies.head_lock():
                         head = copies.settle()
                 except ObjectLost:
-                    _log.error("every copy of the head of dataset %s is damaged", key)
+                    _log.error("every copy of the head of dataset %s is damaged", copies.key)
                     continue
                 if head:
                     found.append(head.description)
         return sorted(found, key=lambda description: description.name)
 
     def _copies(self, name: str) -> Copies:
-        key = hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()
-        return Copies(self._folders, key)
+        return Copies(self._folders, key_of(name))
 
     def _current(self, copies: Copies, name: str) -> Head:
         with copies.head_lock():
