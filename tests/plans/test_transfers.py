@@ -17,6 +17,7 @@ def registered(monkeypatch):
     plans, submit = {}, Courier.submit
 
     def watch(courier, entries):
+        entries = list(entries)
         for stream, instruction, _ in entries:
             if isinstance(instruction, ins.Register):
                 plans[stream.site] = instruction.instructions

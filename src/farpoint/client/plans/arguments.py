@@ -1,5 +1,6 @@
 """A call's arguments, split into what selects a variant and what a replay passes on."""
 
+import enum
 import functools
 import gc
 import types
@@ -77,10 +78,14 @@ class Arguments:
         elif depth < _DEPTH_MAX and (items := items_of(value)) is not None:
             self.key.append(tuple(map(frozen, value)) if kind is dict else len(items))
             self.containers.append(value)
+            if hasattr(kind, "_fields"):
+                self.roots.append(kind)  # for its methods
             for item in items:
                 self._add(item, depth + 1)
         elif is_plain(value):
             self.key.append(frozen(value))
+            if isinstance(value, enum.Enum):
+                self.roots.append(kind)
         else:
             self.roots.append(value)
             self.key.append(None)

@@ -2,8 +2,7 @@
 
 import operator
 import sys
-from collections.abc import Hashable
-from itertools import chain
+from collections.abc import Hashable, Iterable
 
 from farpoint.client.plans import pytorch
 from farpoint.client.plans.world import StorageKey, World, location_of, storage_key
@@ -25,6 +24,8 @@ class Gradients:
         self.held: dict[object, list[tuple[int, ...]]] = {}
         """By a variant's serial number: the ids to replay it with, for each of its sites."""
         self._locations = list(map(location_of, self.pointers))
+        self._own: list[Pointer] = []
+        self._own_parts: list[object] = []
         self._least_references = 0
 
     def is_current(self, world: World) -> bool:
@@ -36,8 +37,12 @@ class Gradients:
     def has_moved(self) -> bool:
         return list(map(location_of, self.pointers)) != self._locations
 
-    def mark_unshared(self) -> None:
-        """Only the leaves and this object refer to the gradients now."""
+    def mark_unshared(self, leaves: Iterable[int]) -> None:
+        """Only the leaves and this object refer to these leaves' gradients now."""
+        # No local variable may name one of them: its reference would be counted.
+        own = [one for one in map(self.of_leaves.__getitem__, leaves) if one is not None]
+        self._own = own
+        self._own_parts = [*own, *map(location_of, own), *[one._location[0] for one in own]]
         self._least_references = self._count_references()
 
     def is_unshared(self) -> bool:
@@ -46,8 +51,7 @@ class Gradients:
 
     def _count_references(self) -> int:
         """A sum will do: while each is still its leaf's `.grad`, no count can fall."""
-        objects = chain(self.pointers, self._locations, self.storages)
-        return sum(map(sys.getrefcount, objects)) + sum(map(pytorch.use_count, self.pointers))
+        return sum(map(sys.getrefcount, self._own_parts)) + sum(map(pytorch.use_count, self._own))
 
     def _note(self, gradient: Pointer | None, world: World) -> Hashable:
         if gradient is None:

@@ -26,6 +26,7 @@ _UNARY: dict[str, Callable[..., Any]] = {
     "floor": math.floor,
     "ceil": math.ceil,
     "trunc": math.trunc,
+    "invert": operator.invert,
     "bool": bool,
 }
 _READERS: dict[str, Callable[..., Any]] = {
@@ -86,6 +87,10 @@ def track(writer: TapeWriter, number: int) -> Any:
 
 def is_tracked(value: object) -> bool:
     return type(value) is TrackedNumber or type(value) is TrackedInteger
+
+
+def is_named_in(message: str) -> bool:
+    return TrackedNumber.__name__ in message or TrackedInteger.__name__ in message
 
 
 def untracked(value: Any) -> Any:

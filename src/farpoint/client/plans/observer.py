@@ -28,6 +28,8 @@ _PASSING_NUMBERS = _ARITHMETIC | {
     *("clamp", "clamp_min", "clamp_max", "clip", "leaky_relu", "where", "masked_fill"),
     *("fill", "full", "full_like", "new_full", "lt", "le", "gt", "ge", "eq", "ne"),
 }
+_DERIVING_IN_BACKWARD = frozenset({"pow", "lerp", "addcdiv"})
+"""Their gradients use n - 1, 1 - n or -n, which could equal another number by chance."""
 _PASSING_TENSORS = _ARITHMETIC | {"to", "copy", "getitem", "setitem", "as_tensor", "tensor"}
 _FORM = frozenset({"shape", "size", "dim", "ndim", "numel", "len", "dtype", "device", "is_cuda"})
 _POSITIONAL = frozenset({"as_strided", "as_strided_copy", "as_strided_scatter", "storage_offset"})
@@ -112,7 +114,10 @@ class Observer(TorchFunctionMode):
             self._pin_offsets(_leaves([args, kwargs]))
         if name == "getitem" and self._follow_window(args[0], args[1], result):
             return
-        passes = name.removeprefix("foreach_") in _PASSING_NUMBERS
+        name = name.removeprefix("foreach_")
+        passes = name in _PASSING_NUMBERS and not (
+            name in _DERIVING_IN_BACKWARD and _has_graph([result, args[0] if args else None])
+        )
         for value in (*args, *kwargs.values()):
             if passes and is_tracked(value) and value.writer is self._writer:
                 plain = int if hasattr(value.value, "__index__") else float
@@ -208,6 +213,10 @@ def _leaves(values: list[Any]) -> list[Any]:
         items = None if type(value) is Pointer or type(value) in PLAIN else items_of(value)
         found += [value] if items is None else _leaves(items)
     return found
+
+
+def _has_graph(values: list[Any]) -> bool:
+    return any(type(leaf) is Pointer and leaf.grad_fn for leaf in _leaves(values))
 
 
 def _mapped(value: Any, change: Any) -> Any:

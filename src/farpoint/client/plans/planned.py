@@ -13,6 +13,7 @@ from farpoint.client import issue
 from farpoint.client.plans import pytorch, reach
 from farpoint.client.plans.arguments import Arguments, holds_a_batch
 from farpoint.client.plans.call import Call
+from farpoint.client.plans.numbers import is_named_in
 from farpoint.client.plans.program import TooLarge
 from farpoint.client.plans.recorder import Recorder, Recording
 from farpoint.client.plans.repertoire import Repertoire
@@ -139,8 +140,8 @@ class Plan(Generic[P, R]):
             varying = set()
         try:
             result, outcome = Recorder(call, varying, self._line).run(self._function, args, kwargs)
-        except TypeError as error:
-            if not varying:
+        except Exception as error:
+            if not varying or not (isinstance(error, TypeError) or is_named_in(str(error))):
                 raise
             self._tracks_numbers = False
             raise errors.PlanError(

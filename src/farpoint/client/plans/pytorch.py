@@ -1,5 +1,7 @@
 """The private PyTorch names that plans rely on."""
 
+import functools
+import operator
 import sys
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any
@@ -25,9 +27,23 @@ redispatch: Any = getattr(torch.overrides, "redispatch_function", None)
 """Calls a function with the current mode still active inside it. Not in every release."""
 
 _function_modes: Callable[[], list[Any]] = torch.overrides._get_current_function_mode_stack
+_function_mode_count: Callable[[], int] = torch._C._len_torch_function_stack
+_saved_tensor_hooks: Any = vars(torch._C._autograd)["_top_saved_tensors_default_hooks"]
+_SWITCHES: tuple[Any, ...] = (
+    torch.is_grad_enabled,
+    torch.is_inference_mode_enabled,
+    torch.is_anomaly_enabled,
+    torch._C._get_flash_sdp_enabled,
+    torch._C._get_math_sdp_enabled,
+    torch._C._get_math_sdp_allow_fp16_bf16_reduction,
+    torch._C._get_mkldnn_enabled,
+    functools.partial(getattr, torch.backends.mha, "_is_fastpath_enabled"),
+    torch.is_autocast_cache_enabled,
+)
 
 HOOK_COUNTER = (RemovableHandle, "next_id")
 """An attribute that rises whenever a hook is registered on anything."""
+POINTER_ATTRIBUTES = frozenset({"_location", "_is_param"})
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 HOOK_TABLES = frozenset(name for name in vars(torch.nn.Module()) if "_hooks" in name)
 GLOBAL_HOOK_TABLES = [
@@ -57,17 +73,17 @@ def numerics() -> Hashable:
 
 def ambient() -> Hashable:
     """The switches that change which operations a function issues."""
-    modes = torch.is_grad_enabled(), torch.is_inference_mode_enabled(), torch.is_anomaly_enabled()
-    devices = [mode.device for mode in _function_modes()]
-    return modes, numerics(), *devices
+    devices = [mode.device for mode in _function_modes()] if _function_mode_count() else ()
+    return *map(operator.call, _SWITCHES), numerics(), *devices
 
 
 def is_intercepted() -> bool:
-    """Whether a mode or a `torch.func` transform expects to see each operation."""
+    """Whether a mode, a `torch.func` transform or a saved-tensor hook must see each operation."""
     return bool(
-        any(type(mode) is not DeviceContext for mode in _function_modes())
+        (_function_mode_count() and any(type(m) is not DeviceContext for m in _function_modes()))
         or torch._C._len_torch_dispatch_stack()
         or torch._C._are_functorch_transforms_active()
+        or _saved_tensor_hooks(True)
     )
 
 

@@ -5,12 +5,10 @@ and the user's other objects, only what the reachable code names is taken, so th
 counters and logs disturb no plan.
 """
 
-import functools
+import enum
 import io
-import random
 import sys
 import types
-import weakref
 from collections import deque
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
@@ -19,7 +17,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from farpoint.client.plans import pytorch, source
+from farpoint.client.plans import libraries, opaque, pytorch, source
 from farpoint.client.plans.exact import (
     ARRAYS,
     PLAIN,
@@ -30,16 +28,20 @@ from farpoint.client.plans.exact import (
     is_plain,
 )
 from farpoint.client.plans.optimizers import is_stock, is_tunable
-from farpoint.client.plans.world import MAPPINGS, MISSING, World, storage_key
+from farpoint.client.plans.world import MAPPINGS, World, storage_key
 from farpoint.client.pointer import Pointer
 
 OWN_ATTRIBUTE = "_farpoint_plans"
 """Where an instance keeps the plans of its methods."""
 VALUES_MAX = 500_000
 _ARRAY_BYTES_MAX = 1 << 20
-_REFLECTION = frozenset({"getattr", "setattr", "vars", "attrgetter", "asdict", "__dict__"})
-_NEVER_CALLED = frozenset({"__init__", "__repr__", "__new__", "__setstate__", "__getstate__"})
-_WHOLE_RUNTIME_MODULES = frozenset({"collections", "queue"})
+_REFLECTION = frozenset(
+    {"getattr", "setattr", "vars", "attrgetter", "methodcaller", "getmembers", "eval"}
+    | {"asdict", "astuple", "__dict__", "__getattribute__", "__match_args__"}
+)
+_CONSTRUCTORS = frozenset({"__init__", "__new__"})
+_NEVER_CALLED = frozenset({"__repr__", "__setstate__", "__getstate__"})
+_WHOLE_RUNTIME_MODULES = frozenset({"collections", "queue", "configparser"})
 _OPEN_RUNTIME_MODULES = _WHOLE_RUNTIME_MODULES | {"types", "argparse", "_thread"}
 
 
@@ -67,6 +69,13 @@ class _Walk:
         self._seen: dict[int, tuple[int, Any]] = {}
         self._names: set[str] = set()
         self._namespaces: list[_Namespace] = []
+        self._libraries: list[_Namespace] = []
+        self._library_names: set[str] = set()
+        """These count for data only: a method that shares one is not taken to be called."""
+        self._constructed: set[type] = set()
+        """Classes that the code has in hand, and not only as the types of its objects."""
+        self._self_constructing: set[str] = set()
+        """The names of classes with a method that calls `type(self)`."""
 
     def run(self, roots: list[Any]) -> World:
         self._pending.extend(roots)
@@ -74,6 +83,8 @@ class _Walk:
         while self._pending:
             while self._pending:
                 self._visit(self._pending.popleft())
+            for library in self._libraries:
+                self._read_library(library)
             for namespace in self._namespaces:
                 self._take_named(namespace)
             if not self._pending:
@@ -81,7 +92,7 @@ class _Walk:
                 for optimizer in self._world.optimizers[settled:]:
                     self._take_optimizer(optimizer)
                 settled = len(self._world.optimizers)
-        if "param_groups" in self._names:
+        if "param_groups" in self._names or "param_groups" in self._library_names:
             for optimizer in self._world.optimizers:
                 for group in optimizer.param_groups:
                     self._tokens += map(repr, self._world.watch_items(group, _tunables(group)))
@@ -92,6 +103,11 @@ class _Walk:
         kind: Any = type(value)
         if kind in PLAIN or is_plain(value):
             self._tokens.append(frozen(value))
+            if issubclass(kind, enum.Enum):
+                self._enter_type(kind)
+        elif issubclass(kind, type):
+            self._constructed.update(value.__mro__)
+            self._enter_type(value)
         elif kind is tuple or kind is frozenset or kind is slice:
             items = (value.start, value.stop, value.step) if kind is slice else value
             self._tokens.append((kind, len(items)))
@@ -104,6 +120,12 @@ class _Walk:
             self._seen[id(value)] = len(self._seen), value
             self._tokens.append(kind)
             self._enter(value, kind)
+
+    def _enter_type(self, kind: type) -> None:
+        if id(kind) not in self._seen:
+            self._seen[id(kind)] = len(self._seen), kind
+            self._enter_class_or_module(kind)
+        self._tokens.append(self._seen[id(kind)][0])
 
     def _enter(self, value: Any, kind: type) -> None:
         if kind is Pointer:
@@ -118,12 +140,12 @@ class _Walk:
             self._enter_function(value)
         elif kind is types.CellType:
             self._pending += self._world.watch_attributes(value, ["cell_contents"])
-        elif issubclass(kind, type | types.ModuleType):
+        elif issubclass(kind, types.ModuleType):
             self._enter_class_or_module(value)
-        elif (parts := _parts_of_callable(value)) is not None:
+        elif (parts := opaque.parts_of_wrapper(value)) is not None:
             self._tokens.append(len(parts))
             self._pending += parts
-        elif generator := _state_of_generator(value):
+        elif generator := opaque.state_of_generator(value):
             self._world.generators.append(generator)
         else:
             self._enter_instance(value, kind)
@@ -151,7 +173,9 @@ class _Walk:
             world.leaves.append(pointer)
         if is_leaf and pointer.requires_grad:
             self._pending += [getattr(pointer, name) for name in pytorch.TENSOR_HOOKS]
-        if any(not name.startswith("_") for name in vars(pointer)):
+        if vars(pointer).keys() <= pytorch.POINTER_ATTRIBUTES:
+            world.watch_size(vars(pointer))
+        else:
             self._namespaces.append(_Namespace(pointer))
 
     def _enter_local_data(self, value: Any) -> None:
@@ -171,12 +195,24 @@ class _Walk:
         if source.is_runtime(module):
             self._pending.append(getattr(function, "__wrapped__", None))
             return
-        self._pending += function.__closure__ or ()
+        for name, cell in zip(
+            function.__code__.co_freevars, function.__closure__ or (), strict=True
+        ):
+            if name == "__class__":  # for `super()`
+                self._enter_type(cell.cell_contents)
+            else:
+                self._pending.append(cell)
         if self._is_library(module):
+            if libraries.is_third_party(module):
+                self._library_names |= libraries.names_behind(function)
             return
         names = source.names_in(function.__code__)
+        if draws := opaque.UNTRACEABLE_DRAWS & names.of_attributes.union(names.of_globals):
+            self._world.obstacle = f"it can draw random numbers locally, with {min(draws)}"
         self._names |= names.of_attributes | _REFLECTION.intersection(names.of_globals)
         self._world.looks_at_types |= "type" in names.of_globals
+        if names.calls_a_type:
+            self._self_constructing.add(function.__qualname__.rpartition(".")[0])
         self._pending += self._world.watch_attributes(function, ["__defaults__", "__kwdefaults__"])
         self._world.probe_attribute(function, "__code__")
         self._namespaces.append(_Namespace(function))
@@ -188,15 +224,39 @@ class _Walk:
     def _enter_class_or_module(self, value: Any) -> None:
         self._tokens.append(Identity(value))
         is_class = isinstance(value, type)
-        if not self._is_library(value.__module__ if is_class else value.__name__):
+        module = value.__module__ if is_class else value.__name__
+        if not self._is_library(module):
             self._namespaces.append(_Namespace(value))
-            self._pending += value.__bases__ if is_class else ()
+        elif libraries.is_third_party(module):
+            self._libraries.append(_Namespace(value))
+            members = vars(value).values()
+            self._pending += [each for each in members if issubclass(type(each), opaque.GENERATORS)]
+        else:
+            return
+        for base in value.__bases__ if is_class else ():
+            self._enter_type(base)
+
+    def _read_library(self, library: _Namespace) -> None:
+        """Learn the names in those of its functions that the code may call."""
+        kind = library.target if isinstance(library.target, type) else None
+        called = (self._names | libraries.ENTRANCES) - library.taken
+        library.taken |= called
+        for owner in kind.__mro__ if kind else (library.target,):
+            members = vars(owner)
+            for member in map(members.get, sorted(called.intersection(members))):
+                function = libraries.function_in(member)
+                if function and libraries.is_third_party(function.__globals__.get("__name__", "")):
+                    self._library_names |= libraries.names_behind(function, kind)
+                elif kind is None and isinstance(member, type | types.ModuleType):
+                    self._pending.append(member)
 
     def _enter_instance(self, value: Any, kind: type) -> None:
         module = kind.__module__
         if hasattr(kind, "__next__") and not issubclass(kind, io.IOBase):
             self._world.obstacle = f"it can reach an iterator, of type {kind.__name__}"
-        self._pending.append(kind)
+        self._enter_type(kind)
+        if kind in opaque.READERS:
+            self._names.add(kind.__name__)
         if is_stock(value):
             self._world.optimizers.append(value)
         elif source.is_runtime(module) and module not in _OPEN_RUNTIME_MODULES:
@@ -274,18 +334,26 @@ class _Walk:
 
     def _is_named(self, target: Any, key: str) -> bool:
         if isinstance(target, type):
+            if key in _CONSTRUCTORS:
+                return target in self._constructed or any(
+                    base.__qualname__ in self._self_constructing for base in target.__mro__
+                )
             if key.startswith("__") and key.endswith("__"):
                 return key not in _NEVER_CALLED and type(vars(target)[key]) is types.FunctionType
             # A library may call what overrides its own.
             if any(key in vars(base) for base in self._library_bases(target)):
                 return key != "_abc_impl"
         elif type(target) is Pointer:
-            return key in self._names and key != "_location"
+            is_named = key in self._names or key in self._library_names
+            return is_named and key not in pytorch.POINTER_ATTRIBUTES
         elif key.startswith("__") or type(target) is types.FunctionType:
             return key in self._names
-        elif not isinstance(target, types.ModuleType) and any(
-            base.__module__ in _WHOLE_RUNTIME_MODULES or not source.is_runtime(base.__module__)
-            for base in self._library_bases(type(target))
+        elif not isinstance(target, types.ModuleType) and (
+            key in self._library_names
+            or any(
+                base.__module__ in _WHOLE_RUNTIME_MODULES or not source.is_runtime(base.__module__)
+                for base in self._library_bases(type(target))
+            )
         ):
             return True
         return key in self._names or not _REFLECTION.isdisjoint(self._names)
@@ -299,40 +367,3 @@ class _Walk:
 
 def _tunables(group: dict[str, Any]) -> list[str]:
     return [key for key, value in group.items() if is_tunable(value)]
-
-
-def _parts_of_callable(value: Any) -> list[Any] | None:
-    """What an immutable wrapper refers to."""
-    if value is MISSING:
-        return []
-    match value:
-        case types.MethodType():
-            return [value.__func__, value.__self__]
-        case types.BuiltinMethodType() | types.MethodWrapperType():
-            return [value.__name__, value.__self__]
-        case functools.partial():
-            return [value.func, value.args, value.keywords]
-        case staticmethod() | classmethod():
-            return [value.__func__]
-        case property():
-            return [value.fget, value.fset]
-        case functools.cached_property() | functools.partialmethod():
-            return [value.func]
-        case weakref.ref():
-            return [value()]
-    return None
-
-
-def _state_of_generator(value: Any) -> Any:
-    match value:
-        case torch.Generator():
-            return lambda: frozen(value.get_state())
-        case random.SystemRandom():
-            return object
-        case random.Random():
-            return value.getstate
-        case np.random.RandomState():
-            return lambda: tuple(map(frozen, value.get_state()))
-        case np.random.Generator():
-            return lambda: repr(value.bit_generator.state)
-    return None

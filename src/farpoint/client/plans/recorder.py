@@ -128,8 +128,9 @@ class Recorder:
             return None
         world = self._call.world
         describer = Describer(self._call, self._trace, self._observer)
-        stores = tuple(self._stores(describer))
-        moves = tuple(self._moves(describer))
+        is_untouched = world.is_current()
+        stores = () if is_untouched else tuple(self._stores(describer))
+        moves = () if is_untouched else tuple(self._moves(describer))
         returned = describer.describe(result)
         kept_slots = describer.take_slots()
         pairs = zip(map(grad_of, world.leaves), self._call.gradients.of_leaves, strict=True)
@@ -207,7 +208,11 @@ class Recorder:
     def _finish(self, results: Results | None) -> Recording | Refusal:
         assert results
         writer, call = self._writer, self._call
-        if not writer.tape.run(call.arguments.values + call.world.local_tensors):
+        again = call.arguments.values + call.world.local_tensors
+        if not writer.tape.run(again) or any(
+            one is not other and is_local_tensor(one) and frozen(one) != frozen(other)
+            for one, other in zip(again, writer.values, strict=True)
+        ):
             return Refusal(self._line, "it writes to a CPU tensor. Keep that tensor at a site")
         # An offset counts as movable only once recordings with different ones have agreed.
         writer.sources.update(dict.fromkeys(self._trace.offsets))

@@ -1,5 +1,6 @@
 """The recordings and variants of one plan. Each table is bounded, and forgets its oldest."""
 
+from collections import OrderedDict
 from collections.abc import Hashable
 from typing import Any
 
@@ -21,7 +22,8 @@ _SAMPLES_MAX = 8
 class Repertoire:
     def __init__(self) -> None:
         self._variants: dict[Hashable, list[Variant]] = {}
-        self._by_age: dict[Variant, Hashable] = {}
+        self._by_age: OrderedDict[Variant, Hashable] = OrderedDict()
+        """A variant is here before it is in `_variants` and after, wherever Ctrl-C falls."""
         self._families: dict[Hashable, list[Sample]] = {}
         """Recordings that differ only in their scalars."""
         self._numbers: dict[Hashable, tuple[list[Hashable], set[int]]] = {}
@@ -32,7 +34,7 @@ class Repertoire:
     def replay(self, call: Call, scope: Scope) -> Any:
         for variant in self._variants.get(_key_of(call), ()):
             if not variant.is_lost() and (result := variant.replay(call, scope)) is not MISS:
-                self._by_age[variant] = self._by_age.pop(variant)
+                self._by_age.move_to_end(variant)
                 return result
         return MISS
 
@@ -71,16 +73,18 @@ class Repertoire:
         outdated = [old for old in rivals if old.family is family] or rivals[_VARIANTS_TRIED_MAX:]
         for old in {*outdated, *filter(Variant.is_lost, self._by_age)}:
             self._drop(old)
-        self._variants.setdefault(key, []).insert(0, variant)
         self._by_age[variant] = key
+        self._variants.setdefault(key, []).insert(0, variant)
         if len(self._by_age) > VARIANTS_MAX:
             self._drop(next(iter(self._by_age)))
 
     def _drop(self, variant: Variant) -> None:
-        key = self._by_age.pop(variant)
-        self._variants[key].remove(variant)
-        if not self._variants[key]:
-            del self._variants[key]
+        key = self._by_age[variant]
+        if others := [each for each in self._variants.get(key, ()) if each is not variant]:
+            self._variants[key] = others
+        else:
+            self._variants.pop(key, None)
+        del self._by_age[variant]
 
 
 def _key_of(call: Call) -> Hashable:

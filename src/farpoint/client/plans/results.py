@@ -143,8 +143,7 @@ class Describer:
         if is_local_tensor(value) and not value.requires_grad:
             number = self._observer.number_of(value)
             return Constant(frozen(value), value.clone()) if number is None else OnTape(number)
-        is_record = hasattr(type(value), "__dataclass_fields__") and hasattr(value, "__dict__")
-        contents = vars(value) if is_record else value
+        contents = vars(value) if _is_plain_dataclass(value) else value
         items = items_of(contents)
         is_shared = id(contents) in self._containers and not isinstance(value, tuple)
         if items is None or is_shared or depth > _DEPTH_MAX:
@@ -167,6 +166,8 @@ class Describer:
             return self._refuse(
                 "a result requires grad. Call backward inside, detach it, or use torch.no_grad"
             )
+        if len(vars(pointer)) > 1:
+            return self._refuse("a result has attributes of its own. Return those beside it")
         storage, layout, offset = pointer._location
         slot = self._trace.slot_of(storage)
         if slot in self._trace.uploads:
@@ -179,6 +180,17 @@ class Describer:
     def _refuse(self, cause: str) -> Node:
         self._trace.refuse_function(cause)
         return Constant(None, None)
+
+
+def _is_plain_dataclass(value: object) -> bool:
+    """Whether all its state is in its attribute dictionary."""
+    kind = type(value)
+    return (
+        hasattr(kind, "__dataclass_fields__")
+        and hasattr(value, "__dict__")
+        and kind.__new__ is object.__new__
+        and not any(vars(base).get("__slots__") for base in kind.__mro__)
+    )
 
 
 class _SpentGraph(torch.autograd.Function):

@@ -21,29 +21,70 @@ class Names:
     of_attributes: frozenset[str]
     """With the string constants, which `getattr` and the like may be given."""
     of_imports: tuple[str, ...]
+    calls_a_type: bool
+    """As `type(x)(...)` does, which runs the constructor of a class that it does not name."""
 
 
 @functools.lru_cache(maxsize=4096)
 def names_in(code: CodeType) -> Names:
     """Nested functions, lambdas and comprehensions included."""
     of_globals, of_attributes, of_imports = [], set(), []
-    for instruction in dis.get_instructions(code):
+    instructions = list(dis.get_instructions(code))
+    calls_a_type = _calls_a_type(instructions)
+    for index, instruction in enumerate(instructions):
         if instruction.opname in _GLOBAL_ACCESS:
             of_globals.append(instruction.argval)
+        elif instruction.opname == "STORE_ATTR" and _is_to_new_object(code, instructions, index):
+            continue
         elif instruction.opname in _ATTRIBUTE_ACCESS:
             of_attributes.add(instruction.argval)
         elif instruction.opname == "IMPORT_NAME":
             of_imports.append(instruction.argval)
+        elif instruction.opname == "MATCH_CLASS" and instruction.arg:
+            of_attributes.add("__match_args__")
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
             inner = names_in(constant)
             of_globals += inner.of_globals
             of_attributes |= inner.of_attributes
             of_imports += inner.of_imports
+            calls_a_type |= inner.calls_a_type
         else:
             items = constant if isinstance(constant, tuple) else (constant,)
             of_attributes.update(item for item in items if isinstance(item, str))
-    return Names(tuple(dict.fromkeys(of_globals)), frozenset(of_attributes), tuple(of_imports))
+    return Names(
+        tuple(dict.fromkeys(of_globals)), frozenset(of_attributes), tuple(of_imports), calls_a_type
+    )
+
+
+def _is_to_new_object(code: CodeType, instructions: list[dis.Instruction], index: int) -> bool:
+    """A constructor's `self.count = 0` touches no object that existed before."""
+    return code.co_name == "__init__" and instructions[index - 1].argval == "self"
+
+
+def _calls_a_type(instructions: list[dis.Instruction]) -> bool:
+    """Whether `type(x)` or `x.__class__` starts a call, or is kept in a variable."""
+    for index, first in enumerate(instructions):
+        if (first.opname, first.argval) == ("LOAD_GLOBAL", "type"):
+            own_calls = 1
+        elif first.opname in _ATTRIBUTE_ACCESS and first.argval == "__class__":
+            own_calls = 0
+        else:
+            continue
+        calls = [
+            at
+            for at, each in enumerate(instructions[index:], index)
+            if each.opname.startswith("CALL") and _start_of(each) == _start_of(first)
+        ]
+        end = calls[0] if own_calls and calls else index
+        if len(calls) > own_calls or instructions[end + 1].opname.startswith("STORE"):
+            return True
+    return False
+
+
+def _start_of(instruction: dis.Instruction) -> object:
+    where = instruction.positions
+    return where and (where.lineno, where.col_offset)
 
 
 @functools.cache

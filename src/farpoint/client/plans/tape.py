@@ -12,7 +12,6 @@ import torch
 
 from farpoint.client.plans.arguments import assemble, items_of
 from farpoint.client.plans.exact import frozen, is_local_tensor, is_plain
-from farpoint.wire import tensors
 
 Builder = Callable[[list[Any]], Any]
 
@@ -88,7 +87,8 @@ class TapeWriter:
 
 
 def form_of(tensor: torch.Tensor) -> Hashable:
-    return tensors.layout_of(tensor), tensor.requires_grad
+    flags = tensor.is_conj(), tensor.is_neg(), tensor.requires_grad
+    return tensor.dtype, tensor.shape, tensor.stride(), flags
 
 
 def _builder(value: Any, described: list[Hashable]) -> Builder:

@@ -1,5 +1,6 @@
 """One way in which a function has been seen to run, ready to be replayed."""
 
+from collections.abc import Iterator
 from typing import Any
 
 from farpoint.client.plans import pytorch
@@ -12,10 +13,12 @@ from farpoint.client.plans.results import Materials, NewPointer
 from farpoint.client.plans.scalars import Rule
 from farpoint.client.plans.scopes import Binding, Scope
 from farpoint.client.storage import Storage
+from farpoint.client.stream import Note, Stream
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 
 MISS = object()
+Entry = tuple[Stream, ins.Replay, Note]
 
 
 class Variant:
@@ -61,19 +64,23 @@ class Variant:
             return MISS
         binding = scope.bindings.get(self) or self._bind(scope)
         undo: Undo = []
+        entries: list[Entry] = []
+        # Queueing exhausts it in one atomic step, so Ctrl-C cannot hide that the replay was sent.
+        unsent = iter(entries)
         try:
             inputs = self._inputs(values, binding, undo)
             if inputs is None:
+                _roll_back(undo)
                 return MISS
             reused = self._reusable_ids(call, binding)
             new = self._new_results + (self._new_gradients if reused is None else [])
             materials = Materials(call, values, inputs, self._slots, self._allocate(new), {})
             held = reused or self._held_ids(materials)
-            self._submit(held, materials)
-            undo.clear()
-        finally:
-            for store, value in reversed(undo):
-                store(value)
+            self._submit(held, materials, entries, unsent)
+        except BaseException:
+            if not entries or next(unsent, None):
+                _roll_back(undo)
+            raise
         pytorch.increment_versions([*binding.written, *map(call.pointer, self._written_elsewhere)])
         result = self._leave_results(materials, with_gradients=reused is None)
         # Its references must not be counted among those to the new gradients.
@@ -121,7 +128,7 @@ class Variant:
             if not self._can_refill_gradients:
                 return None
             gradients = Gradients(call.world)
-            gradients.mark_unshared()
+            gradients.mark_unshared(leaf for leaf, _ in self._results.gradients)
         gradients.held[self._token] = ids
         return gradients
 
@@ -136,10 +143,16 @@ class Variant:
         scalars = self._rule.inputs(sources)
         return None if scalars is None else [values[n] for n in self._offset_numbers] + scalars
 
-    def _submit(self, held: list[tuple[int, ...]], materials: Materials) -> None:
+    def _submit(
+        self,
+        held: list[tuple[int, ...]],
+        materials: Materials,
+        entries: list[Entry],
+        unsent: Iterator[Entry],
+    ) -> None:
         if not self._programs:
             return
-        courier, entries = self._places[0].courier, []
+        courier = self._places[0].courier
         data = {
             number: bytes(tensors.value_bytes(materials.values[number], layout))
             for number, layout in self._uploaded.items()
@@ -155,7 +168,7 @@ class Variant:
                 first_ticket = courier.new_ids(self._ticket_count)
                 for _, replay, _ in entries:
                     replay.first_ticket = first_ticket
-            courier.submit(entries)
+            courier.submit(unsent)
 
     def _leave_results(self, materials: Materials, *, with_gradients: bool) -> Any:
         results, world = self._results, materials.call.world
@@ -167,3 +180,8 @@ class Variant:
             for leaf, node in results.gradients:
                 world.leaves[leaf].grad = node.build(materials)
         return results.returned.build(materials)
+
+
+def _roll_back(undo: Undo) -> None:
+    for store, value in reversed(undo):
+        store(value)

@@ -7,7 +7,7 @@ a new snapshot: variants are found by the snapshot's fingerprint, and name point
 import operator
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, compress
 from types import MappingProxyType
 from typing import Any
 
@@ -45,6 +45,8 @@ class Watch:
     size: int | None
     """The container's length, or None if the keys are attribute names."""
     is_whole: bool = False
+    all_keys: tuple[Any, ...] = ()
+    """Of a mapping that is watched in part: an entry that the code names may yet appear."""
 
     def read(self) -> list[Any] | None:
         """The values now, or None if the container has other entries."""
@@ -54,7 +56,8 @@ class Watch:
         if len(target) != self.size:
             return None
         if not self.is_whole:
-            return [target.get(key, MISSING) for key in self.keys]
+            is_alike = tuple(target) == self.all_keys
+            return list(map(target.__getitem__, self.keys)) if is_alike else None
         if isinstance(target, MAPPINGS):
             return list(target.values()) if are_same(list(target), self.keys) else None
         return list(target)
@@ -132,29 +135,44 @@ class World:
         keys = list(container) if is_dict else list(range(len(values)))
         self.watches.append(Watch(container, keys, values, len(values), is_whole=True))
         self.containers.add(id(container))
-        if pytorch.dict_version and type(container) is dict:
-            self._versioned.append(self.watches[-1])
-            self._dictionaries.append(container)
-            self._versions.append(pytorch.dict_version(container))
-        elif values:
+        if not values:
+            self._empties.append(container)
+        elif not self._follow_version(container):
             self._sized.append(container)
             self._views += (container, container.values()) if is_dict else (container,)
-        else:
-            self._empties.append(container)
         return values
 
     def watch_hook_table(self, table: dict[Any, Any]) -> None:
         """For an empty one. The hook counter tells when it may have been filled."""
         self.watches.append(Watch(table, [], [], 0, is_whole=True))
 
+    def watch_size(self, mapping: dict[Any, Any]) -> None:
+        """For a dictionary that only grows, and whose present entries are followed otherwise."""
+        self.watches.append(Watch(mapping, [], [], len(mapping), all_keys=tuple(mapping)))
+        self._sized.append(mapping)
+
     def watch_items(self, mapping: dict[Any, Any], keys: list[Any]) -> list[Any]:
         values = [mapping[key] for key in keys]
-        self.watches.append(Watch(mapping, keys, values, len(mapping)))
+        self.watches.append(Watch(mapping, keys, values, len(mapping), all_keys=tuple(mapping)))
+        is_new = id(mapping) not in self.containers
         self.containers.add(id(mapping))
-        self._sized.append(mapping)
-        self._items[0].extend([mapping] * len(keys))
-        self._items[1].extend(keys)
+        # Globals change at every turn of a loop, and each function that is reached watches them.
+        if "__builtins__" in mapping or not self._follow_version(mapping):
+            self._items[0].extend([mapping] * len(keys))
+            self._items[1].extend(keys)
+            if is_new:
+                self._sized.append(mapping)
+                self._views.append(mapping)
         return values
+
+    def _follow_version(self, container: Any) -> bool:
+        """Check the last watch only when its dictionary has been written, if that can be seen."""
+        if pytorch.dict_version is None or type(container) is not dict:
+            return False
+        self._versioned.append(self.watches[-1])
+        self._dictionaries.append(container)
+        self._versions.append(pytorch.dict_version(container))
+        return True
 
     def watch_attributes(self, target: Any, names: list[str]) -> list[Any]:
         values = [_attribute(target, name) for name in names]
@@ -206,9 +224,9 @@ class World:
             return True
         versions = list(map(pytorch.dict_version, self._dictionaries))
         if versions != self._versions:
-            for watch, now, before in zip(self._versioned, versions, self._versions, strict=True):
-                if now != before and not watch.is_same():
-                    return False
+            written = compress(self._versioned, map(operator.ne, versions, self._versions))
+            if not all(map(Watch.is_same, written)):
+                return False
             self._versions = versions
         return True
 
