@@ -9,7 +9,7 @@ from farpoint import errors
 from farpoint.site.heap import Cell, Heap
 from farpoint.site.labels import UPLOADED
 from farpoint.wire import tensors
-from farpoint.wire.frames import Parcel
+from farpoint.wire.frames import Parcel, encode
 from farpoint.wire.instructions import Cancel
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MESSAGE_BYTES_MAX, OBJECTS_MAX
@@ -100,7 +100,8 @@ class Arrivals:
     def _fill(self, awaited: _Awaited, parcel: Parcel) -> None:
         cell, layout, data = awaited.cell, awaited.layout, parcel.data or b""
         end = awaited.filled_bytes = parcel.start + len(data)
-        if (parcel.source, parcel.layout) != (awaited.source, layout) or end > layout.span_bytes:
+        is_expected = parcel.source == awaited.source and parcel.layout == encode(layout)
+        if not is_expected or end > layout.span_bytes:
             message = "a transfer does not match its receive"
             self._fail(parcel.ticket, Failure.of(errors.OperationFailed, message))
             return

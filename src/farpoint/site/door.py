@@ -12,7 +12,7 @@ from farpoint.config import SiteConfig
 from farpoint.site import orders
 from farpoint.site.lease import Lease, refuse
 from farpoint.site.parking import Parking
-from farpoint.site.peers import Peers
+from farpoint.site.peers import Delivery, Peers
 from farpoint.site.pool import Pipe, Pool, Worker
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames, limits
@@ -213,7 +213,10 @@ class Door:
             raise errors.SiteUnreachable("the site is shutting down")
         if identity.role == "site":
             if identity.name not in config.peers:
-                raise errors.AccessDenied(f"{identity.name} is not among the configured peers")
+                raise errors.AccessDenied(
+                    f"{identity.name} is not among its peers: ask {config.name}'s steward to add "
+                    "it under [peers]"
+                )
             if len(self._links) >= _PEER_LINKS_MAX:
                 raise errors.QuotaExceeded(
                     f"the site has its limit of {_PEER_LINKS_MAX} peer links"
@@ -286,16 +289,17 @@ class Door:
         session = self.sessions[stream]
         self._drain(session, session.reply_sizes.popleft())
 
-    def _settle_transfer(self, transfer: orders.Transfer, outcome: Failure | str) -> None:
-        session = self.sessions.get(transfer.stream)
+    def _settle_transfer(self, delivery: Delivery, outcome: Failure | str) -> None:
+        session = self.sessions.get(delivery.source)
         if session is None or session.ending:
             return
-        self._drain(session, len(transfer.parcel))
+        self._drain(session, delivery.counted_bytes)
+        to = delivery.destination
         if isinstance(outcome, Failure):
-            report = Undelivered(transfer.target, transfer.ticket, outcome)
+            report = Undelivered(to.stream, to.ticket, outcome)
             self._reply(session, frames.encode([report]), 0)
-        elif (reached := Reached(transfer.target, outcome)) != session.reached.get(transfer.site):
-            session.reached[transfer.site] = reached
+        elif (reached := Reached(to.stream, outcome)) != session.reached.get(to.site):
+            session.reached[to.site] = reached
             self._reply(session, frames.encode([reached]), 0)
 
     def _drain(self, session: Tenancy, size_bytes: int) -> None:

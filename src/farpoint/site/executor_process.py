@@ -46,7 +46,6 @@ class _Process:
     def __init__(self, config: SiteConfig, slot: int, pipe: socket.socket) -> None:
         self._pipe = pipe
         self._reader = frames.FrameReader(orders.decode_order, orders.PIPE_FRAME_BYTES_MAX)
-        self._buffer = memoryview(bytearray(_READ_BYTES))
         self._lock = threading.Lock()
         self._wake = os.eventfd(0, os.EFD_NONBLOCK)
         self._disk = ThreadPoolExecutor(_DISK_THREADS, "disk")
@@ -101,17 +100,17 @@ class _Process:
     def _read_orders(self) -> None:
         for _ in range(_READS_A_TURN_MAX):
             try:
-                size = self._pipe.recv_into(self._buffer, 0, socket.MSG_DONTWAIT)
+                data = self._pipe.recv(_READ_BYTES, socket.MSG_DONTWAIT)
             except BlockingIOError:
                 return
             except OSError:
-                size = 0
-            if size == 0:
+                data = b""
+            if not data:
                 self.exit()
             self._is_tidy = False
-            for order in self._reader.feed(bytes(self._buffer[:size])):
+            for order in self._reader.feed(data):
                 self._executor.handle(order)
-            if size < _READ_BYTES:
+            if len(data) < _READ_BYTES:
                 return
 
     def _tick(self) -> None:
@@ -163,14 +162,11 @@ class _Process:
             os._exit(0)
 
 
-def _start_gpu(process: _Process) -> None:
-    try:
-        device.start()
-    except SetupError as error:
-        process.report(orders.Ready(str(error)))
-        # The door exits on a first executor's refusal, and would report an earlier exit as a crash.
-        time.sleep(_IDLE_S)
-        process.exit()
+def _refuse_to_start(pipe: socket.socket, error: SetupError) -> NoReturn:
+    pipe.sendall(frames.framed(orders.Ready(str(error))))
+    # The door exits on a first executor's refusal, and would report an earlier exit as a crash.
+    time.sleep(_IDLE_S)
+    os._exit(0)
 
 
 def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> None:
@@ -182,11 +178,14 @@ def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> 
     gc.freeze()
     torch.set_num_threads(1)
     pipe.setblocking(True)
-    process = _Process(config, slot, pipe)
-    if config.device == "cuda":
-        _start_gpu(process)
-    if is_first:
-        process.host.store.recover()
+    try:
+        process = _Process(config, slot, pipe)
+        if config.device == "cuda":
+            device.start()
+        if is_first:
+            process.host.store.recover()
+    except SetupError as error:
+        _refuse_to_start(pipe, error)
     process.report(orders.Ready())
     try:
         process.run()

@@ -68,13 +68,17 @@ class Output(_Message, tag=7):
     size_bytes: int
 
 
+class Destination(_Message):
+    site: str
+    stream: str
+    ticket: int
+
+
 class Transfer(_Message, tag=8):
-    """An encoded `Parcel` for the door to carry to another site."""
+    """An encoded `Parcel` for the door to carry to other sites. It is addressed to the first."""
 
     stream: str
-    site: str
-    target: str
-    ticket: int
+    destinations: list[Destination]
     parcel: memoryview
 
 

@@ -13,7 +13,7 @@ from farpoint.site.labels import BlockRule
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB, PLAN_INSTRUCTIONS_MAX
-from farpoint.wire.tensors import interned
+from farpoint.wire.tensors import interned, packed
 
 _BLOCK_STEPS_MIN = 2
 _BLOCK_STEPS_MAX = 4096
@@ -21,6 +21,8 @@ _BLOCK_BYTES_MAX = 256 * MIB
 """A block cannot be interrupted, so this bounds how long it keeps other sessions waiting."""
 _SMALL_STEPS, _SMALL_BYTES = 16, MIB
 """Work this small is not worth a block of its own, and results this small may be made early."""
+_SPREAD_SENDS_MAX = 16
+"""Credit is checked between pieces, so a session may pass it by this many of them."""
 _COMPILED_MAX = 512
 _INSTRUCTION_BYTES = 512
 
@@ -47,7 +49,14 @@ class Fused:
     """For inputs with `input_layouts`."""
 
 
-Item = ins.Instruction | Fused
+@dataclass(slots=True)
+class Spread:
+    """Consecutive sends of one value."""
+
+    sends: list[ins.Send]
+
+
+Item = ins.Instruction | Fused | Spread
 
 
 @dataclass(slots=True, eq=False)
@@ -122,10 +131,34 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         passed_count=register.passed,
         uploads=[interned(layout) for layout in register.uploads],
         definitions=definitions,
-        program=program,
+        program=_spread(program),
         value_kinds=_value_kinds(body, definitions),
         size_bytes=_INSTRUCTION_BYTES * (len(body) + 1) + uploaded_bytes,
     )
+
+
+def _spread(program: list[Item]) -> list[Item]:
+    joined: list[Item] = []
+    for item in program:
+        last = joined[-1] if joined else None
+        if not isinstance(item, ins.Send):
+            joined.append(item)
+        elif isinstance(last, Spread) and _may_join(last.sends, item):
+            last.sends.append(item)
+        else:
+            joined.append(Spread([item]))
+    return joined
+
+
+def _may_join(sends: list[ins.Send], send: ins.Send) -> bool:
+    """Only a value that is sent straight from its storage, since the gate is asked for each."""
+    first = sends[0]
+    is_same = (first.operand, first.offset, first.layout) == (
+        send.operand,
+        send.offset,
+        send.layout,
+    )
+    return is_same and send.layout == packed(send.layout) and len(sends) < _SPREAD_SENDS_MAX
 
 
 def _results(item: ins.PlanInstruction) -> Sequence[int]:

@@ -7,19 +7,20 @@ import msgspec
 from farpoint.site import orders
 from farpoint.site.host import Host
 from farpoint.wire import frames
+from farpoint.wire.layout import Layout
 from farpoint.wire.limits import CREDIT_BYTES, VALUE_PIECE_BYTES
-from farpoint.wire.replies import Answer, Done, Piece, Reply
+from farpoint.wire.replies import Answer, Done, Failure, Piece, Reply
 
 _PROGRESS_S = 0.05
 """How often a busy session with nothing else to say reports its position."""
 
 
 class Replies:
-    def __init__(self, host: Host, stream: str) -> None:
+    def __init__(self, host: Host, begin: orders.Begin) -> None:
         self.undrained_bytes = 0
         """Handed to the door, and not known to have left it."""
         self._host = host
-        self._stream = stream
+        self._stream, self._researcher = begin.stream, begin.researcher
         self._pending: list[msgspec.Raw] = []
         self._pending_bytes = 0
         self._books = (0, 0, 0, 0)
@@ -38,17 +39,31 @@ class Replies:
             yield self._has_room
         self.add(Answer(request, data=[data]))
 
-    def transfer(self, site: str, parcel: frames.Parcel) -> Iterator[Callable[[], bool]]:
-        data = parcel.data or memoryview(b"")
+    def transfer(
+        self,
+        destinations: list[orders.Destination],
+        layout: Layout,
+        value: memoryview | Failure,
+    ) -> Iterator[Callable[[], bool]]:
+        """The door gets each piece once, however many sites it goes to."""
+        data, failure = (memoryview(b""), value) if isinstance(value, Failure) else (value, None)
+        first, stream = destinations[0], self._stream
+        parcel = frames.Parcel(
+            self._researcher,
+            first.stream,
+            stream,
+            first.ticket,
+            frames.encode(layout),
+            None,
+            failure,
+        )
         for start in range(0, max(len(data), 1), VALUE_PIECE_BYTES):
             if start:
                 yield self._has_room
             parcel.start, parcel.data = start, data[start : start + VALUE_PIECE_BYTES]
             encoded = memoryview(frames.encode(parcel))
-            self.undrained_bytes += len(encoded)
-            self._host.report(
-                orders.Transfer(self._stream, site, parcel.stream, parcel.ticket, encoded)
-            )
+            self.undrained_bytes += len(encoded) * len(destinations)
+            self._host.report(orders.Transfer(stream, destinations, encoded))
 
     def room(self) -> Iterator[Callable[[], bool]]:
         """Waits while the door holds too much that it could not yet deliver."""

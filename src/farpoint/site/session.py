@@ -21,7 +21,7 @@ from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
 from farpoint.site.interpreter import Awaited, Interpreter, SessionEnded
 from farpoint.site.labels import UPLOADED, of_upload
-from farpoint.site.plans import Fused, Item, Plan, build_plan
+from farpoint.site.plans import Fused, Item, Plan, Spread, build_plan
 from farpoint.site.replies import Replies
 from farpoint.site.requests import Requests, StoreRequest, Wait, Waiting
 from farpoint.wire import frames, limits, tensors
@@ -64,11 +64,10 @@ class Session:
         self.position = 0
         """Instructions executed."""
         self._host = host
-        self._researcher = begin.researcher
         config = host.config
         self.heap = Heap(config.name, host.ledger, config.session_memory_bytes)
         self.arrivals = Arrivals(self.heap)
-        self.replies = Replies(host, begin.stream)
+        self.replies = Replies(host, begin)
         kind = GpuInterpreter if config.device == "cuda" else Interpreter
         self._interpreter = kind(host, self.heap, begin.threads, self._fail)
         gate = Gate(
@@ -219,9 +218,10 @@ class Session:
                     yield from self._execute(item.one_by_one, scope)
             case ins.Replay():
                 yield from self._replay(item)
+            case Spread():
+                yield from self._send(item.sends, scope)
             case ins.Send():
-                yield from self.replies.room()
-                yield from self.replies.transfer(item.site, self._parcel(item, scope))
+                yield from self._send([item], scope)
             case ins.Receive():
                 layout = tensors.interned(item.layout)
                 cell = self._allot(scope.frame, item.result, layout, "a transfer")
@@ -267,19 +267,22 @@ class Session:
         """For all but calls, whose errors are Farpoint's own and quote no values."""
         return self._interpreter.failure_of(error, name, ())
 
-    def _parcel(self, send: ins.Send, scope: _Scope) -> frames.Parcel:
-        ticket, layout = scope.first_ticket + send.ticket, tensors.interned(send.layout)
-        parcel = frames.Parcel(
-            self._researcher, send.stream, self.stream, ticket, tensors.packed(layout), None, None
-        )
-        try:
-            offset = scope.resolve(send.offset)
-            parcel.data = self.requests.release(
-                scope.frame, send.operand, layout, offset, send.site
-            )
-        except Exception as error:
-            parcel.failure = self._failure_of(error, f"the transfer to {send.site}")
-        return parcel
+    def _send(self, sends: list[ins.Send], scope: _Scope) -> Waiting[None]:
+        """Sends of one value. The gate decides on each, and only the first can raise `Awaited`."""
+        yield from self.replies.room()
+        layout = tensors.interned(sends[0].layout)
+        where = (sends[0].operand, layout, scope.resolve(sends[0].offset))
+        packed, allowed = tensors.packed(layout), []
+        for send in sends:
+            to = orders.Destination(send.site, send.stream, scope.first_ticket + send.ticket)
+            try:
+                data = self.requests.release(scope.frame, *where, send.site)
+                allowed.append(to)
+            except Exception as error:
+                failure = self._failure_of(error, f"the transfer to {send.site}")
+                yield from self.replies.transfer([to], packed, failure)
+        if allowed:
+            yield from self.replies.transfer(allowed, packed, data)
 
     def _allot(self, frame: Frame, key: int, layout: Layout, name: str) -> Cell:
         """A charged cell with no value yet, or a poisoned one if the quota has no room."""

@@ -120,7 +120,7 @@ class Channel:
         window_bytes = min(
             max(self._window_bytes, floor_bytes + self._period_bytes), _WINDOW_BYTES_MAX
         )
-        frames = []
+        chunks = []
         while self._waiting and self._flying_bytes < window_bytes:
             payload, is_last = piece = self._waiting.popleft()
             if len(payload) > floor_bytes:
@@ -130,9 +130,9 @@ class Channel:
             self._unasked_bytes += len(payload)
             if wants_ack := self._unasked_bytes >= window_bytes // _ACKS_A_WINDOW:
                 self._unasked_bytes = 0
-            frames.append(framed(Chunk(number, self.received, is_last, payload, wants_ack)))
+            chunks.append(Chunk(number, self.received, is_last, payload, wants_ack))
             self._flying.append(piece)
             self._flying_bytes += len(payload)
-        if frames:
+        if chunks:
             self._owes_ack = False
-            self._connection.write(frames[0] if len(frames) == 1 else b"".join(frames))
+            self._connection.write(framed(*chunks))

@@ -5,12 +5,14 @@ from typing import Annotated, Generic, TypeVar
 import msgspec
 
 from farpoint.errors import ProtocolError
-from farpoint.wire.layout import Count, Layout
+from farpoint.wire.layout import Count
 from farpoint.wire.replies import Failure
 
 T = TypeVar("T")
 StreamId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
 _HEADER_BYTES = 4
+_BLANK_HEADER = bytes(_HEADER_BYTES)
+_LAYOUT_BYTES_MAX = 2048
 
 encode = msgspec.msgpack.Encoder().encode
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -94,7 +96,8 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
     stream: str
     source: str
     ticket: int
-    layout: Layout
+    layout: Annotated[bytes, msgspec.Meta(max_length=_LAYOUT_BYTES_MAX)]
+    """An encoded `Layout`. It is only compared with the one that the receiver expects."""
     data: memoryview | None
     failure: Failure | None
     start: int = 0
@@ -126,11 +129,15 @@ def raw(value: object) -> msgspec.Raw:
     return msgspec.Raw(encode(value))
 
 
-def framed(value: object) -> bytearray:
-    frame = bytearray(_HEADER_BYTES)
-    _encode_into(value, frame, _HEADER_BYTES)
-    frame[:_HEADER_BYTES] = (len(frame) - _HEADER_BYTES).to_bytes(_HEADER_BYTES)
-    return frame
+def framed(*values: object) -> bytearray:
+    """A frame for each value, end to end."""
+    data = bytearray()
+    for value in values:
+        data += _BLANK_HEADER
+        start = len(data)
+        _encode_into(value, data, start)
+        data[start - _HEADER_BYTES : start] = (len(data) - start).to_bytes(_HEADER_BYTES)
+    return data
 
 
 class FrameReader(Generic[T]):
