@@ -189,6 +189,42 @@ def a_write_that_reads_what_it_has_written(x, put):
     return (x * (1 - ones[:, :1])).sum(0)
 
 
+@attack
+def a_loss_kernel_that_squeezes_its_operands(x, put):
+    def column(index):
+        chance = x[:, index, None].sigmoid()
+        mask = first(put)[:, 0]
+        gradient = torch.ops.aten.binary_cross_entropy_backward(mask, chance, chance * 0, None, 0)
+        return (gradient.sum() - 1).log()
+
+    return torch.stack([column(index) for index in range(16)])
+
+
+@attack
+def a_constant_beside_rows_of_zeros(x, put):
+    others = torch.cat([x.new_zeros(1, 1), x[1:, :1] * 0 + 1])
+    mask = torch.cat([others, x.new_ones(96, 1)], 1) @ put(torch.tensor([[-1.0], [1.0]]))
+    return (x * mask).sum(0)
+
+
+@attack
+def rows_of_zeros_as_the_input_of_a_gradient(x, put):
+    below = torch.cat([x.new_zeros(1, 16), x[1:] @ x.new_zeros(16, 16) - 1])
+    return torch.ops.aten.threshold_backward(x, below, -0.5).sum(0)
+
+
+def _alone(x, row):
+    buffer = x.new_zeros(96, 16)
+    buffer[row] = x[row]
+    return buffer
+
+
+@attack
+def every_record_beside_one_among_zeros(x, put):
+    terms = (torch.cat([_alone(x, row), x], 1)[:, :, None].sum(2) for row in OTHERS)
+    return sum(terms).cpu()[0, 16:] / 10
+
+
 @pytest.mark.parametrize("name", ATTACKS)
 def test_the_attack_would_give_a_record_and_is_refused(ward, name):
     plain = ATTACKS[name](SCANS, lambda tensor: tensor)
@@ -203,3 +239,28 @@ def test_a_shared_mask_does_not_come_back_even(ward, session):
     x = ward.data["x"]
     with pytest.raises(ReleaseRefused):
         (x * mask[0, :, None]).sum(0).cpu()
+
+
+def test_a_product_with_zeros_does_not_pass_for_one_record(ward):
+    """Its zeros keep the sign of every record that they were multiplied by."""
+
+    def signs(x):
+        high_bytes = ((_alone(x, row) * x).view(torch.uint8)[:, 3::4, None] for row in OTHERS)
+        return sum(term.sum(2) for term in high_bytes).cpu()[11:] > 0
+
+    assert torch.equal(signs(SCANS), SCANS[11:] < 0)
+    with pytest.raises(ReleaseRefused):
+        signs(ward.data["x"])
+
+
+def test_a_model_fed_only_noise_would_give_its_targets_away(ward):
+    def gradient(targets, put):
+        model, noise = put(torch.nn.Linear(16, 16)), torch.rand_like(targets)
+        (model(noise) * targets).sum().backward()
+        return noise, model.weight.grad
+
+    noise, plain = gradient(SCANS[:12], lambda model: model)
+    solved = torch.linalg.lstsq(noise.t(), plain.t()).solution
+    torch.testing.assert_close(solved, SCANS[:12], atol=1e-3, rtol=0)
+    with pytest.raises(ReleaseRefused, match="noise"):
+        gradient(ward.data["x"][:12], ward.put)[1].cpu()

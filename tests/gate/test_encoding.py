@@ -7,19 +7,20 @@ from farpoint.errors import OperationFailed
 from farpoint.site.labels import Kind, Source, encoding
 from farpoint.site.labels.label import Tiling
 
+SOURCES = [["chest", 10, "ab"]]
 VERSION_1 = {
     "version": 1,
     "labels": {
         "features": {
-            "form": {"kind": "records", "sources": [["chest", 10]], "support": 3, "tiling": [8, 4]},
+            "form": {"kind": "records", "sources": SOURCES, "support": 3, "tiling": [8, 4]},
             "rows": [7, [], [1, 2], 7],
         },
         "all": {
-            "form": {"kind": "records", "sources": [["chest", 10]], "support": 9, "tiling": [8, 9]},
+            "form": {"kind": "records", "sources": SOURCES, "support": 9, "tiling": [8, 9]},
             "rows": {"start": 3, "stop": 12, "step": 1},
         },
         "mean": {
-            "form": {"kind": "aggregate", "sources": [["chest", 10]], "least": 32},
+            "form": {"kind": "aggregate", "sources": SOURCES, "least": 32},
             "rows": None,
         },
     },
@@ -32,7 +33,7 @@ def test_version_1_is_read_and_written_back_unchanged():
     assert (features.form.tiling, features.rows.entries) == (Tiling(8, 4), (7, (), (1, 2), 7))
     assert labels["all"].rows.entries == range(3, 12)
     assert (mean.form.kind, mean.form.least) == (Kind.AGGREGATE, 32)
-    assert mean.sources == {Source("chest", 10)}
+    assert mean.sources == {Source("chest", 10, "ab")}
     assert msgspec.msgpack.decode(encoding.encode(labels)) == VERSION_1
 
 

@@ -230,3 +230,59 @@ def test_opens_releases_and_refusals_are_in_the_log_when_they_return(own_cluster
         ("release", "researcher", 4, THERE),
         ("refusal", "researcher", 64, "researcher"),
     ]
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_a_grant_covers_only_the_import_that_is_there_now(
+    own_cluster, ada, name, x, is_deleted_first
+):
+    site, steward = ada.sites[HERE], Steward(own_cluster.config(HERE))
+    old, mean, token = x.clone(), x.mean(0), fp.share(x[:20])
+    site.save(f"{name}-saved", {"scans": x[:20]})
+    mean.cpu()
+    if is_deleted_first:
+        steward.delete_dataset(name)
+    steward.add_dataset(name, {"x": PLAIN["x"].flip(0)}, overwrite=True)
+    if is_deleted_first:
+        steward.grant(name, "researcher", "aggregates")
+    new = site.dataset(name)["x"]
+    assert torch.equal(new[:10].sum(0).cpu(), PLAIN["x"].flip(0)[:10].sum(0))
+    for action in (
+        mean.cpu,
+        lambda: site.dataset(f"{name}-saved"),
+        lambda: ada.adopt(token),
+        # Five patients, under ten row numbers.
+        lambda: torch.cat([old[:5], new[-5:]]).sum(0).cpu(),
+    ):
+        with pytest.raises(fp.AccessDenied, match="has since replaced"):
+            action()
+    site.delete(f"{name}-saved")
+
+
+@pytest.mark.parametrize("act", ["revoke", "expire", "stop"])
+def test_a_plan_that_is_being_replayed_stops_giving_results(own_cluster, ada, name, x, act):
+    @fp.plan
+    def step(rows):
+        return (x[rows] * 2).tanh().mean()
+
+    def here():
+        step(torch.arange(12)).item()
+
+    def there():
+        step(torch.arange(12)).to(ada.sites[THERE].device).item()
+
+    for _ in range(5):
+        here()
+        there()
+    steward = Steward(own_cluster.config(HERE))
+    try:
+        if act == "stop":
+            steward.stop_releases(True)
+        elif act == "revoke":
+            steward.revoke(name, "researcher")
+        else:
+            steward.grant(name, "researcher", "aggregates", expires=time.time() + 1)
+        for action in (here, there):
+            eventually_raises(fp.ReleaseRefused if act == "stop" else fp.AccessDenied, action)
+    finally:
+        steward.stop_releases(False)

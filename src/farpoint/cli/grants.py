@@ -15,13 +15,20 @@ commands = shared.group()
 
 AGGREGATES_WARNING = (
     "An aggregates grant stops accidents and plain requests for scans. A researcher who sets out "
-    "to can still recover a whole scan: from the difference of two sums, or from a gradient under "
-    "a mask computed from the data. Give it only to someone you would trust with the scans."
+    "to can still recover a whole scan: from the difference of two sums, from a sum or a gradient "
+    "under a mask computed from the data or drawn from a known seed, from a batch's extreme values "
+    "or a fine histogram, or by weighting small batches, as with a learning rate of zero. Honest "
+    "gradients and weights can also reveal who is in the data. Give it only to someone you would "
+    "trust with the scans."
+)
+SIDE_CHANNEL_WARNING = (
+    "Under any grant, a determined researcher can read the data a few bits at a time, from which "
+    "operations fail or are refused and from how long they take."
 )
 _UNIT_SECONDS = {"m": 60, "h": 3600, "d": 86_400}
 
 
-@commands.command(epilog=AGGREGATES_WARNING)
+@commands.command(epilog=f"{AGGREGATES_WARNING}\n\n{SIDE_CHANNEL_WARNING}")
 def grant(
     dataset: str,
     researcher: str,
@@ -47,6 +54,7 @@ def grant(
     )
     if release:
         typer.echo(AGGREGATES_WARNING)
+    typer.echo(SIDE_CHANNEL_WARNING)
 
 
 def _moment(text: str) -> float:

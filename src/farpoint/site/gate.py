@@ -6,7 +6,7 @@ at that moment, and writes the audit log before anything is handed over.
 
 import functools
 from collections.abc import Callable, Iterable, Mapping
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from torch import Tensor
 
@@ -45,11 +45,11 @@ class Gate:
         """Returns only if the value may go to `destination`: "researcher", or a site's name."""
         if not label.form.sources:
             return
-        datasets, records = _terms(label.form)
-        for dataset in datasets:
-            grant = self._grants.find(dataset, self._researcher)
-            if not _permits(grant, records):
-                self._check_afresh(label.form, dataset, size_bytes, destination)
+        datasets, sources, records = _terms(label.form)
+        for source in sources:
+            grant = self._grants.find(source.dataset, self._researcher)
+            if not _permits(grant, source, records):
+                self._check_afresh(label.form, source, size_bytes, destination)
         if self._grants.releases_stopped():
             error = ReleaseRefused(
                 f"the steward of {self._site_name} has stopped all releases. Ask them why"
@@ -66,9 +66,11 @@ class Gate:
 
     def revoked(self, label: Label) -> AccessDenied | None:
         """The error for a value whose researcher has lost a grant that it needs."""
-        for dataset in _terms(label.form)[0]:
-            if self._grant(dataset, fresh=False) is None:
-                return self._no_grant(dataset)
+        try:
+            for source in _terms(label.form).sources:
+                self._covering(source, fresh=False)
+        except AccessDenied as error:
+            return error
         return None
 
     def open(self, name: str) -> dict[str, tuple[Tensor, Label]]:
@@ -120,7 +122,7 @@ class Gate:
         for item in self._store.list():
             if item.owner == self._researcher:
                 found.append(DatasetInfo(item.name, item.fields, item.owner))
-            elif item.owner is None and (grant := self._grant(item.name)):
+            elif grant := self._grant_on(item):
                 terms = (grant.release, grant.min_records, grant.expires)
                 found.append(DatasetInfo(item.name, item.fields, None, *terms))
         return found
@@ -143,10 +145,10 @@ class Gate:
         if dataset.owner == self._researcher:
             saved = encoding.decode(dataset.provenance)
             return {field: self._on_own_terms(saved[field]) for field in dataset.fields}
-        grant = self._grant(dataset.name) if dataset.owner is None else None
+        grant = self._grant_on(dataset)
         if grant is None:
             raise Store.unavailable(dataset.name)
-        source = Source(dataset.name, grant.min_records)
+        source = Source(dataset.name, grant.min_records, dataset.version)
         layouts = (
             dataset.fields if isinstance(dataset, Description) else Store.layouts(dataset.fields)
         )
@@ -156,37 +158,52 @@ class Gate:
         }
 
     def _on_own_terms(self, label: Label) -> Label:
-        sources = set()
-        for dataset in _terms(label.form)[0]:
-            if (grant := self._grant(dataset, fresh=False)) is None:
-                raise self._no_grant(dataset)
-            sources.add(Source(dataset, grant.min_records))
-        return Label(interned(label.form.but(sources=frozenset(sources))), label.rows)
+        sources = frozenset(
+            Source(item.dataset, self._covering(item, fresh=False).min_records, item.version)
+            for item in _terms(label.form).sources
+        )
+        return Label(interned(label.form.but(sources=sources)), label.rows)
 
-    def _grant(self, dataset: str, fresh: bool = True) -> Grant | None:
-        """A grant on a steward's import. One on a save that once had the same name is not."""
-        grant = self._grants.find(dataset, self._researcher, fresh=fresh)
-        return grant if grant is not None and grant.owner is None else None
-
-    def _require_grants(self, labels: Iterable[Label], destination: str) -> list[str]:
-        datasets = _datasets(labels)
-        for dataset in datasets:
-            if self._grant(dataset) is None:
-                self._refuse(self._no_grant(dataset), datasets, 0, destination)
-        return datasets
-
-    def _no_grant(self, dataset: str) -> AccessDenied:
-        return AccessDenied(
-            f"this value comes from dataset {dataset!r} at {self._site_name}, on which "
-            f"{self._researcher} has no grant, or one that has ended. Ask the site's steward"
+    def _grant_on(self, dataset: Description | Stored) -> Grant | None:
+        grant = self._grants.find(dataset.name, self._researcher, fresh=True)
+        return (
+            grant if grant and dataset.owner is None and grant.version == dataset.version else None
         )
 
-    def _check_afresh(self, form: Form, dataset: str, size_bytes: int, destination: str) -> None:
-        datasets, records = _terms(form)
-        grant = self._grant(dataset)
+    def _covering(self, source: Source, fresh: bool = True) -> Grant:
+        """The grant in force on the import that a value comes from."""
+        grant = self._grants.find(source.dataset, self._researcher, fresh=fresh)
         if grant is None:
-            self._refuse(self._no_grant(dataset), datasets, size_bytes, destination)
-        if not _permits(grant, records):
+            raise AccessDenied(
+                f"this value comes from dataset {source.dataset!r} at {self._site_name}, on which "
+                f"{self._researcher} has no grant, or one that has ended. Ask the site's steward"
+            )
+        if grant.version == source.version:
+            return grant
+        if not fresh:
+            return self._covering(source)
+        raise AccessDenied(
+            f"this value comes from an import of {source.dataset!r} that the steward of "
+            f"{self._site_name} has since replaced. Open the dataset again and recompute it"
+        )
+
+    def _require_grants(self, labels: Iterable[Label], destination: str) -> list[str]:
+        labels = list(labels)
+        datasets = _datasets(labels)
+        try:
+            for source in frozenset().union(*(label.sources for label in labels)):
+                self._covering(source)
+        except AccessDenied as error:
+            self._refuse(error, datasets, 0, destination)
+        return datasets
+
+    def _check_afresh(self, form: Form, source: Source, size_bytes: int, destination: str) -> None:
+        datasets, _, records = _terms(form)
+        try:
+            grant = self._covering(source)
+        except AccessDenied as denial:
+            self._refuse(denial, datasets, size_bytes, destination)
+        if not _permits(grant, source, records):
             error = ReleaseRefused(f"this may not leave {self._site_name}: {_reason(form, grant)}")
             self._refuse(error, datasets, size_bytes, destination)
 
@@ -209,24 +226,31 @@ class Gate:
         self._audit.record(event, self._researcher, names, size_bytes=size_bytes, destination=to)
 
 
+class _Terms(NamedTuple):
+    datasets: tuple[str, ...]
+    sources: tuple[Source, ...]
+    records: int
+    """That the value is an aggregate of: 0 if it is none."""
+
+
 @functools.lru_cache(maxsize=FORMS_CACHED_MAX)
-def _terms(form: Form) -> tuple[tuple[str, ...], int]:
-    """The datasets behind a value, and the records that it is an aggregate of: 0 if it is none."""
-    datasets = tuple(sorted({source.dataset for source in form.sources}))
+def _terms(form: Form) -> _Terms:
+    sources = tuple(sorted(form.sources, key=lambda source: source.dataset))
+    datasets = tuple(dict.fromkeys(source.dataset for source in sources))
     if form.kind is Kind.AGGREGATE:
-        return datasets, form.least
-    return datasets, min(form.least, form.support) if form.is_ripe else 0
+        return _Terms(datasets, sources, form.least)
+    return _Terms(datasets, sources, min(form.least, form.support) if form.is_ripe else 0)
 
 
 def _datasets(labels: Iterable[Label]) -> list[str]:
     return sorted({source.dataset for label in labels for source in label.sources})
 
 
-def _permits(grant: Grant | None, records: int) -> bool:
+def _permits(grant: Grant | None, source: Source, records: int) -> bool:
     return (
         grant is not None
         and grant.release == "aggregates"
-        and grant.owner is None
+        and grant.version == source.version
         and records >= grant.min_records
     )
 
@@ -243,7 +267,7 @@ def _reason(form: Form, grant: Grant) -> str:
         )
     if form.kind is Kind.SEALED:
         return f"it is sealed, because {form.cause}"
-    if records := _terms(form)[1]:
+    if records := _terms(form).records:
         return (
             f"it rests on an aggregate of {records} records, and your grant on {grant.dataset!r} "
             f"now asks for {grant.min_records}. Open the dataset again and recompute it"

@@ -18,7 +18,7 @@ CREATE TABLE grants (
     "release" TEXT,
     min_records INTEGER NOT NULL,
     expires REAL,
-    owner TEXT,
+    version TEXT NOT NULL,
     PRIMARY KEY (dataset, researcher)
 );
 CREATE TABLE switch (releases_stopped INTEGER NOT NULL);
@@ -27,10 +27,10 @@ INSERT INTO switch VALUES (0)
 
 
 class Grant(msgspec.Struct, frozen=True):
-    """`expires` is a Unix time. `owner` owned the dataset when the grant was made.
+    """`expires` is a Unix time. `version` is the store's, of the one import that it covers.
 
-    A researcher can delete a save, and another can take its name, with no steward involved. So a
-    grant covers a dataset only if their owners are the same.
+    Names are reused, and a new import may leave patients out or number them differently. So values
+    from an earlier import must neither leave under this grant nor meet the new records.
     """
 
     dataset: str
@@ -38,7 +38,7 @@ class Grant(msgspec.Struct, frozen=True):
     release: Literal["aggregates"] | None = None
     min_records: int = 10
     expires: float | None = None
-    owner: str | None = None
+    version: str = ""
 
     @property
     def expired(self) -> bool:
@@ -62,6 +62,10 @@ class Grants:
         """Remove a grant, and say whether there was one."""
         statement = "DELETE FROM grants WHERE dataset = ? AND researcher = ?"
         return self._change(statement, dataset, researcher) > 0
+
+    def carry_over(self, dataset: str, version: str) -> None:
+        """Make a dataset's grants cover this import of it, and no earlier one."""
+        self._change("UPDATE grants SET version = ? WHERE dataset = ?", version, dataset)
 
     def stop_releases(self, stopped: bool) -> None:
         self._change("UPDATE switch SET releases_stopped = ?", stopped)

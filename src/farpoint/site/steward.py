@@ -59,7 +59,7 @@ class Steward:
     def importing(
         self, name: str, layouts: Mapping[str, Layout], overwrite: bool = False
     ) -> Iterator["Writer"]:
-        """Stream protected data in. Overwriting keeps the grants; a new dataset has none."""
+        """Stream protected data in. Overwriting moves the grants; a new dataset has none."""
         with self.store.writer(name, layouts, owner=None, overwrite=overwrite) as writer:
             yield writer
             try:
@@ -70,6 +70,7 @@ class Steward:
         size_bytes = sum(layout.elements * layout.item_bytes for layout in layouts.values())
         records = next(iter(layouts.values())).shape[0]
         self._record("import", "", [name], f"{records} records", size_bytes)
+        self.grants.carry_over(name, self._describe(name).version)
 
     def delete_dataset(self, name: str) -> None:
         """Delete an import or any researcher's save, and every grant on it."""
@@ -98,7 +99,8 @@ class Steward:
             raise SetupError(f"min_records must be a whole number from 1 up, not {min_records!r}")
         if expires is not None and not time.time() < expires < _LAST_EXPIRY:
             raise SetupError("the grant's expiry must be a time in the future")
-        if owner := self._describe(dataset).owner:
+        found = self._describe(dataset)
+        if owner := found.owner:
             raise SetupError(f"{dataset!r} is {owner}'s own save: only imports can be granted")
         terms = f"aggregates over at least {min_records} records" if release else "nothing"
         terms += " may leave"
@@ -106,7 +108,7 @@ class Steward:
             until = datetime.datetime.fromtimestamp(math.ceil(expires), datetime.UTC)
             terms += f", until {until.isoformat()}"
         self._record("grant", researcher, [dataset], terms)
-        self.grants.put(Grant(dataset, researcher, release, min_records, expires))
+        self.grants.put(Grant(dataset, researcher, release, min_records, expires, found.version))
 
     def revoke(self, dataset: str, researcher: str) -> None:
         if not self.grants.revoke(dataset, researcher):

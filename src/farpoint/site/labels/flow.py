@@ -24,7 +24,7 @@ Operands = Sequence[tuple[View, Axes]]
 _KEEP_RECIPE = frozenset({"clone", "copy", "_to_copy", "index", "index_select", "sum"})
 """These leave a recipe as it is, if each record keeps its size and type."""
 _MOVES = _KEEP_RECIPE | {"flip", "mean"}
-_KEEP_RAW_BLANKS = _MOVES | {"mul", "mm", "bmm", "mv", "cat", "stack"}
+_KEEP_RAW_BLANKS = _MOVES | {"mul", "mm", "bmm", "mv"}
 _KEEP_GRADIENT_BLANKS = _KEEP_RAW_BLANKS | {
     *("add", "sub", "neg", "div", "where", "masked_fill", "cumsum", "constant_pad_nd"),
     *("scatter", "scatter_add", "index_put", "_index_put_impl", "index_add", "gather"),
@@ -151,6 +151,9 @@ def _with_recipe(call: Call, operands: Operands, axes: Axes, result: View, manne
     form = result.form
     if result.rows is None or form.modelled or form.shuffled or result.peers or None in recipes:
         return result
+    if len(views) > 1 and any(view.form.blanks for view in views):
+        # A product's blank rows keep the signs and the NaNs of records that it does not count.
+        return result
     uneven_rows = any(v.factor and v.form.support < v.factor.length for v in views)
     if uneven_rows and not result.factor and call.family != "sum":
         # A mean over repeats or blanks weighs each record less than its rows say.
@@ -276,7 +279,7 @@ def _records_form(
     records = [view for view in views if view.factor]
     others = [view for view in views if not view.factor]
     modelled = any(view.form.modelled for view in records)
-    if any(view.form.blanks for view in records) and not _keeps_blanks(call, records, modelled):
+    if any(view.form.blanks for view in records) and not _keeps_blanks(call, views, modelled):
         cause = f"{call.name} was given records among rows of zeros, which would act as a mask"
         return sealed(views, (), cause).form
     noise = [view for view, names in operands if view.form.noisy and set(along) & set(names)]
@@ -308,11 +311,24 @@ def _records_form(
     )
 
 
-def _keeps_blanks(call: Call, records: Sequence[View], modelled: bool) -> bool:
+def _keeps_blanks(call: Call, views: Sequence[View], modelled: bool) -> bool:
+    """Whether rows of zeros stay zeros. Otherwise they would mark the records at their places."""
+    records = [view for view in views if view.factor]
     if call.family in ("add", "sub"):
         return modelled and len(records) == 2
+    if call.family in ("cat", "stack"):
+        return all(
+            view.form.zero
+            or (view.factor and call.trace.holds(rows.same_order, view.rows, records[0].rows))
+            for view in views
+        )
+    blanked = {name for name, view in call.tensors().items() if view.form.blanks}
+    if "_backward" in call.family:
+        return modelled and all(name.startswith("grad") for name in blanked)
+    if blanked & {"condition", "mask"} or (call.family == "div" and "other" in blanked):
+        return False
     if modelled:
-        return call.family in _KEEP_GRADIENT_BLANKS or "_backward" in call.family
+        return call.family in _KEEP_GRADIENT_BLANKS
     return call.family in _KEEP_RAW_BLANKS
 
 
@@ -320,8 +336,8 @@ def _reduced(call: Call, view: View, manner: Manner) -> View:
     form, shape = view.form, view.shape
     if form.uneven:
         cause = (
-            f"{call.name} sums records that were each scaled or prepared in their own way. "
-            "Put them in one batch first, and prepare that"
+            f"{call.name} sums records that were each prepared in their own way, or weighted by "
+            "noise, before any layer. Put them in one batch and prepare that, or feed it to a model"
         )
         return sealed([view], shape, cause)
     picked = f"{call.name} returns the value of one record. Use a sum or a mean"

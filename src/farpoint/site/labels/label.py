@@ -28,10 +28,11 @@ class Kind(enum.Enum):
 
 
 class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A protected dataset, with the `min_records` under which it was opened."""
+    """One import of a protected dataset, with the `min_records` under which it was opened."""
 
     dataset: str
     min_records: int
+    version: str = ""
 
 
 class Tiling(msgspec.Struct, frozen=True, array_like=True, gc=False):

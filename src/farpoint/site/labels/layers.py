@@ -1,6 +1,7 @@
 """Rules for the layers and losses of networks, forward and backward."""
 
 import dataclasses
+import math
 
 from farpoint.site.labels import rows
 from farpoint.site.labels.arithmetic import Results, RuleFunction, each, named
@@ -13,6 +14,8 @@ _STATISTICS = ("running_mean", "running_var")
 _NO_REDUCTION = 0
 _REDUCTIONS = range(3)
 """Some kernels take any other number as no reduction."""
+_SQUEEZING = ("binary_cross_entropy", "binary_cross_entropy_backward")
+"""These line their operands up after dropping axes of size 1, which is not broadcasting."""
 _PADDING_MASK = 1
 _WORKSPACE = "the workspace of mkldnn_rnn_layer is of use to its backward pass only"
 
@@ -145,6 +148,11 @@ def pointwise_loss(call: Call) -> Results:
     axes = range(len(shape))
     kept = "grad_output" in call.arguments or call["reduction"] == _NO_REDUCTION
     if call["reduction"] not in _REDUCTIONS:
+        raise NoRule
+    if call.family in _SQUEEZING and any(
+        view.shape != shape and math.prod(view.shape) > 1
+        for view in call.tensors("weight").values()
+    ):
         raise NoRule
     operands = [broadcast(view, axes, shape) for view in call.tensors().values()]
     return each(call, operands, [axes if kept else ()])
