@@ -30,7 +30,7 @@ def run(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
     given = [it for it in _leaves((args, kwargs)) if isinstance(it, torch.Tensor) and not it.is_cpu]
     if any(type(tensor) is not Pointer for tensor in given):
         raise errors.OperationFailed(
-            "sites cannot run dropout, attention or a recurrent layer inside `torch.func` or "
+            "sites cannot run attention or a recurrent layer inside `torch.func` or "
             "`torch.compile`: use `torch.autograd` and `fp.plan`"
         )
     _running.device = given[0].device
