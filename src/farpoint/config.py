@@ -196,7 +196,10 @@ def _load(path: Path, kind: type[_Settings]) -> _Settings:
     except msgspec.ValidationError as error:
         cause = " ".join(str(error).replace("`$.", "`").split())
         settings = ", ".join(kind.__struct_fields__)
-        raise SetupError(f"{path}: {cause}: correct it (the settings are {settings})") from None
+        raise SetupError(
+            f"{path}: {cause}: correct it (the settings are {settings}; "
+            "plain ones go above the first [table])"
+        ) from None
     except SetupError as error:
         raise SetupError(f"{path}: {error}") from None
 

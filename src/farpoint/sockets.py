@@ -84,7 +84,7 @@ class TlsNetwork:
     async def _connect(self, site: str, connection: TlsConnection) -> None:
         address = self._addresses.get(site)
         if address is None:
-            message = f"{site} is not among the configured peers"
+            message = f"{site} is not among its peers: ask the steward to add it under [peers]"
             connection.lose(Failure.of(errors.SiteUnreachable, message))
             return
         try:
@@ -105,9 +105,9 @@ class TlsNetwork:
 
 def _final_failure(where: str, error: OSError) -> Failure | None:
     if isinstance(error, ssl.SSLCertVerificationError):
-        message = f"{where} has a certificate that fails the check: {error.verify_message}"
-        return Failure.of(errors.AccessDenied, message)
+        return Failure.of(errors.AccessDenied, f"{where} {tls.why_distrusted(error)}")
     # A name with several addresses gives one error that quotes them all.
     if f"[Errno {errno.ECONNREFUSED}]" in str(error):
-        return Failure.of(errors.SiteUnreachable, f"{where} refused the connection: it is down")
+        cure = "check the address, or ask its steward to start the site"
+        return Failure.of(errors.SiteUnreachable, f"{where} refused the connection: {cure}")
     return None

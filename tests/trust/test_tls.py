@@ -120,6 +120,15 @@ def test_nothing_but_the_key_is_taken_from_a_request(authority):
     assert x509.SubjectAlternativeName not in granted
 
 
+@pytest.mark.parametrize(("days_ago", "cure"), [(2, "renew it"), (-2, "clock")])
+def test_a_site_s_certificate_out_of_its_dates_names_the_cure(authority, days_ago, cure):
+    starts = datetime.datetime.now(datetime.UTC) - datetime.timedelta(days_ago)
+    site = tls._context(enrol(authority, SITE, days=1, starts=starts), serving=True)
+    with pytest.raises(ssl.SSLCertVerificationError) as caught:
+        handshake(tls.client_context(enrol(authority, ADA)), site)
+    assert cure in tls.why_distrusted(caught.value)
+
+
 def test_bad_requests_are_refused(authority, tmp_path):
     empty = x509.CertificateSigningRequestBuilder().subject_name(x509.Name([]))
     weak = empty.sign(rsa.generate_private_key(65537, 1024), hashes.SHA256())

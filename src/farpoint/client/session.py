@@ -36,6 +36,11 @@ _collector: Collector | None = None
 _connecting = threading.Lock()
 
 
+class _Sites(dict[str, Site]):
+    def __missing__(self, name: str) -> Site:
+        raise KeyError(f"the profile has no site {name!r}: choose from {', '.join(self)}")
+
+
 class Session:
     def __init__(self, loop: Loop, site_names: Iterable[str], threads: int = 1) -> None:
         with _connecting:
@@ -43,7 +48,7 @@ class Session:
         self._courier = Courier(loop, threads)
         seed = torch.initial_seed()
         self.sites: Mapping[str, Site] = MappingProxyType(
-            {name: Site(self._courier, name, seed) for name in sorted(site_names)}
+            _Sites({name: Site(self._courier, name, seed) for name in sorted(site_names)})
         )
         _open_sessions[id(self)] = self
 

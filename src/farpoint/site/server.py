@@ -214,8 +214,12 @@ def _claim_state(config: SiteConfig) -> None:
 
 def serve(config: SiteConfig, on_ready: Callable[[], None] = lambda: None) -> None:
     """Run a site until SIGTERM or SIGINT."""
-    if tls.own_identity(config.credentials) != tls.Identity("site", config.name):
-        raise SetupError(f"the certificate is not for the site {config.name}: correct `name`")
+    holder = tls.own_identity(config.credentials)
+    if holder != tls.Identity("site", config.name):
+        raise SetupError(
+            f"the certificate is for the {holder.role} {holder.name}, not for the site "
+            f"{config.name}: correct `name`, or the paths under [credentials]"
+        )
     _claim_state(config)
     monitoring.log_as_json()
     with contextlib.suppress(PermissionError):

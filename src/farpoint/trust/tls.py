@@ -14,6 +14,7 @@ from farpoint.errors import AccessDenied, SetupError
 # OpenSSL's X509_V_ERR_ codes.
 _NOT_YET_VALID = 9
 _EXPIRED = 10
+_HOSTNAME_MISMATCH = 62
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -76,6 +77,19 @@ def own_identity(credentials: Credentials) -> Identity:
         raise SetupError(f"{credentials.certificate} {_why_refused(error, credentials)}") from None
 
 
+def why_distrusted(error: ssl.SSLCertVerificationError) -> str:
+    """The cause and the cure, to follow the name of the site whose certificate was refused."""
+    return {
+        _EXPIRED: "has an expired certificate: ask its steward to renew it",
+        _NOT_YET_VALID: "has a certificate that is not valid yet: check this machine's clock",
+        _HOSTNAME_MISMATCH: "is certified under another name: correct the name or the address",
+    }.get(
+        error.verify_code,
+        f"is not certified as a site by your authority ({error.verify_message}): "
+        "check the address, and that one consortium issued both certificates",
+    )
+
+
 def _why_refused(error: Exception, credentials: Credentials) -> str:
     code = error.verify_code if isinstance(error, ssl.SSLCertVerificationError) else None
     if code == _EXPIRED:
@@ -109,7 +123,8 @@ def _load_files(context: ssl.SSLContext, credentials: Credentials) -> None:
             path.open("rb").close()
         except OSError as error:
             raise SetupError(
-                f"cannot read {path} ({error.strerror}): correct the path under [credentials]"
+                f"cannot read {path} ({error.strerror}): put the file there, "
+                "or correct the path under [credentials]"
             ) from None
     try:
         context.load_verify_locations(authority)

@@ -122,9 +122,9 @@ class Caller:
         now = self._network.now()
         if now - self._heard_at >= LEASE_S:
             kind = errors.SilentForLease if self.incarnation else errors.SiteUnreachable
-            self.end(
-                Failure.of(kind, f"{self._site} was silent for {LEASE_S:.0f} s, a whole lease")
-            )
+            message = f"{self._site} was silent for {LEASE_S:.0f} s, a whole lease"
+            cure = "" if self.incarnation else ": check its address, and any firewall on the way"
+            self.end(Failure.of(kind, message + cure))
             return
         for dial in [dial for dial, at in self._dials.items() if now - at > _DIAL_TIMEOUT_S]:
             del self._dials[dial]

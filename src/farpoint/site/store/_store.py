@@ -160,9 +160,14 @@ class Store:
 
     def recover(self) -> None:
         """Sweep what crashes left, and bring the folders' marks into line. Reads no data."""
-        with _disk_errors("recover", "the store"):
-            for folder in self._folders:
+        for folder in self._folders:
+            try:
                 folder.sweep_incoming()
+            except OSError as error:
+                raise SetupError(
+                    f"cannot use the store {folder.root.parent} ({error.strerror}): mend its disk "
+                    "and permissions, or correct `stores`"
+                ) from error
         self.list()
 
     def list(self) -> list[Description]:
