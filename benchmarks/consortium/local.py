@@ -215,6 +215,7 @@ def soak(load: Load, minutes: float, checked: int, plot: Path | None) -> None:
                     crashes += 1
             if not run.memory or now - run.start_at > run.memory[-1][0] + 15:
                 run.memory.append((now - run.start_at, run.resident_bytes()))
+                print("after {:.0f} s: {:,} resident bytes".format(*run.memory[-1]), flush=True)
             time.sleep(1)
         records = run.finish()
         run.watch_until(time.time() + 50, every_s=5)
