@@ -1,7 +1,6 @@
 """Options, parsing and printing that several commands share."""
 
 import datetime
-import enum
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -27,11 +26,6 @@ ConfigPath = Annotated[
     Path, typer.Option("--config", "-c", envvar="FARPOINT_CONFIG", help="The site's TOML file.")
 ]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
-
-
-class DeviceName(enum.Enum):
-    CPU = "cpu"
-    CUDA = "cuda"
 
 
 def group(summary: str | None = None) -> typer.Typer:

@@ -4,10 +4,9 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from msgspec.structs import replace
 
 from farpoint.cli import credentials
-from farpoint.cli.shared import SITE_FILE, ConfigPath, DeviceName, group, site_addresses
+from farpoint.cli.shared import SITE_FILE, ConfigPath, group, site_addresses
 from farpoint.config import Address, SiteConfig, load_site_config, write_site_config
 from farpoint.errors import SetupError
 
@@ -50,14 +49,8 @@ def init(
 
 
 @commands.command()
-def serve(
-    config: ConfigPath = SITE_FILE,
-    device: Annotated[
-        DeviceName | None, typer.Option(help="Where to compute, whatever the settings say.")
-    ] = None,
-) -> None:
+def serve(config: ConfigPath = SITE_FILE) -> None:
     """Run the site until SIGTERM or Ctrl-C."""
     from farpoint.site import server
 
-    settings = load_site_config(config)
-    server.serve(replace(settings, device=device.value) if device else settings)
+    server.serve(load_site_config(config))

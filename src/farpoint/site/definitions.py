@@ -9,7 +9,6 @@ from farpoint import errors
 from farpoint.site.kernels import Kernel, prepare
 from farpoint.site.labels import Rule, rule_for
 from farpoint.wire import operations
-from farpoint.wire.instructions import Call
 from farpoint.wire.limits import DEFINITIONS_MAX
 from farpoint.wire.signature import Signature
 
@@ -21,14 +20,6 @@ class Runnable:
     name: str
     written: tuple[int, ...]
     random: bool
-
-    @property
-    def cost_bytes(self) -> int:
-        """How much a call adds to the work of its block."""
-        return self.kernel.result_bytes
-
-    def may_fuse(self, call: Call) -> bool:
-        return True
 
 
 @dataclass(frozen=True, slots=True)

@@ -24,7 +24,6 @@ from farpoint.site import compiler, ledger, monitoring, orders
 from farpoint.site.allocator import Allocator, limit_growth
 from farpoint.site.audit import Audit
 from farpoint.site.executor import Executor
-from farpoint.site.gpu import device
 from farpoint.site.grants import Grants
 from farpoint.site.host import Host
 from farpoint.site.share_folder import ShareFolder
@@ -84,13 +83,13 @@ class _Process:
                         self._read_orders()
                 self._tick()
                 self._tidy_when_idle()
-        self.exit()
+        self._exit()
 
     def report(self, report: orders.Report) -> None:
         try:
             self._pipe.sendall(frames.framed(report))
         except OSError:
-            self.exit()
+            self._exit()
 
     def _offload(self, work: Callable[[], Any]) -> Future[Any]:
         future = self._disk.submit(work)
@@ -106,7 +105,7 @@ class _Process:
             except OSError:
                 data = b""
             if not data:
-                self.exit()
+                self._exit()
             self._is_tidy = False
             for order in self._reader.feed(data):
                 self._executor.handle(order)
@@ -130,8 +129,6 @@ class _Process:
             compiler.release_scratch()
             gc.collect()
             self._allocator.trim()
-            # This does nothing in a process that has not started a GPU.
-            torch.cuda.empty_cache()
 
     def _stand_in(self) -> None:
         while True:
@@ -142,9 +139,9 @@ class _Process:
                     self._tick()
                 except BaseException:
                     _log.exception("executor failed")
-                    self.exit()
+                    self._exit()
                 if self._executor.is_finished:
-                    self.exit()
+                    self._exit()
                 self._lock.release()
 
     def _flush_audit(self) -> None:
@@ -155,7 +152,7 @@ class _Process:
             except Exception:
                 _log.exception("the audit log cannot be written")
 
-    def exit(self) -> NoReturn:
+    def _exit(self) -> NoReturn:
         try:
             self.host.audit.flush()
         finally:
@@ -180,15 +177,9 @@ def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> 
     pipe.setblocking(True)
     try:
         process = _Process(config, slot, pipe)
-        if config.device == "cuda":
-            device.start()
         if is_first:
             process.host.store.recover()
     except SetupError as error:
         _refuse_to_start(pipe, error)
     process.report(orders.Ready())
-    try:
-        process.run()
-    except device.DeviceLost:
-        _log.exception("the GPU failed")
-        process.exit()
+    process.run()

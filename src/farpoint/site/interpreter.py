@@ -12,7 +12,7 @@ import torch
 
 from farpoint import errors
 from farpoint.site.compiler import StepFailed
-from farpoint.site.definitions import Defined, Refused, Runnable, define
+from farpoint.site.definitions import Defined, Refused, Runnable
 from farpoint.site.generator import Generator
 from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
@@ -49,10 +49,6 @@ class SessionEnded(BaseException):
 
 
 class Interpreter:
-    """For the CPU. `gpu.interpreter` extends it."""
-
-    _generator_class = Generator
-
     def __init__(
         self,
         host: Host,
@@ -62,7 +58,7 @@ class Interpreter:
     ) -> None:
         """`fail` reports a new failure to the client, and gives it back as a value."""
         self.is_ended = False
-        self.generator = self._generator_class(
+        self.generator = Generator(
             Failure.of(
                 errors.ObjectLost,
                 f"the random generator at {host.config.name} was lost with the earlier session: "
@@ -85,16 +81,6 @@ class Interpreter:
             self._lock.acquire()
             if self.is_ended:
                 raise SessionEnded
-
-    def define(self, encoded: bytes) -> Defined:
-        return define(encoded)
-
-    def wait_for_device(self) -> None:
-        """Returns once every call so far has finished, as a CPU's always have."""
-
-    def ready_on_host(self, frame: Frame, keys: Sequence[int]) -> list[Cell]:
-        """As `ready`, for cells whose bytes are about to be read."""
-        return self.ready(frame, keys)
 
     def ready(self, frame: Frame, keys: Iterable[int]) -> list[Cell]:
         """The cells for operands. Poison counts before waiting, since it decides the outcome."""

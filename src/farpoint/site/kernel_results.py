@@ -6,8 +6,9 @@ import torch
 from torch import Tensor
 
 from farpoint.errors import OperationFailed
+from farpoint.site.kernel_internals import zeroed_allocations
 from farpoint.wire.layout import Layout
-from farpoint.wire.tensors import layout_of, view
+from farpoint.wire.tensors import allocate, layout_of, view
 
 ALIGNMENT_BYTES = 64
 
@@ -72,7 +73,8 @@ def _own(tensor: Tensor, layout: Layout, taken: set[int]) -> Tensor:
 
 def copy_as(tensor: Tensor, layout: Layout) -> Tensor:
     """A copy with this layout on a new storage, with zeros in its gaps."""
-    copy = view(torch.zeros(layout.span_bytes, dtype=torch.uint8, device=tensor.device), layout)
+    with zeroed_allocations:
+        copy = view(allocate(layout), layout)
     # PyTorch refuses to write along an axis of stride 0.
     once = tuple(slice(None if step else 1) for step in layout.stride)
     with torch.no_grad():

@@ -52,10 +52,8 @@ _build_large = functools.lru_cache(LARGE_KERNELS_CACHED_MAX)(_build)
 
 def _take_rows(table: Tensor, indices: list[Tensor]) -> Tensor:
     """`index_select` copies whole rows, not elements, but takes no negative ones."""
-    # On a GPU a negative row would end the process.
-    if table.is_cpu:
-        with contextlib.suppress(IndexError, RuntimeError):
-            return torch.index_select(table, 0, indices[0])
+    with contextlib.suppress(IndexError, RuntimeError):
+        return torch.index_select(table, 0, indices[0])
     return table[indices[0]]
 
 

@@ -205,7 +205,7 @@ def _is_fusable(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -
     if not isinstance(item, ins.Call):
         return False
     defined = definitions[item.definition]
-    if not isinstance(defined, Runnable) or not defined.may_fuse(item):
+    if not isinstance(defined, Runnable):
         return False
     kernel = defined.kernel
     return (
@@ -278,7 +278,7 @@ def _runs(
             unread.add(item.result)
         if is_fusable:
             changed.update(_changed_by(item, definitions))
-            size_bytes += _runnable(item, definitions).cost_bytes
+            size_bytes += _runnable(item, definitions).kernel.result_bytes
         else:
             yield range(index, index + 1)
             start = index + 1

@@ -47,7 +47,7 @@ class Requests:
         self, frame: Frame, key: int, layout: Layout, offset: object, destination: str
     ) -> memoryview:
         """A value's bytes, if the gate lets it go there. They are valid until the next write."""
-        (cell,) = self._interpreter.ready_on_host(frame, [key])
+        (cell,) = self._interpreter.ready(frame, [key])
         tensor = cell.view(layout, offset)
         size_bytes = layout.elements * layout.item_bytes
         if size_bytes > limits.VALUE_BYTES_MAX:
@@ -111,8 +111,7 @@ class Requests:
         return outcome
 
     def _views(self, fields: list[ins.Field]) -> list[tuple[torch.Tensor, Label, int, Layout]]:
-        keys = [field.operand for field in fields]
-        cells = self._interpreter.ready_on_host(self._heap.cells, keys)
+        cells = self._interpreter.ready(self._heap.cells, [field.operand for field in fields])
         return [
             (cell.view(field.layout, field.offset), cell.label, field.offset, field.layout)
             for cell, field in zip(cells, fields, strict=True)

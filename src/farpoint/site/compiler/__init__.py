@@ -2,20 +2,15 @@
 
 `recipes` guesses native instructions for a step and `proof` compares them with its kernel.
 `memory` places the intermediates, and `runner` lines up `stages`: tapes and kernel calls.
-At a GPU site, `graphs` runs every block instead.
 """
 
 from farpoint.site.block import Block
-from farpoint.site.compiler.graphs import GraphRunner, scratch
 from farpoint.site.compiler.memory import arena
-from farpoint.site.compiler.runner import Runner as CpuRunner
+from farpoint.site.compiler.runner import Runner
 from farpoint.site.compiler.stages import StepFailed
-from farpoint.site.gpu.kernels import GpuKernel
 from farpoint.wire.layout import Layout
 
 __all__ = ["Runner", "StepFailed", "compile_block", "release_scratch"]
-
-Runner = CpuRunner | GraphRunner
 
 
 def compile_block(block: Block, layouts: tuple[Layout, ...], threads: int) -> Runner:
@@ -23,12 +18,9 @@ def compile_block(block: Block, layouts: tuple[Layout, ...], threads: int) -> Ru
 
     The caller has checked that every operand lies inside its storage, since native steps do not.
     """
-    if any(isinstance(step.kernel, GpuKernel) for step in block.steps):
-        return GraphRunner(block, layouts)
-    return CpuRunner(block, layouts, threads)
+    return Runner(block, layouts, threads)
 
 
 def release_scratch() -> None:
     """Give back the memory that runners keep between runs."""
     arena.release()
-    scratch.release()

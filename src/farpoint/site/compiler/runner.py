@@ -41,7 +41,7 @@ class Runner:
         recipes, plan = _fit(block, dying, [_recipe(step, threads) for step in block.steps])
         self.peak_bytes, self._arena_bytes = plan.peak_bytes, plan.arena_bytes
         self.native_steps = sum(recipe is not None for recipe in recipes)
-        homes, base_count = homes_of(block, layouts, plan)
+        homes, base_count = _homes(block, layouts, plan)
         self._literals = array("f")
         self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
         self._counts = (len(block.inputs), len(block.outputs))
@@ -135,7 +135,7 @@ def _fit(
     return recipes, plan
 
 
-def homes_of(
+def _homes(
     block: Block, layouts: tuple[Layout, ...], plan: MemoryPlan
 ) -> tuple[dict[int, Home], int]:
     """Bases count the inputs, then the outputs, then the other slots outside the arena."""

@@ -66,7 +66,7 @@ class KernelStage:
         self._viewers = [homes[slot].viewer(layout, offset) for slot, layout, offset in operands]
         self._scalars: Any = step.scalars
         self._has_inputs = any(type(scalar) is Input for scalar in step.scalars)
-        self.results = [homes[slot].base for slot in step.results]
+        self._results = [homes[slot].base for slot in step.results]
         self.dying: list[int] = []
 
     def call(self, held: Held, values: Values) -> Sequence[Any]:
@@ -79,7 +79,7 @@ class KernelStage:
             raise StepFailed(self._index) from error
 
     def run(self, held: Held, bases: "array[int]", values: Values) -> None:
-        for base, result in zip(self.results, self.call(held, values), strict=True):
+        for base, result in zip(self._results, self.call(held, values), strict=True):
             held[base] = result
             bases[base] = result.data_ptr()
 
