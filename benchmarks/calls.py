@@ -1,24 +1,27 @@
 """Every other public call, small and large: `python -m benchmarks.calls --help`."""
 
+import contextlib
 import multiprocessing
 import os
 import shutil
 import statistics
-import subprocess
-import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-import numpy as np
 import psutil
 import torch
 import typer
 
 import farpoint as fp
 from benchmarks import harness
+from farpoint.site.steward import Steward
+from farpoint.wire.layout import Layout
 
 MB = 1e6
+SITE = "site-00"
+NOISE = torch.randint(9, (512, 512), generator=torch.Generator().manual_seed(0)).float()
+"""Record n is this plus n. Small whole numbers add up exactly."""
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 
@@ -124,41 +127,89 @@ def churn(clients: int = 18, sites: int = 4, seconds: float = 10) -> None:
 
 @app.command()
 def dataset(root: Path, gigabytes: float = 20, sessions: int = 4, batches: int = 200) -> None:
-    """Import real bytes, then draw random batches under a memory quota of a tenth of them."""
-    side = 512
-    records = int(gigabytes * 1e9 / (4 * side * side))
+    """Random batches under a memory quota of a tenth of the data, then a start with 200 GB more.
+
+    ROOT is a new folder, with room for two copies. The quota does not bound the kernel's cache.
+    """
     root.mkdir(parents=True)
-    path, noise = root / "scans.npy", np.random.default_rng(0).integers(0, 9, (side, side))
-    scans = np.lib.format.open_memmap(path, "w+", np.float32, (records, side, side))
-    for record in range(records):
-        scans[record] = noise + record
-    del scans
-    quota = int(gigabytes * 1e8)
-    with fp.LocalCluster(1, 40, root=root / "cluster", memory_bytes=quota) as cluster:
-        config = cluster.config_path("site-00")
-        farpoint = Path(sys.executable).with_name("farpoint")
-        command = [farpoint, "site", "import", "big", f"scans={path}", "--config", config]
-        import_s = median_s(lambda: subprocess.run(command, check=True), 1)
-        print(f"imported {gigabytes} GB, as two copies, at {1000 * gigabytes / import_s:.0f} MB/s")
-        path.unlink()
-        cluster.grant("site-00", "big", release="aggregates")
-        opened = [cluster.connect() for _ in range(sessions)]
-        began = time.perf_counter()
-        fields = [session.sites["site-00"].dataset("big")["scans"] for session in opened]
-        print(f"opened in {time.perf_counter() - began:.1f} s")
-        began, sums = time.perf_counter(), []
-        for number in range(batches):
-            rows = torch.randperm(records)[:32]
-            sums.append((fields[number % sessions][rows].sum(0), rows.sum().item()))
+    try:
+        with fp.LocalCluster(1, 40, root=root, memory_bytes=int(gigabytes * 1e8)) as cluster:
+            _import_scans(cluster, gigabytes)
+            _draw_batches(cluster, sessions, batches)
+            _start_with_holes(cluster, gigabytes=200)
+    finally:
+        shutil.rmtree(root)
+
+
+def _scans_layout(gigabytes: float) -> Layout:
+    return Layout.contiguous("float32", (int(gigabytes * 1e9 / NOISE.nbytes), *NOISE.shape))
+
+
+def _import_scans(cluster: "fp.LocalCluster", gigabytes: float) -> None:
+    layout, began = _scans_layout(gigabytes), time.perf_counter()
+    with Steward(cluster.config(SITE)).importing("big", {"scans": layout}) as writer:
+        for record in range(layout.shape[0]):
+            writer.write("scans", NOISE + record)
+    rate = layout.span_bytes / (time.perf_counter() - began) / MB
+    print(f"imported {gigabytes} GB, as two copies, at {rate:.0f} MB/s")
+    cluster.grant(SITE, "big", release="aggregates")
+
+
+def _empty_the_cache(cluster: "fp.LocalCluster") -> None:
+    for path in cluster.root.rglob("*.data"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def _draw_batches(cluster: "fp.LocalCluster", sessions: int, batches: int) -> None:
+    with contextlib.ExitStack() as stack:
+        opened = [stack.enter_context(cluster.connect()) for _ in range(sessions)]
+        _empty_the_cache(cluster)
+        fields = []
         for session in opened:
-            session.synchronize()
-        rate = batches * 32 * 4 * side * side / (time.perf_counter() - began) / MB
-        for total, row_sum in sums:
-            harness.check_equal([total], [torch.from_numpy(32 * noise + row_sum).float()])
-        infos = [psutil.Process(pid).memory_info() for pid in cluster.pids("site-00")]
-        private = sum(info.rss - info.shared for info in infos)
-        print(f"random batches at {rate:.0f} MB/s, all right; {private / MB:.0f} MB not mapped")
-    shutil.rmtree(root)
+            began = time.perf_counter()
+            fields.append(session.sites[SITE].dataset("big")["scans"])
+            print(f"session {len(fields)} opened it in {time.perf_counter() - began:.2f} s")
+        _empty_the_cache(cluster)
+        source = torch.Generator().manual_seed(0)
+        draws = [torch.randperm(len(fields[0]), generator=source)[:32] for _ in range(batches)]
+        # The second pass gives each batch to another session, which finds it in the shared cache.
+        for shift, where in enumerate(("an emptied cache", "another session's pages")):
+            began = time.perf_counter()
+            sums = [fields[(n + shift) % sessions][rows].sum(0) for n, rows in enumerate(draws)]
+            for session in opened:
+                session.synchronize()
+            rate = batches * 32 * NOISE.nbytes / (time.perf_counter() - began) / MB
+            harness.check_equal(sums, [32 * NOISE + rows.sum() for rows in draws])
+            print(f"random batches from {where}: {rate:.0f} MB/s, all right")
+        _print_memory(cluster)
+
+
+def _print_memory(cluster: "fp.LocalCluster") -> None:
+    maps = [each for pid in cluster.pids(SITE) for each in psutil.Process(pid).memory_maps()]
+    data = [each for each in maps if each.path.endswith(".data")]
+    other_bytes = sum(each.pss for each in maps) - sum(each.pss for each in data)
+    print(
+        f"{len(data)} executors map {len({each.path for each in data})} file and have touched "
+        f"{sum(each.rss for each in data) / MB:.0f} MB, "
+        f"which takes {sum(each.pss for each in data) / MB:.0f} MB of cache; "
+        f"all else at the site takes {other_bytes / MB:.0f} MB"
+    )
+
+
+def _start_with_holes(cluster: "fp.LocalCluster", gigabytes: float) -> None:
+    layout = _scans_layout(gigabytes)
+    with Steward(cluster.config(SITE)).importing("sparse", {"scans": layout}) as writer:
+        writer.write_zeros("scans", layout.elements - NOISE.numel())
+        writer.write("scans", NOISE)
+    cluster.grant(SITE, "sparse", release="aggregates")
+    cluster.kill(SITE)
+    _empty_the_cache(cluster)
+    start_s, began = median_s(lambda: cluster.restart(SITE), 1), time.perf_counter()
+    with cluster.connect() as session:
+        harness.check_equal([session.sites[SITE].dataset("sparse")["scans"][-32:].sum(0)], [NOISE])
+        print(f"with {gigabytes} GB of sparse data more, the site starts in {start_s:.1f} s")
+        print(f"and answers from that data {time.perf_counter() - began:.1f} s later")
 
 
 if __name__ == "__main__":
