@@ -94,6 +94,24 @@ def test_little_is_written_ahead_of_the_first_acknowledgement():
     assert 0 < len(sides[0].written) < 5 * CHUNK_BYTES
 
 
+def test_chunks_grow_on_a_fast_link_and_start_short_on_the_next_connection():
+    sender, receiver = sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+
+    def chunks_of_next_message():
+        before = receiver.channel.received
+        sender.send(2 * CHUNK_BYTES, 0.0)
+        receiver.read(sender, len(sender.written), 0.0)
+        receiver.beat()
+        sender.read(receiver, len(receiver.written), 0.0)
+        return receiver.channel.received - before
+
+    assert [chunks_of_next_message() for _ in range(4)] == [2, 2, 1, 1]
+    reconnect(sides, 0.0)
+    assert chunks_of_next_message() == 2
+    assert receiver.messages == sender.sent
+
+
 def test_a_message_of_endless_empty_chunks_is_refused():
     receiver = channel.Channel(MIB)
     with pytest.raises(ProtocolError, match="limit"):
@@ -121,8 +139,10 @@ def test_a_message_past_the_limit_is_refused_before_its_end():
     sides = [Side(), Side()]
     reconnect(sides, 0.0)
     sides[0].send(4 * MIB, 0.0)
+    read_bytes = 0
     with pytest.raises(ProtocolError, match="limit"):
         for _ in range(100):
+            read_bytes += min(len(sides[0].written), CHUNK_BYTES)
             sides[1].read(sides[0], CHUNK_BYTES, 0.0)
             sides[0].read(sides[1], CHUNK_BYTES, 0.0)
-    assert sides[1].channel.received == MIB // CHUNK_BYTES
+    assert MIB < read_bytes <= MIB + FRAME_BYTES_MAX

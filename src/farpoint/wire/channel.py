@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from farpoint.errors import ProtocolError
 from farpoint.wire.frames import Ack, Chunk, framed
-from farpoint.wire.limits import CHUNK_BYTES, KIB, MIB
+from farpoint.wire.limits import CHUNK_BYTES, FRAME_BYTES_MAX, KIB, MIB
 from farpoint.wire.network import Connection
 
 _WINDOW_BYTES_MIN = 256 * KIB
@@ -20,9 +20,12 @@ _PART_BYTES_MIN = 256
 """What a short chunk counts for against a message's limit."""
 _WINDOW_S = 0.5
 _ACKS_A_WINDOW = 4
+_CHUNK_GROWTH_MAX = 3
+
+assert _CHUNK_GROWTH_MAX * CHUNK_BYTES + KIB < FRAME_BYTES_MAX, "a chunk fits in a frame"
 
 _Piece = tuple[memoryview, bool]
-"""A chunk's payload, and whether it ends its message."""
+"""A chunk's payload or the unsent rest of a message, and whether it ends its message."""
 
 
 class Channel:
@@ -64,10 +67,7 @@ class Channel:
         self._connection = None
 
     def send(self, message: bytes | memoryview, now: float) -> None:
-        whole = memoryview(message)
-        for start in range(0, max(len(whole), 1), CHUNK_BYTES):
-            end = start + CHUNK_BYTES
-            self._waiting.append((whole[start:end], end >= len(whole)))
+        self._waiting.append((memoryview(message), True))
         self._write(now)
 
     def acknowledge(self, ack: int, now: float) -> None:
@@ -120,12 +120,15 @@ class Channel:
         window_bytes = min(
             max(self._window_bytes, floor_bytes + self._period_bytes), _WINDOW_BYTES_MAX
         )
+        # Each chunk costs a fixed time at both ends, so a fast link gets longer ones.
+        long_bytes = min(window_bytes // _ACKS_A_WINDOW, _CHUNK_GROWTH_MAX * CHUNK_BYTES)
+        chunk_bytes = min(max(long_bytes, CHUNK_BYTES), floor_bytes)
         chunks = []
         while self._waiting and self._flying_bytes < window_bytes:
             payload, is_last = piece = self._waiting.popleft()
-            if len(payload) > floor_bytes:
-                self._waiting.appendleft((payload[floor_bytes:], is_last))
-                payload, is_last = piece = payload[:floor_bytes], False
+            if len(payload) > chunk_bytes:
+                self._waiting.appendleft((payload[chunk_bytes:], is_last))
+                payload, is_last = piece = payload[:chunk_bytes], False
             number = self._acknowledged + len(self._flying)
             self._unasked_bytes += len(payload)
             if wants_ack := self._unasked_bytes >= window_bytes // _ACKS_A_WINDOW:
