@@ -1,6 +1,7 @@
 """One researcher: `python -m benchmarks.researcher --help`. Every answer is checked."""
 
 import itertools
+import random
 import statistics
 import time
 
@@ -16,8 +17,28 @@ MB = 1e6
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 
+def mean_by_hand(seed: int) -> reference.Averager:
+    """Takes the sites in a shuffled order, and adds each term before it transfers the next."""
+
+    homes = random.Random(seed).sample(range(4), 4)
+
+    def average(tensors: list[torch.Tensor]) -> list[torch.Tensor]:
+        means = list(tensors)
+        for home in homes:
+            device = tensors[home].device
+            total = tensors[0].to(device)
+            for tensor in tensors[1:]:
+                total = total + tensor.to(device)
+            means[home] = total / len(tensors)
+        return means
+
+    return average
+
+
 @app.command()
-def averaging(rtt_ms: float = 40, steps: int = 400, plan: bool = True, seed: int = 0) -> None:
+def averaging(
+    rtt_ms: float = 40, steps: int = 400, plan: bool = True, by_hand: bool = False, seed: int = 0
+) -> None:
     """The reference step on four sites, averaging gradients at every step."""
     inputs = harness.schedule(steps, seed)
     expected = reference.Federation.on_one_machine(range(4), seed)
@@ -25,6 +46,8 @@ def averaging(rtt_ms: float = 40, steps: int = 400, plan: bool = True, seed: int
     with harness.cluster_with_scans(4, rtt_ms) as cluster, cluster.connect() as session:
         sites = list(session.sites.values())
         federation = harness.federation_at(sites, seed)
+        if by_hand:
+            federation.average = mean_by_hand(seed)
         step = fp.plan(federation.shared_step) if plan else federation.shared_step
         completions: list[float] = []
 
@@ -35,9 +58,11 @@ def averaging(rtt_ms: float = 40, steps: int = 400, plan: bool = True, seed: int
         timing = harness.timed(marked, inputs, WARM_UP, session.synchronize, cluster)
         harness.check_equal(federation.weights(), expected.weights())
         gaps = [b - a for a, b in itertools.pairwise(completions[WARM_UP:])]
-        slowest = statistics.quantiles(gaps, n=100)[-1] / statistics.median(gaps)
+        median = statistics.median(gaps)
+        slowest = statistics.quantiles(gaps, n=100)[-1] / median
         print(f"round trip {harness.round_trip_ms(sites[0]):.1f} ms; bit-equal")
-        print(f"99th percentile step {slowest:.2f} x the median\n{timing.against(plain)}")
+        print(f"median step {1000 * median:.2f} ms; 99th percentile {slowest:.2f} x that")
+        print(timing.against(plain))
 
 
 @app.command()
