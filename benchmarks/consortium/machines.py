@@ -6,6 +6,7 @@ in parts with one start time, and report on their gathered records. Clocks must 
 
 import os
 import sys
+import time
 from pathlib import Path
 
 import msgspec
@@ -38,8 +39,11 @@ def _load(root: Path) -> Load:
 
 def serve(root: Path, number: int) -> None:
     path = root / site_name(number) / "site.toml"
-    settings = config.load_site_config(path)
-    settings = msgspec.structs.replace(settings, executors_max=config.usable_cores())
+    given = config.load_site_config(path)
+    # Made anew, so that the limits follow this machine's cores and memory, not the preparer's.
+    settings = config.SiteConfig(
+        given.name, given.listen, given.credentials, given.stores, given.state, given.peers
+    )
     config.write_site_config(settings, path)
     steward = Steward(settings)
     steward.add_dataset("chest", reference.synthetic_scans(number), overwrite=True)
@@ -51,6 +55,9 @@ def serve(root: Path, number: int) -> None:
 
 def work(root: Path, part: int, parts: int, start_at: float, seconds: float, out: Path) -> None:
     out.mkdir(parents=True, exist_ok=True)
+    crowd.warm_up()
+    if time.time() > start_at:
+        raise SystemExit("the start time passed during the imports: choose a later one")
     stop_at = start_at + SETTLE_S + seconds + 2
     processes = [
         crowd.start(each, root / "researchers" / each.name / "profile.toml", start_at, stop_at, out)
