@@ -85,7 +85,7 @@ def timed(
 
 def check_equal(got: Iterable[torch.Tensor], expected: Iterable[torch.Tensor]) -> None:
     for pointer, value in zip(got, expected, strict=True):
-        if not torch.equal(pointer.detach().cpu(), value.detach().cpu()):
+        if not torch.equal(pointer.detach().cpu(), value.detach()):
             raise SystemExit("WRONG: the result differs from one machine's")
 
 

@@ -66,9 +66,7 @@ def averaging(
 
 
 @app.command()
-def replay(
-    rtt_ms: float = 40, steps: int = 3000, adamw: bool = False, seed: int = 0, device: str = "cpu"
-) -> None:
+def replay(rtt_ms: float = 40, steps: int = 3000, adamw: bool = False, seed: int = 0) -> None:
     """One site's share of the reference step as a plan, on one core."""
 
     def trainer(federation: reference.Federation, wrap):
@@ -91,14 +89,8 @@ def replay(
 
     inputs = harness.schedule(steps, seed)
     expected = reference.Federation.on_one_machine([0], seed)
-    expected.models[0].to(device)
-    expected.datasets[0] = {name: field.to(device) for name, field in expected.datasets[0].items()}
-    finish = torch.get_device_module(device).synchronize
-    plain = harness.timed(trainer(expected, lambda step: step), inputs, WARM_UP, finish)
-    with (
-        harness.cluster_with_scans(1, rtt_ms, device=device) as cluster,
-        cluster.connect() as session,
-    ):
+    plain = harness.timed(trainer(expected, lambda step: step), inputs, WARM_UP)
+    with harness.cluster_with_scans(1, rtt_ms) as cluster, cluster.connect() as session:
         sites = list(session.sites.values())
         federation = harness.federation_at(sites, seed)
         step = trainer(federation, fp.plan)
@@ -118,23 +110,14 @@ def large_step(state: torch.Tensor) -> None:
 
 @app.command()
 def large(
-    rtt_ms: float = 40,
-    steps: int = 16,
-    threads: int = 1,
-    plan: bool = True,
-    seed: int = 0,
-    device: str = "cpu",
+    rtt_ms: float = 40, steps: int = 16, threads: int = 1, plan: bool = True, seed: int = 0
 ) -> None:
     """1,500 intermediates of 4 MB a step: speed, and the site's memory."""
     torch.set_num_threads(threads)
     start = torch.randn(1024, 1024, generator=torch.Generator().manual_seed(seed))
-    expected = start.to(device, copy=True)
-    finish = torch.get_device_module(device).synchronize
-    plain = harness.timed(large_step, [expected] * steps, 4, finish)
-    with (
-        fp.LocalCluster(1, rtt_ms, device=device) as cluster,
-        cluster.connect(threads=threads) as session,
-    ):
+    expected = start.clone()
+    plain = harness.timed(large_step, [expected] * steps, 4)
+    with fp.LocalCluster(1, rtt_ms) as cluster, cluster.connect(threads=threads) as session:
         (site,) = session.sites.values()
         large_step(torch.zeros(4, device=site.device))
         session.synchronize()
