@@ -17,8 +17,9 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
+from torch.autograd import forward_ad
 from torch.nn.attention import SDPBackend, sdpa_kernel
-from torch.nn.utils import prune
+from torch.nn.utils import parametrize, prune
 
 import farpoint as fp
 from tests.plans.twins import compare, dataset, draw_rows, network, trainer
@@ -86,8 +87,18 @@ class Options:
     gain: float = 1.0
 
 
+class Parsed(float):
+    """As parsers that keep comments give their numbers."""
+
+
 def rescale(case):
     globals()["SCALE"] = 2.0
+
+
+def imported():
+    from .test_oddities import SCALE
+
+    return SCALE
 
 
 def amplify(case):
@@ -115,6 +126,9 @@ CHANGES = {
         lambda c: c.library.by_rate(c.x, c.optimizer),
         lambda c: c.optimizer.param_groups[0].update(lr=2.0),
     ),
+    "subclass of float": (lambda c: c.x * float(c.rate), lambda c: setattr(c, "rate", Parsed(2))),
+    "relative import": (lambda c: c.x * imported(), rescale),
+    "attribute of a plan": (lambda c: c.x * c.step.boost, lambda c: setattr(c.step, "boost", 2)),
     "astuple": (lambda c: c.x * dataclasses.astuple(c.options)[0], amplify),
     "match": (by_position, amplify),
     "attrgetter": (lambda c: c.x * c.getter(c.options), amplify),
@@ -151,8 +165,9 @@ def test_a_change_is_noticed(device, library, monkeypatch, name):
         case.space, case.parser = types.SimpleNamespace(unused=0), configparser.ConfigParser()
         case.parser.read_dict({"a": {"b": "1"}})
         case.optimizer, case.tagged._boost = torch.optim.SGD([x], lr=1.0), 1
-        case.weighted = Weighted(x)
-        step = plan(lambda: function(case))
+        case.weighted, case.rate = Weighted(x), Parsed(1)
+        step = case.step = plan(lambda: function(case))
+        step.boost = 1
         results = [step() for _ in range(6)]
         change(case)
         results += [step() for _ in range(6)]
@@ -289,6 +304,8 @@ CONTEXTS = {
     "saved tensors": lambda: torch.autograd.graph.saved_tensors_hooks(
         lambda t: t.bfloat16(), lambda t: t.float()
     ),
+    "forward gradients": forward_ad.dual_level,
+    "cached parametrizations": parametrize.cached,
     "attention": lambda: sdpa_kernel(SDPBackend.MATH),
 }
 
@@ -496,3 +513,26 @@ def test_common_recipes(device, name):
         return model.state_dict(), averaged.state_dict()
 
     compare(program, is_replayed=name == "late")
+
+
+class LazyTable(dict):
+    def values(self):
+        raise ValueError("it would load every entry")
+
+    def __setitem__(self, key, value):
+        super().__setitem__(key, value + 1)
+
+
+class Unreadable(list):
+    def __iter__(self):
+        raise ValueError("as asked")
+
+
+def test_the_guards_raise_no_error_of_the_objects_that_they_read(device):
+    def program(plan):
+        x, table, items = torch.ones(2, device=device), LazyTable(a=2.0), Unreadable([3.0])
+        table["b"] = x
+        steps = [lambda: x * table["a"], lambda: x * items[0], lambda: table.__setitem__("b", x)]
+        return [[step() for _ in range(5)] for step in map(plan, steps)], table["b"]
+
+    assert compare(program, is_replayed=False).replays == 3

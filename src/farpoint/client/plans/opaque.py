@@ -6,14 +6,17 @@ import operator
 import random
 import types
 import weakref
+from collections import deque
+from collections.abc import Hashable
 from typing import Any
 
 import numpy as np
 import torch
 
-from farpoint.client.plans.exact import frozen
-from farpoint.client.plans.world import MISSING
+from farpoint.client.plans.exact import Identity, frozen
+from farpoint.client.plans.world import MAPPINGS, MISSING
 
+CONTAINERS = (*MAPPINGS, list, set, deque, tuple)
 GENERATORS = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)
 UNTRACEABLE_DRAWS = frozenset(
     {"default_rng", "RandomState", "SeedSequence", "Random", "SystemRandom", "urandom", "secrets"}
@@ -46,6 +49,18 @@ def parts_of_wrapper(value: Any) -> list[Any] | None:
         case weakref.ref():
             return [value()]
     return None
+
+
+def built_in_part(value: Any) -> Hashable:
+    """What an instance holds outside its attributes, as a subclass of `float` does."""
+    kind: Any = type(value)
+    for base in (float, int, complex, str, bytes):
+        if issubclass(kind, base):
+            return base.__repr__(value)
+    is_open = kind.__new__ is object.__new__ or issubclass(
+        kind, (*CONTAINERS, types.SimpleNamespace)
+    )
+    return None if is_open else Identity(value)
 
 
 def state_of_generator(value: Any) -> Any:

@@ -55,6 +55,12 @@ class _Patience:
 class Plan(Generic[P, R]):
     """A function that is replayed at its sites whenever that must give the same results."""
 
+    # The dictionary is left to the attributes that users set, which the guards cover.
+    __slots__ = (
+        *("__dict__", "__weakref__", "replays", "recordings", "reason", "_function", "_line"),
+        *("_repertoire", "_scopes", "_patience", "_busy", "_has_warned", "_tracks_numbers"),
+    )
+
     def __init__(self, function: Callable[P, R]) -> None:
         if not callable(function):
             raise TypeError(f"fp.plan takes a function, not a {type(function).__name__}")
@@ -113,7 +119,7 @@ class Plan(Generic[P, R]):
     def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         arguments = Arguments(args, kwargs)
         is_lasting = not any(map(holds_a_batch, arguments.roots))
-        key = (threading.get_ident(), *map(id, arguments.roots)) if is_lasting else None
+        key = (threading.current_thread(), *map(id, arguments.roots)) if is_lasting else None
         patience = self._patience.get(key)
         is_paused = patience is not None and patience.calls_to_skip > 0
         if self._repertoire or not is_paused:

@@ -7,7 +7,9 @@ from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
 import torch
+from torch.autograd import forward_ad
 from torch.nn.modules import module as _module
+from torch.nn.utils import parametrize
 from torch.optim import optimizer as _optimizer
 from torch.utils._device import DeviceContext
 from torch.utils.hooks import RemovableHandle
@@ -78,12 +80,14 @@ def ambient() -> Hashable:
 
 
 def is_intercepted() -> bool:
-    """Whether a mode, a `torch.func` transform or a saved-tensor hook must see each operation."""
+    """Whether a mode, a transform, a hook or a cache around the call must see each operation."""
     return bool(
         (_function_mode_count() and any(type(m) is not DeviceContext for m in _function_modes()))
         or torch._C._len_torch_dispatch_stack()
         or torch._C._are_functorch_transforms_active()
         or _saved_tensor_hooks(True)
+        or forward_ad._current_level >= 0
+        or parametrize._cache_enabled
     )
 
 

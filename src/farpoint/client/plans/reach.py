@@ -7,7 +7,6 @@ counters and logs disturb no plan.
 
 import enum
 import io
-import sys
 import types
 from collections import deque
 from collections.abc import Hashable, Iterable
@@ -28,7 +27,7 @@ from farpoint.client.plans.exact import (
     is_plain,
 )
 from farpoint.client.plans.optimizers import is_stock, is_tunable
-from farpoint.client.plans.world import MAPPINGS, World, storage_key
+from farpoint.client.plans.world import MAPPINGS, World, storage_key, views_of
 from farpoint.client.pointer import Pointer
 
 OWN_ATTRIBUTE = "_farpoint_plans"
@@ -57,7 +56,13 @@ def snapshot(
     function: Any, roots: Iterable[Any], package: str, fingerprints: Fingerprints
 ) -> World:
     """`package` counts as the user's code even if it is installed."""
-    return _Walk(package, World(fingerprints)).run([function, *roots, *pytorch.GLOBAL_HOOK_TABLES])
+    everything = [function, *roots, *pytorch.GLOBAL_HOOK_TABLES]
+    try:
+        return _Walk(package, World(fingerprints)).run(everything)
+    except Exception as error:  # from some object's own code, or another thread's change to it
+        world = World(fingerprints, obstacle=f"it can reach an object that raises {error!r}")
+        world.seal([])
+        return world
 
 
 class _Walk:
@@ -132,9 +137,9 @@ class _Walk:
             self._enter_pointer(value)
         elif issubclass(kind, torch.Tensor | np.ndarray) or kind in ARRAYS:
             self._enter_local_data(value)
-        elif issubclass(kind, (*MAPPINGS, list, set, deque, tuple)):
+        elif issubclass(kind, opaque.CONTAINERS):
             self._take_whole(value)
-            if not source.is_runtime(kind.__module__):
+            if not source.is_runtime(source.module_of(kind)):
                 self._enter_instance(value, kind)
         elif kind is types.FunctionType:
             self._enter_function(value)
@@ -154,7 +159,7 @@ class _Walk:
         values = self._world.watch_whole(container)
         self._tokens.append(len(values))
         if isinstance(container, MAPPINGS):
-            self._pending += container
+            self._pending += views_of(container)[0]
         self._pending += values
 
     def _enter_pointer(self, pointer: Pointer, *, follows_grad: bool = True) -> None:
@@ -219,12 +224,12 @@ class _Walk:
         scope = function.__globals__
         named = scope if "globals" in names.of_globals else names.of_globals
         self._take_items(scope, [name for name in named if name in scope])
-        self._pending += [sys.modules.get(name) for name in names.of_imports]
+        self._pending += [source.imported(name, scope) for name in names.of_imports]
 
     def _enter_class_or_module(self, value: Any) -> None:
         self._tokens.append(Identity(value))
         is_class = isinstance(value, type)
-        module = value.__module__ if is_class else value.__name__
+        module = source.module_of(value) if is_class else value.__name__
         if not self._is_library(module):
             self._namespaces.append(_Namespace(value))
         elif libraries.is_third_party(module):
@@ -251,7 +256,7 @@ class _Walk:
                     self._pending.append(member)
 
     def _enter_instance(self, value: Any, kind: type) -> None:
-        module = kind.__module__
+        module = source.module_of(kind)
         if hasattr(kind, "__next__") and not issubclass(kind, io.IOBase):
             self._world.obstacle = f"it can reach an iterator, of type {kind.__name__}"
         self._enter_type(kind)
@@ -261,7 +266,9 @@ class _Walk:
             self._world.optimizers.append(value)
         elif source.is_runtime(module) and module not in _OPEN_RUNTIME_MODULES:
             self._tokens.append(Identity(value))
-            self._pending.append(getattr(value, "__dict__", {}).get("__wrapped__"))
+            if "__wrapped__" in getattr(value, "__dict__", ()):
+                self._pending.append(value.__wrapped__)
+                self._namespaces.append(_Namespace(value))
         elif issubclass(kind, torch.nn.Module):
             self._take_module(value)
         else:
@@ -270,8 +277,9 @@ class _Walk:
                 for base in kind.__mro__
                 for name, member in vars(base).items()
                 if type(member) is types.MemberDescriptorType and not name.startswith("__")
-                if not source.is_runtime(base.__module__)
+                if not source.is_runtime(source.module_of(base))
             ]
+            self._tokens.append(opaque.built_in_part(value))
             if slots:
                 self._pending += self._world.watch_attributes(value, slots)
             if hasattr(value, "__dict__"):
@@ -351,7 +359,8 @@ class _Walk:
         elif not isinstance(target, types.ModuleType) and (
             key in self._library_names
             or any(
-                base.__module__ in _WHOLE_RUNTIME_MODULES or not source.is_runtime(base.__module__)
+                source.module_of(base) in _WHOLE_RUNTIME_MODULES
+                or not source.is_runtime(source.module_of(base))
                 for base in self._library_bases(type(target))
             )
         ):
@@ -359,7 +368,7 @@ class _Walk:
         return key in self._names or not _REFLECTION.isdisjoint(self._names)
 
     def _library_bases(self, kind: type) -> list[type]:
-        return [base for base in kind.__mro__ if self._is_library(base.__module__)]
+        return [base for base in kind.__mro__ if self._is_library(source.module_of(base))]
 
     def _is_library(self, module: str) -> bool:
         return source.is_library(module) and module.partition(".")[0] != self._package

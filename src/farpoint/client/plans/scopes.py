@@ -68,7 +68,7 @@ class Scopes:
 
     def _scope(self, key: Hashable, roots: list[Any]) -> Scope:
         scope = self._scopes.get(key)
-        if scope is None or not scope.world.is_current():
+        if scope is None or not scope.world.watches or not scope.world.is_current():
             self._scopes.pop(key, None)
             world = reach.snapshot(self._function, roots, self._package, self._fingerprints)
             scope = Scope(world, [self._tie(root, key) for root in roots])

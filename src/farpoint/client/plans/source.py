@@ -2,12 +2,14 @@
 
 import dis
 import functools
+import importlib.util
 import sys
-import sysconfig
 from dataclasses import dataclass
-from types import CodeType
+from pathlib import PurePath
+from types import CodeType, ModuleType
+from typing import Any
 
-_INSTALLED = tuple({sysconfig.get_path(name) for name in ("purelib", "platlib")})
+_INSTALLED = frozenset({"site-packages", "dist-packages"})
 _OURS = ("farpoint.client", "farpoint.wire", "farpoint.cluster")
 _GLOBAL_ACCESS = frozenset({"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"})
 _ATTRIBUTE_ACCESS = frozenset(
@@ -29,7 +31,7 @@ class Names:
 def names_in(code: CodeType) -> Names:
     """Nested functions, lambdas and comprehensions included."""
     of_globals, of_attributes, of_imports = [], set(), []
-    instructions = list(dis.get_instructions(code))
+    instructions = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
     calls_a_type = _calls_a_type(instructions)
     for index, instruction in enumerate(instructions):
         if instruction.opname in _GLOBAL_ACCESS:
@@ -39,7 +41,7 @@ def names_in(code: CodeType) -> Names:
         elif instruction.opname in _ATTRIBUTE_ACCESS:
             of_attributes.add(instruction.argval)
         elif instruction.opname == "IMPORT_NAME":
-            of_imports.append(instruction.argval)
+            of_imports.append("." * instructions[index - 2].argval + instruction.argval)
         elif instruction.opname == "MATCH_CLASS" and instruction.arg:
             of_attributes.add("__match_args__")
     for constant in code.co_consts:
@@ -87,6 +89,19 @@ def _start_of(instruction: dis.Instruction) -> object:
     return where and (where.lineno, where.col_offset)
 
 
+def module_of(kind: type) -> str:
+    """Cython's function type has a descriptor there."""
+    return kind.__module__ if type(kind.__module__) is str else "builtins"
+
+
+def imported(name: str, scope: dict[str, Any]) -> ModuleType | None:
+    """The module that an import in code with these globals finds, if it is loaded."""
+    try:
+        return sys.modules.get(importlib.util.resolve_name(name, scope.get("__package__")))
+    except ImportError:
+        return None
+
+
 @functools.cache
 def is_runtime(module: str) -> bool:
     """Whether a module is part of Python or of the client. Their objects are not looked into."""
@@ -99,7 +114,7 @@ def is_library(module: str) -> bool:
     """Whether a module is installed code. Its objects are guarded whole, and its globals not."""
     if is_runtime(module) or module.partition(".")[0] in ("torch", "numpy"):
         return True
-    is_installed = _file_of(module).startswith(_INSTALLED)
+    is_installed = not _INSTALLED.isdisjoint(PurePath(_file_of(module)).parts)
     return is_installed and module != "__main__" and not module.startswith("farpoint.")
 
 

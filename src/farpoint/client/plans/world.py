@@ -5,10 +5,11 @@ a new snapshot: variants are found by the snapshot's fingerprint, and name point
 """
 
 import operator
+from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, compress
-from types import MappingProxyType
+from types import MappingProxyType, WrapperDescriptorType
 from typing import Any
 
 import torch
@@ -35,6 +36,13 @@ def are_same(ones: list[Any], others: list[Any]) -> bool:
     return len(ones) == len(others) and all(map(operator.is_, ones, others))
 
 
+def views_of(mapping: Any) -> tuple[Any, Any]:
+    """The keys and values that are stored. A subclass's own methods may compute or load others."""
+    bases = (OrderedDict, dict, MappingProxyType)
+    base: Any = next(base for base in bases if issubclass(type(mapping), base))
+    return base.keys(mapping), base.values(mapping)
+
+
 @dataclass(slots=True)
 class Watch:
     """Some entries of one container or object, with the values that they had."""
@@ -53,13 +61,14 @@ class Watch:
         target = self.target
         if self.size is None:
             return [_attribute(target, key) for key in self.keys]
+        if self.is_whole and isinstance(target, MAPPINGS):
+            keys, values = (target, target.values()) if type(target) is dict else views_of(target)
+            return list(values) if are_same(list(keys), self.keys) else None
         if len(target) != self.size:
             return None
         if not self.is_whole:
             is_alike = tuple(target) == self.all_keys
             return list(map(target.__getitem__, self.keys)) if is_alike else None
-        if isinstance(target, MAPPINGS):
-            return list(target.values()) if are_same(list(target), self.keys) else None
         return list(target)
 
     def is_same(self) -> bool:
@@ -74,7 +83,10 @@ class Watch:
 
     @property
     def is_writable(self) -> bool:
-        return self.size is None or isinstance(self.target, dict | list)
+        """A subclass's own `__setitem__` would run again, on what it has already converted."""
+        setter = getattr(type(self.target), "__setitem__", None)
+        is_stock = isinstance(self.target, dict | list) and type(setter) is WrapperDescriptorType
+        return self.size is None or is_stock
 
     def describe(self, position: int | None = None) -> str:
         if position is not None and isinstance(self.keys[position], str):
@@ -131,15 +143,16 @@ class World:
 
     def watch_whole(self, container: Any) -> list[Any]:
         is_dict = isinstance(container, MAPPINGS)
-        values = list(container.values() if is_dict else container)
-        keys = list(container) if is_dict else list(range(len(values)))
+        views = views_of(container) if is_dict else (container,)
+        values = list(views[-1])
+        keys = list(views[0] if is_dict else range(len(values)))
         self.watches.append(Watch(container, keys, values, len(values), is_whole=True))
         self.containers.add(id(container))
         if not values:
-            self._empties.append(container)
+            self._empties.append(container if type(container) is dict else views[0])
         elif not self._follow_version(container):
-            self._sized.append(container)
-            self._views += (container, container.values()) if is_dict else (container,)
+            self._sized.append(views[0])
+            self._views += views
         return values
 
     def watch_hook_table(self, table: dict[Any, Any]) -> None:
