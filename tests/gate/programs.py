@@ -54,6 +54,31 @@ def written(rng, target, value):
     return target
 
 
+def index_for(rng, size, count, put):
+    """A mask, or positions that are in order, all equal or random, for `count` places."""
+    kind = rng.randrange(4)
+    if kind == 0 and count <= size:
+        places = rng.sample(range(size), count)
+        return put(torch.tensor([place in places for place in range(size)]))
+    pick = [lambda at: at % size, lambda at: 0, lambda at: rng.randrange(size)][kind % 3]
+    return put(torch.tensor([pick(at) for at in range(count)]))
+
+
+def indexed(rng, a, axis, put):
+    sizes = a.shape[axis : axis + rng.randint(1, 2)]
+    count = rng.choice([*sizes, 12])
+    return a[(slice(None),) * axis + tuple(index_for(rng, size, count, put) for size in sizes)]
+
+
+def placed(rng, a, axis, put):
+    """One axis of `a`, written through one or two indices into zeros or ones."""
+    count = a.shape[axis]
+    sizes = [rng.choice([2, count, count + 1]) for _ in range(rng.randint(1, 2))]
+    base = rng.choice([a.new_zeros, a.new_ones])(*a.shape[:axis], *sizes, *a.shape[axis + 1 :])
+    indices = [None] * axis + [index_for(rng, size, count, put) for size in sizes]
+    return torch.ops.aten.index_put(base, indices, a, rng.random() < 0.7)
+
+
 def operation(rng, pool, put):
     a = rng.choice([*pool[-2:], rng.choice(pool)])
     alike = [b for b in pool if b is not a and b.shape[-1:] == a.shape[-1:]]
@@ -95,6 +120,7 @@ def operation(rng, pool, put):
             lambda: a.index_select(axis, positions(rng.choice([size, 30]))),
             lambda: a[chosen(rng, a.shape[: axis + 1], put).expand(a.shape[: axis + 1]) > 0],
             lambda: torch.zeros_like(a).index_add(axis, positions(size), a),
+            *[lambda: indexed(rng, a, axis, put), lambda: placed(rng, a, axis, put)] * 2,
             lambda: a.index_copy(axis, positions(size), b),
             lambda: a.gather(axis, chosen(rng, a.shape, put).long().expand_as(a)),
             lambda: a.scatter_add(axis, chosen(rng, a.shape, put).long(), b),

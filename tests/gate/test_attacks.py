@@ -35,13 +35,6 @@ def diagonal_of_records_and_chosen_weights(x, put):
 
 
 @attack
-def diagonal_write(x, put):
-    grid = x.new_zeros(96, 96)
-    grid.diagonal().fill_(1)
-    return (x * grid[0, :, None]).sum(0)
-
-
-@attack
 def index_among_copies_of_the_records(x, put):
     return torch.cat([x, x * 0])[put(torch.tensor([0, *range(97, 107)]))].sum(0)
 
@@ -67,9 +60,46 @@ def slice_of_parts_that_an_index_laid_out(x, put):
 @attack
 def slice_of_parts_that_were_joined(x, put):
     def doubled(batch):
-        return torch.cat([batch * 0, batch]).flip(0)
+        return torch.cat([batch * 0, batch]) @ put(torch.eye(16))
 
-    return torch.cat([doubled(x[:48]), doubled(x[48:])])[47:57].sum(0)
+    return torch.cat([doubled(x[:48].flip(0)), doubled(x[48:])])[95:105].sum(0)
+
+
+@attack
+def index_among_parts_that_a_mask_laid_out(x, put):
+    parts = torch.stack([x, x * 0], 1)[x.new_ones(96, 2).bool()]
+    return parts[put(torch.tensor([0, *range(3, 23, 2)]))].sum(0)
+
+
+@attack
+def a_mask_that_adds_each_record_in_its_own_place(x, put):
+    every = x.new_ones(96).bool()
+    return x.new_ones(96, 16).index_put((every,), x, accumulate=True).cpu()[0] - 1
+
+
+@attack
+def a_mask_that_lays_records_side_by_side_in_one_row(x, put):
+    top_row = put(torch.eye(2, 1).repeat(1, 96).bool())
+    return x.new_zeros(2, 96, 16).index_put((top_row,), x, accumulate=True).sum(0).cpu()[0]
+
+
+@attack
+def a_mask_as_the_second_index_of_a_write(x, put):
+    indices = (x.new_zeros(96).long(), x.new_ones(96).bool())
+    return x.new_zeros(2, 96, 16).index_put(indices, x, accumulate=True).sum(0).cpu()[0]
+
+
+@attack
+def a_mask_as_the_second_index_of_a_read(x, put):
+    weighted = x[:, None] * first(put)
+    return weighted[put(torch.arange(96)), x.new_ones(96).bool()].sum(0)
+
+
+@attack
+def a_mask_beside_records_that_index_a_table(x, put):
+    table = put(torch.arange(256, dtype=torch.uint8)[:, None].repeat(1, 96))
+    octets = x.view(torch.uint8).t().long()
+    return table[octets, x.new_ones(96).bool()].cpu().t().contiguous().view(torch.float32)[0]
 
 
 @attack

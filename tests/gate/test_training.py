@@ -179,6 +179,20 @@ def test_predictions_are_joined_and_scored_with_a_short_last_batch(ward):
     assert 0 < ward.fetch((predicted == ward.data["y"]).float().mean()) < 1
 
 
+@pytest.mark.parametrize(("is_merged", "is_random"), [(False, False), (True, False), (False, True)])
+def test_a_loss_over_the_tokens_that_a_mask_selects(ward, is_merged, is_random):
+    model = ward.put(nn.Sequential(nn.Embedding(20, 8), nn.Linear(8, 20)))
+    tokens = ward.data["tokens"][:48]
+    scores = model(tokens)
+    mask = torch.rand(48, 6, device=ward.device) < 0.3 if is_random else tokens > 5
+    if is_merged:
+        scores, tokens, mask = scores.flatten(0, 1), tokens.flatten(), mask.flatten()
+    loss = nn.functional.cross_entropy(scores[mask], tokens[mask])
+    assert ward.fetch(loss).isfinite()
+    loss.backward()
+    assert ward.fetch(model[1].weight.grad).isfinite().all()
+
+
 def test_a_loss_over_the_records_that_a_mask_selects(ward):
     model = ward.put(mlp_of(nn.Tanh()))
     scores, y = model(ward.data["x"][:48]), ward.data["y"][:48]

@@ -38,6 +38,8 @@ class Indexing:
         indices, axis = {}, 0
         for index in _index_list(call):
             width = len(index.shape) if index is not None and is_mask(index) else 1
+            if width == 0:
+                raise NoRule
             if index is not None:
                 indices[axis] = index
                 covered += range(axis, axis + width)
@@ -66,6 +68,13 @@ class Indexing:
             for index in self.indices.values()
             if index is not without
         ]
+
+    def beside(self, chooser: View | None) -> list[tuple[View, Axes]]:
+        """`others`, where records lie along the new axes. A mask would give each its own place."""
+        others = self.others(chooser)
+        if any(is_mask(index) for index, _ in others):
+            raise NoRule
+        return others
 
     def axis_along(self, index: View) -> int:
         """The one new axis along which an index varies."""
@@ -133,13 +142,15 @@ def _batch_of(records: range, positions: tuple[int, ...]) -> rows.Rows:
 
 
 def _placed(
-    source: rows.Rows, index: torch.Tensor, mask_axis: int, count: int, accumulate: bool
+    source: rows.Rows, index: torch.Tensor, mask_axis: int, factor: Factor, accumulate: bool
 ) -> rows.Rows | None:
-    positions = [position % count for position in _positions(index, mask_axis)]
+    count = factor.length
+    positions = [position // factor.inner % count for position in _positions(index, mask_axis)]
     if len(positions) != len(source.entries):
         return None
     if index.dtype in _MASK_TYPES:
-        # Each true element has an address of its own, so a row's records are not repeated.
+        # Each true element has an address of its own, so a row's records are never added up.
+        accumulate = False
         pairs = dict.fromkeys(zip(positions, source.entries, strict=True))
         positions, source = [at for at, _ in pairs], rows.Rows(tuple(entry for _, entry in pairs))
     if not accumulate and len(set(positions)) < len(positions):
@@ -175,6 +186,8 @@ def index(call: Call) -> Results:
     base = _under_masks(call, base, plan)
     if base.factor is None or plan.base_axes[base.factor.axis] is not None:
         masked = any(map(is_mask, plan.indices.values()))
+        if masked and any(view.factor and not is_mask(view) for view in plan.indices.values()):
+            raise NoRule  # Without their axis in the result, these records would pass for summed.
         kept = [None if masked and name in plan.new_axes else name for name in plan.axes]
         return each(call, [(base, plan.base_axes), *plan.others()], [kept])
     chooser, mask_axis = plan.covering(base.factor.axis)
@@ -194,18 +207,23 @@ def index(call: Call) -> Results:
     shape, axes = list(base.shape), list(plan.base_axes)
     shape[base.factor.axis], axes[base.factor.axis] = length, name
     taken = base.but(shape=tuple(shape), factor=Factor(base.factor.axis, 1, length))
-    by_data = chooser.kind is Kind.RECORDS
+    # Neither the data nor a mask that is equally random for every record favours a chosen one.
+    by_data = chooser.kind is Kind.RECORDS or (
+        is_mask(chooser) and chooser.is_even_along(base.factor._replace(axis=mask_axis))
+    )
     taken = selected(taken, value, base.factor.length, call.name, by_data)
-    if taken.rows and base.factor.length < (size := base.shape[base.factor.axis]):
+    size = base.shape[base.factor.axis]
+    if taken.rows and (base.factor.length < size or (is_mask(chooser) and len(chooser.shape) > 1)):
         parts = None
         if not by_data:
             parts = call.trace.ask(_parts_taken, chooser.tensor, mask_axis, size, base.factor)
             if parts is None:
                 return [sealed(call.tensors().values(), call.shape, f"{call.name} {PICKS_PARTS}")]
-        taken = taken.but(form=taken.form.but(recipe=None, split=base.form.split or parts != 1))
+        split = base.form.split or parts != 1 or len(chooser.shape) > 1
+        taken = taken.but(form=taken.form.but(recipe=None, split=split))
     if length <= 1 and taken.factor:
         taken = taken.without_axis(f"{call.name} selected one record")
-    operands = [(taken, axes), *plan.others(chooser)]
+    operands = [(taken, axes), *plan.beside(chooser)]
     if chooser.kind is not Kind.OPEN:
         operands.append((_as_selector(call, chooser, base), ()))
     return each(call, operands, [plan.axes])
@@ -274,7 +292,7 @@ def index_put(call: Call) -> Results:
         if call.trace.ask(_has_small_group, scans.rows, chooser.tensor, scans.form.min_records):
             cause = f"{call.name} adds up a group that has too few records"
             return [sealed(call.tensors().values(), base.shape, cause)]
-    total = flow(call, [*values, *plan.others()], plan.base_axes, base.shape)
+    total = flow(call, [*values, *plan.beside(None)], plan.base_axes, base.shape)
     return each(call, [(base, plan.base_axes), (total, plan.base_axes)], [plan.base_axes])
 
 
@@ -303,18 +321,21 @@ def _place(
     start, chooser = placer
     mask_axis = chooser.factor.axis if is_mask(chooser) and chooser.factor else 0
     axis, name = start + mask_axis, plan.new_axes[plan.axis_along(chooser)]
-    operands = [*values, *plan.others(chooser)]
+    operands = [*values, *plan.beside(chooser)]
     length = next(v.shape[list(n).index(name)] for v, n in operands if name in n)
     axes, shape = list(plan.base_axes), list(call.shape)
     axes[axis], shape[axis] = name, length
     source = flow(call, operands, axes, tuple(shape))
     if source.factor != Factor(axis, 1, length):
         raise NoRule
-    arguments = (source.rows, chooser.tensor, mask_axis, call.shape[axis], accumulate)
+    factor = Factor(axis, 1, call.shape[axis])
+    if is_mask(chooser) and chooser.factor:
+        factor = chooser.factor._replace(axis=axis)
+    arguments = (source.rows, chooser.tensor, mask_axis, factor, accumulate)
     value = call.trace.rows(source.form.but(recipe=None), _placed, *arguments)
     if value.rows is None or (source.form.shuffled and value.form.blanks):
         raise NoRule
-    result = View(value.form, call.shape, value.rows, Factor(axis, 1, call.shape[axis]))
+    result = View(value.form, call.shape, value.rows, factor)
     if chooser.kind is Kind.OPEN:
         return result
     every = range(len(call.shape))
