@@ -67,7 +67,7 @@ class Database:
     def _open(self) -> sqlite3.Connection:
         if not self._path.exists():
             self._path.touch(0o600)
-        connection = sqlite3.connect(self._path, BUSY_SECONDS_MAX, check_same_thread=False)
+        connection = sqlite3.connect(self._path, timeout=BUSY_SECONDS_MAX, check_same_thread=False)
         connection.execute("PRAGMA journal_mode = WAL")
         connection.execute("PRAGMA synchronous = FULL")
         (version,) = connection.execute("PRAGMA user_version").fetchone()
