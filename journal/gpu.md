@@ -7,7 +7,7 @@ session's memory. So `device = "cuda"` is refused, and the code is out of the tr
 
 It entered in 1c2963b, and 654e43d is the last commit with all of it: `site/gpu/`,
 `site/compiler/graphs.py`, `tests/gpu/`, a manual page and `--device` options. To take it up, revert
-the commit that added this file, and on a GPU run `pytest tests/gpu` and
+5d881b0 and 0b36e29, and on a GPU run `pytest tests/gpu` and
 `python -m benchmarks.researcher large --device cuda --steps 1000`.
 
 ## The design
