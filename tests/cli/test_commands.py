@@ -1,6 +1,7 @@
 """The steward's guide, followed from an empty folder."""
 
 import contextlib
+import datetime
 import json
 import os
 import re
@@ -10,16 +11,23 @@ import sqlite3
 import subprocess
 import sys
 import time
+import urllib.request
 from pathlib import Path
 from shlex import split
 
 import numpy as np
+import psutil
 import pytest
+import torch
 
 import farpoint as fp
 from farpoint.cli import main
 from farpoint.cli.cluster import spread
+from farpoint.config import load_site_config
 from farpoint.site.audit import Audit
+from farpoint.trust.authority import Authority, make_request
+from farpoint.trust.tls import Identity
+from farpoint.wire import caller
 
 SCANS = np.arange(24 * 4, dtype=np.float32).reshape(24, 4)
 
@@ -42,14 +50,20 @@ def farpoint(tmp_path, monkeypatch, capsys):
     return run
 
 
-@pytest.fixture
-def north(farpoint):
-    """A stopped site with a dataset, and a researcher with a profile."""
-    # Bound but not listening, this keeps the port from other tests and lets the site take it.
+@contextlib.contextmanager
+def reserved_port():
+    """Bound but not listening, this keeps the port from other tests and lets a site take it."""
     with socket.socket() as reserved:
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reserved.bind(("127.0.0.1", 0))
-        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        yield reserved.getsockname()[1]
+
+
+@pytest.fixture
+def north(farpoint):
+    """A stopped site with a dataset, and a researcher with a profile."""
+    with reserved_port() as port:
+        address = f"127.0.0.1:{port}"
         farpoint("authority create ca")
         farpoint(f"site init north --name north --listen {address} --store d1 --store d2")
         keys = "north/credentials"
@@ -133,6 +147,95 @@ def test_a_site_set_up_by_hand_serves_what_its_steward_allows(farpoint, north):
         "refusal",
         "revoke",
     }
+
+
+def edit(path, old, new):
+    text = Path(path).read_text()
+    assert old in text
+    Path(path).write_text(text.replace(old, new, 1))
+
+
+def certify(folder, identity, lasts_s):
+    starts = datetime.datetime.now(datetime.UTC) - datetime.timedelta(days=1, seconds=-lasts_s)
+    certificate = Authority(Path("ca")).issue(
+        make_request(Path(folder, "key.pem")), identity, days=1, starts=starts
+    )
+    Path(folder, "certificate.pem").write_bytes(certificate)
+
+
+def refusal_to_serve():
+    """In a process of its own, so that all that its executor prints is seen too."""
+    command = [sys.executable, "-m", "farpoint.cli", "site", "serve"]
+    run = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert run.returncode == 1
+    assert re.fullmatch("error: .*\n", run.stderr), run.stderr
+    return run.stderr
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("sessions_max", "session_max", "unknown field `session_max`"),
+        ("[peers]", "[peers]\nmetrics_port = 9440", "above the first"),
+        ('"north"', '"nord"', "for the site north, not for the site nord"),
+        ("key.pem", "kee.pem", "put the file there"),
+        ("/d1", "/scans.npy/d1", "correct `stores`"),
+    ],
+)
+def test_a_wrong_setting_stops_the_site_with_one_line(north, old, new, cause):
+    edit("north/site.toml", old, new)
+    assert cause in refusal_to_serve()
+
+
+def test_a_busy_port_a_later_store_and_an_expired_certificate_give_one_line(north):
+    listen = load_site_config("north/site.toml").listen
+    with socket.create_server((listen.host, listen.port)):
+        assert "stop what uses the port" in refusal_to_serve()
+    Path("d1/format-2").mkdir()
+    assert "upgrade Farpoint" in refusal_to_serve()
+    certify("north/credentials", Identity("site", "north"), lasts_s=-60)
+    assert "ask the consortium for a new certificate" in refusal_to_serve()
+
+
+def test_a_researcher_s_mistakes_name_their_cures(farpoint, north, monkeypatch):
+    assert "ask its steward to start" in farpoint("status ada.toml", 1)
+    with running("site serve") as site:
+        line_with(site, "site ready")
+        with monkeypatch.context() as patched:
+            patched.setattr(caller, "VERSION", caller.VERSION + 1)
+            assert "install the same release" in farpoint("status ada.toml", 1)
+        with fp.connect("ada.toml") as session, pytest.raises(KeyError, match="choose from north"):
+            session.sites["nord"]
+
+        edit("ada.toml", "north =", "nord =")
+        assert "correct the name or the address" in farpoint("status ada.toml", 1)
+        edit("ada.toml", "nord =", "north =")
+
+        certify("ada", Identity("researcher", "ada"), lasts_s=-60)
+        assert "ask the consortium for a new certificate" in farpoint("status ada.toml", 1)
+
+        Path("ada/authority.pem").unlink()
+        farpoint("authority create other")
+        farpoint("authority issue other ada/request.pem --researcher ada --out ada")
+        assert "one consortium issued both" in farpoint("status ada.toml", 1)
+
+
+def test_metrics_stay_on_loopback_and_saves_within_their_quota(farpoint, north):
+    with reserved_port() as port:
+        settings = f"metrics_port = {port}\nresearcher_disk_bytes = 100_000\nname ="
+        edit("north/site.toml", "name =", settings)
+        with running("site serve") as process:
+            line_with(process, "site ready")
+            sockets = psutil.Process(process.pid).net_connections()
+            assert [each.laddr.ip for each in sockets if each.laddr.port == port] == ["127.0.0.1"]
+            with fp.connect("ada.toml") as session:
+                site = session.sites["north"]
+                site.save("small", {"x": torch.ones(10, device=site.device)})
+                with pytest.raises(fp.QuotaExceeded, match="researcher_disk_bytes"):
+                    site.save("large", {"x": torch.ones(25_000, device=site.device)})
+                direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+                with direct.open(f"http://127.0.0.1:{port}/metrics") as page:
+                    assert b"farpoint_sessions 1.0" in page.read()
 
 
 def test_a_stopped_site_is_reported(farpoint, north):
