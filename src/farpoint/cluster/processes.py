@@ -11,6 +11,8 @@ from pathlib import Path
 
 import psutil
 
+from farpoint.cluster import linux
+
 LOG_TAIL_LINES = 20
 POLL_S = 0.002
 # A process that is waiting for a disk heeds no signal until the disk answers.
@@ -81,7 +83,7 @@ class ProcessGroup:
         assert self._leader.stdout is not None
         self._output = self._leader.stdout
         self.pid = self._leader.pid
-        self._exit_fd = os.pidfd_open(self.pid)
+        self._exit_fd = linux.pidfd_open(self.pid)
         self._cpu_s = 0.0
         self._undertaker: ProcessGroup | None = None
 

@@ -8,6 +8,7 @@ from multiprocessing.connection import Connection
 
 import msgspec
 
+from farpoint.cluster import linux
 from farpoint.cluster.emulator import commands
 from farpoint.cluster.emulator.link import Link
 from farpoint.cluster.emulator.loop import READ, Loop
@@ -55,7 +56,7 @@ class Switchboard:
 
     def _site_up(self, site: str, pid: int) -> None:
         self._site_down(site)
-        door_fd = self._door_fds[site] = os.pidfd_open(pid)
+        door_fd = self._door_fds[site] = linux.pidfd_open(pid)
         self._loop.watch(door_fd, READ, lambda _: self._site_down(site))
         self._update(self._touching(frozenset([site])))
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from farpoint.cluster import linux
 from farpoint.cluster.emulator import commands
 from farpoint.cluster.emulator.pacing import CLOCK_BYTES_PER_SITE
 from farpoint.cluster.processes import Lifeline, ProcessGroup
@@ -55,7 +56,7 @@ class Network:
     def __init__(
         self, sites: Sequence[str], mbit_s: float | None, lifeline: Lifeline, log: Path
     ) -> None:
-        clocks_fd = os.memfd_create("farpoint-wires")
+        clocks_fd = linux.memfd_create("farpoint-wires")
         try:
             os.ftruncate(clocks_fd, CLOCK_BYTES_PER_SITE * len(sites))
             settings = commands.Settings(list(sites), mbit_s and mbit_s * 1e6 / 8, clocks_fd)
