@@ -71,3 +71,24 @@ What remains is mostly cache misses on 320 tensors: the first replay after a sle
 following ones took 0.47 ms. Pointers could count every access to `grad`, `requires_grad` and their location,
 and a replay could skip those probes while the count stands still. The autograd engine and unbound methods go
 round any such count, and each missed route would be a silently wrong step, so the probes stay.
+
+## What a library reads of the user's objects
+
+Only the user's code was searched for names, so an installed model that read `self.options.gain` from the user's
+`Namespace` kept the first value for ever. Taking every such object whole would guard loop counters too, and
+put those plans op by op. Instead the names in a package's `forward`, `__call__` and whatever the user's code
+calls are collected, through its helpers, from `co_names`. They count for data attributes only. BERT, ViT and GPT-2
+from `transformers`, with a warm-up schedule, still replay from the fourth call, bit for bit.
+
+## Constructors
+
+They were never searched, so a class instantiated in the body hid its globals. Two wider fixes failed the
+Trainer's test, which then took 19 recordings where it allows 10: searching all constructors whenever some code
+names `type`, and whenever some code calls `type(x)(...)`. Error messages and helpers that rebuild containers do
+both, and the Trainer's constructor names `param_groups`, which makes the rate a condition. Now a constructor
+counts if the code has the class in hand, or one of its methods calls `type(self)`.
+
+## Empty dictionaries
+
+Attributes set on a pointer needed 160 more probes, which made 532 version tags. An empty dictionary needs only
+`any`, and a pointer's only its length, which leaves 188 tags. The least time of a replay fell from 124 to 116 µs.

@@ -33,6 +33,7 @@ _DERIVING_IN_BACKWARD = frozenset({"pow", "lerp", "addcdiv"})
 _PASSING_TENSORS = _ARITHMETIC | {"to", "copy", "getitem", "setitem", "as_tensor", "tensor"}
 _FORM = frozenset({"shape", "size", "dim", "ndim", "numel", "len", "dtype", "device", "is_cuda"})
 _POSITIONAL = frozenset({"as_strided", "as_strided_copy", "as_strided_scatter", "storage_offset"})
+_INERT = PLAIN | {Pointer}
 _BACKWARD = frozenset({torch.Tensor.backward, torch.autograd.backward, torch.autograd.grad})
 
 
@@ -58,9 +59,11 @@ class Observer(TorchFunctionMode):
         self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
     ) -> Any:
         kwargs = kwargs or {}
-        leaves = _leaves([*args, *kwargs.values()])
-        if sum(map(self._is_followed, leaves)):
-            return self._follow(func, args, kwargs, leaves)
+        leaves = [*args, *kwargs.values()]
+        if not _INERT.issuperset(map(type, leaves)):
+            leaves = _leaves(leaves)
+            if sum(map(self._is_followed, leaves)):
+                return self._follow(func, args, kwargs, leaves)
         if _name_of(func) in _POSITIONAL:
             self._pin_offsets(leaves)
         if func in _BACKWARD and pytorch.redispatch and (self._numbers or self._writer.sources):
@@ -210,7 +213,7 @@ def _name_of(func: Any) -> str:
 def _leaves(values: list[Any]) -> list[Any]:
     found = []
     for value in values:
-        items = None if type(value) is Pointer or type(value) in PLAIN else items_of(value)
+        items = None if type(value) in _INERT else items_of(value)
         found += [value] if items is None else _leaves(items)
     return found
 

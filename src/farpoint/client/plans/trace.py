@@ -199,10 +199,13 @@ class Trace:
         self, place: Place, call: ins.Call, definition: Definition, storages: Sequence[Storage]
     ) -> None:
         operands = storages[: len(call.operands)]
+        offsets: list[Any] = list(call.offsets)
+        if MovingStorage in map(type, operands):
+            offsets = list(map(self.offset_of, operands, offsets))
         renumbered = ins.Call(
             call.definition,
-            [self.slot_of(storage) for storage in operands],
-            [self.offset_of(*pair) for pair in zip(operands, call.offsets, strict=True)],  # type: ignore[arg-type]
+            list(map(self.slot_of, operands)),
+            offsets,
             [],
             [self._add_slot(storage, None) for storage in storages[len(operands) :]],
         )

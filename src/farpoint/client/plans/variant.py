@@ -1,5 +1,6 @@
 """One way in which a function has been seen to run, ready to be replayed."""
 
+import operator
 from collections.abc import Iterator
 from typing import Any
 
@@ -18,6 +19,7 @@ from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 
 MISS = object()
+_failure_of = operator.attrgetter("stream.failure")
 Entry = tuple[Stream, ins.Replay, Note]
 
 
@@ -55,7 +57,7 @@ class Variant:
         self._uploaded = dict(trace.uploads.values())
 
     def is_lost(self) -> bool:
-        return any(place.stream.failure for place in self._places)
+        return any(map(_failure_of, self._places))
 
     def replay(self, call: Call, scope: Scope) -> Any:
         """The function's result, or `MISS` with nothing done if a condition fails."""
@@ -158,7 +160,7 @@ class Variant:
             for number, layout in self._uploaded.items()
         }
         for program, ids in zip(self._programs, held, strict=True):
-            passed = materials.ids(program.passed)
+            passed = materials.ids(program.passed) if program.passed else []
             uploads = [data[number] for number, _ in program.uploads]
             replay = ins.Replay(program.registered(), ids, passed, uploads, materials.inputs, 0)
             entries.append((program.place.stream, replay, program.note))
