@@ -3,7 +3,7 @@
 The method: read the guards, guess what they cannot see, and write that as a program which runs with and without
 the decorator and changes something after many replays. The cases are in `tests/plans/test_oddities.py` and
 `test_faults.py`. Random loops that reload, freeze, clear and retune between calls found no wrong value. Every
-fault but the two in other packages' objects was first guessed from the source.
+fault below but the lazy mapping was first guessed from the source.
 
 ## Silently wrong
 
@@ -16,7 +16,7 @@ fault but the two in other packages' objects was first guessed from the source.
 | A subclass of `float` replaced by another | Only its attributes were compared | Its value too |
 | Attributes of a pointer or of the plan; dictionary views; `ConfigParser` | Opaque | Guarded |
 | `sdpa_kernel` or saved-tensor hooks entered later | Not among the ambient switches | A variant; op by op |
-| `w ** a`, with another argument equal to `a - 1` in each recording | Backward's `a - 1` was taken to follow that argument. So for `lerp` and `addcdiv` | The number is a condition |
+| `w ** a`, with another argument equal to `a - 1` in each recording | Backward's `a - 1` was taken to follow that argument. So for `lerp` | The number is a condition |
 | A derived CPU tensor sorted through NumPy | No version counter rose | The tape is rerun and compared |
 | Ctrl-C just after a replay was queued | Adam's step count was rolled back though the step ran | Queueing exhausts an iterator, which tells |
 
