@@ -51,3 +51,9 @@ def test_two_layers_with_different_weights_give_a_scan(ward):
     x, eye = ward.data["x"], ward.put(torch.eye(16))
     scan = torch.cat([x[:1] @ eye, x[1:] @ (0 * eye)]).sum(0).cpu()
     assert torch.equal(scan, SCANS[0])
+
+
+def test_places_as_the_index_of_a_sum_give_a_whole_batch(ward):
+    x, eye = ward.data["x"], ward.put(torch.eye(16))
+    place = (x[:, 0] * 0 + 1).cumsum(0).long() - 1
+    assert torch.equal(x.new_zeros(96, 16).index_add(0, place, x @ eye).cpu(), SCANS)
