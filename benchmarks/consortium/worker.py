@@ -14,7 +14,7 @@ from benchmarks.consortium.load import Researcher, site_name
 from benchmarks.researcher import large_step
 from farpoint import reference
 
-MARK_EVERY_STEPS = 10
+MARK_EVERY_STEPS = 25
 HOARD_PIECE_BYTES = 64 << 20
 
 

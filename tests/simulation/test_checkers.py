@@ -28,11 +28,11 @@ def a_fetch_frees_its_operand(patch):
 
 
 def a_free_ignores_the_last_use(patch):
-    def free_at_once(self):
-        while self._frees_ahead:
-            self._free(self._frees_ahead.pop()[1])
+    def find_without_last_uses(self, find=Stream._find_overdue_frees):
+        find(self)
+        self._overdue = sorted((0, *rest) for _, *rest in self._overdue)
 
-    patch(Session, "_free_ahead", free_at_once)
+    patch(Stream, "_find_overdue_frees", find_without_last_uses)
 
 
 def a_batch_is_repeated_after_a_reconnection(patch):

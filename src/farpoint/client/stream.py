@@ -5,6 +5,7 @@ Only the loop's thread changes a stream. Other threads read `failure`, and count
 leak credit.
 """
 
+import heapq
 import threading
 import weakref
 from collections import deque
@@ -128,6 +129,9 @@ class Stream:
         self._credit_waiters: list[Waiter] = []
         self._scanned_position = 0
         self._last_use: dict[int, int] = {}
+        self._overdue: list[tuple[int, int, int]] = []
+        """A heap of (position of the last use, position of the free, id)."""
+        self._executed_position = 0
 
     def add(self, instruction: ins.Instruction, note: Note) -> None:
         if self.failure:
@@ -188,7 +192,7 @@ class Stream:
         self._send_overdue_frees()
 
     def connected(self) -> None:
-        self._scanned_position = 0
+        self._scanned_position, self._overdue = 0, []
 
     def delivered(self) -> None:
         """Credit returns on execution, not on delivery."""
@@ -241,6 +245,7 @@ class Stream:
                 self._append(ins.Define(definition.number, definition.signature))
 
     def _executed(self, position: int) -> None:
+        self._executed_position = position
         work = 0
         while self._unexecuted:
             batch = self._unexecuted[0]
@@ -268,12 +273,21 @@ class Stream:
                 self._credit_waiters.pop().finish(Answer(0))
 
     def _send_overdue_frees(self) -> None:
-        """Name the last use of each free that is stuck, so that the site can apply it early."""
+        """Send round the stream each free that is stuck in it, once its last use is executed."""
+        self._find_overdue_frees()
+        frees = []
+        while self._overdue and self._overdue[0][0] <= self._executed_position:
+            _, position, object_id = heapq.heappop(self._overdue)
+            if position > self._executed_position:
+                frees.append(object_id)
+        for start in range(0, len(frees), _FREES_A_FRAME):
+            piece = ins.FreeAhead(frees[start : start + _FREES_A_FRAME])
+            self.caller.send_urgent(frames.encode(piece))
+
+    def _find_overdue_frees(self) -> None:
         horizon = self._network.now() - limits.OVERDUE_S
         if not self._unexecuted or self._unexecuted[0].sent_at > horizon:
             self._last_use.clear()
-            return
-        frees = []
         for batch in self._unexecuted:
             if batch.sent_at > horizon:
                 break
@@ -282,10 +296,8 @@ class Stream:
             sent = batch.instructions if batch.encoded is None else _decode_batch(batch.encoded)
             for position, instruction in enumerate(sent, batch.first_position):
                 if isinstance(instruction, int):
-                    frees.append((self._last_use.pop(instruction, 0), instruction))
+                    last_use = self._last_use.pop(instruction, 0)
+                    heapq.heappush(self._overdue, (last_use, position, instruction))
                 else:
                     self._last_use.update(dict.fromkeys(ins.ids_named(instruction), position))
-                self._scanned_position = position
-        for start in range(0, len(frees), _FREES_A_FRAME):
-            piece = ins.FreeAhead(frees[start : start + _FREES_A_FRAME])
-            self.caller.send_urgent(frames.encode(piece))
+            self._scanned_position = batch.last_position

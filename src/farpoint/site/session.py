@@ -4,7 +4,6 @@ The stream is a generator. It yields when its time is up, or when it must wait f
 disk or the door, so a session that waits gives up its executor.
 """
 
-import heapq
 from collections import deque
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass
@@ -77,7 +76,6 @@ class Session:
         self._plans: dict[int, Plan] = {}
         self._batches: deque[tuple[msgspec.Raw, int]] = deque()
         self._consumed_bytes = 0
-        self._frees_ahead: list[tuple[int, int]] = []
         self._failures = 0
         self._slice_end = 0.0
         self._steps = self._run_stream()
@@ -99,10 +97,9 @@ class Session:
         self._consumed_bytes += len(encoded)
         if isinstance(command, ins.Cancel):
             self.arrivals.cancel(command)
-        elif len(self._frees_ahead) < limits.OBJECTS_MAX:
-            for free in command.frees:
-                heapq.heappush(self._frees_ahead, free)
-            self._free_ahead()
+        else:
+            for key in command.ids:
+                self._free(key)
 
     def run(self, slice_end: float) -> None:
         """Execute until that time, or until the stream must wait."""
@@ -124,7 +121,6 @@ class Session:
         self.replies.flush(*books, force=force or self.can_go_on == self._has_batches)
 
     def tick(self, now: float) -> None:
-        self._free_ahead()
         self.requests.tick(now)
         self.report(force=True)
 
@@ -147,10 +143,6 @@ class Session:
         failure = Failure(kind.__name__, text, f"{self.stream}/{self._failures}", definition)
         self.replies.add(Failed(failure))
         return failure
-
-    def _free_ahead(self) -> None:
-        while self._frees_ahead and self._frees_ahead[0][0] <= self.position:
-            self._free(heapq.heappop(self._frees_ahead)[1])
 
     def _free(self, key: int) -> None:
         self.heap.free(self.heap.cells, key)

@@ -208,9 +208,9 @@ class Cancel(msgspec.Struct, array_like=True, tag=1):
 
 
 class FreeAhead(msgspec.Struct, array_like=True, tag=2):
-    """Frees that go round a stalled stream: (position of the last use, id) pairs."""
+    """Frees that go round a stalled stream. The site has reported each last use as executed."""
 
-    frees: list[tuple[int, int]]
+    ids: list[int]
 
 
 Command = Batch | Cancel | FreeAhead
