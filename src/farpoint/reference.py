@@ -42,7 +42,8 @@ def synthetic_scans(site_number: int) -> dict[str, Tensor]:
 
 
 def shuffled_batches(seed: int) -> tuple[Tensor, ...]:
-    return torch.randperm(RECORDS, generator=torch.Generator().manual_seed(seed)).split(BATCH)
+    order = torch.randperm(RECORDS, generator=torch.Generator().manual_seed(seed))
+    return torch.split(order, BATCH)
 
 
 def mean_on_one_machine(tensors: list[Tensor]) -> list[Tensor]:

@@ -122,10 +122,12 @@ class LocalWard(TorchDispatchMode):
             if result.untyped_storage().nbytes() > layout_of(result).span_bytes:
                 result.untyped_storage().resize_(layout_of(result).span_bytes)
         rule = rule_for(kernel)
-        labels = list(rule.apply(before, offsets, sizes, scalars, tensors))
+        facts = (before, offsets, sizes, scalars, tensors)
         if measured:
-            self._release(rule.shape_label(before, offsets, sizes, scalars, tensors))
-            labels += labels[-1:] * (len(results) - 1)
+            self._release(rule.shape_label(*facts))
+            labels = [rule.measured_label(results, *facts)] * len(results)
+        else:
+            labels = rule.apply(*facts)
         for tensor, label in zip(
             [tensors[i] for i in kernel.written] + results, labels, strict=True
         ):

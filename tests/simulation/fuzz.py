@@ -6,6 +6,7 @@ show nothing of the bystander's.
 
 import collections
 import functools
+import math
 import random
 import typing
 
@@ -15,7 +16,7 @@ import torch
 import farpoint as fp
 from farpoint.wire import frames
 from farpoint.wire import instructions as ins
-from farpoint.wire.layout import ITEM_BYTES, Layout
+from farpoint.wire.layout import COUNT_MAX, ITEM_BYTES, Layout
 from farpoint.wire.limits import MIB
 from farpoint.wire.replies import Failure
 from tests.simulation import checkers
@@ -110,10 +111,16 @@ def _layout(layout, rng):
         [
             Layout(dtype, shape, stride),
             Layout(dtype, shape, (0,) * rank),
-            Layout.contiguous(dtype, shape),
+            _contiguous(dtype, shape),
             Layout(dtype, layout.shape, layout.stride, rng.random() < 0.5, rng.random() < 0.5),
         ]
     )
+
+
+def _contiguous(dtype, shape):
+    """Strides past the wire's limit cannot be built, so they stop at it."""
+    strides = (math.prod(max(size, 1) for size in shape[axis + 1 :]) for axis in range(len(shape)))
+    return Layout(dtype, shape, tuple(min(stride, COUNT_MAX) for stride in strides))
 
 
 def _is_well_typed(instruction):

@@ -146,3 +146,11 @@ def test_a_sites_executors_end_with_its_door(pair):
     with pytest.raises((fp.SiteUnreachable, fp.ObjectLost)):
         result.cpu()
     assert within(5, lambda: cluster.pids("site-00") == [])
+
+
+def test_the_client_does_not_rehearse_a_long_kernel_over_few_bytes(pair):
+    _, session, site, _ = pair
+    one = torch.ones(1, 1, 1, 1, device=site.device)
+    image, window = one.expand(1, 1, 3000, 3000), one.expand(1, 1, 1000, 1000)
+    assert one.view(1).expand(1 << 46).sum().shape == ()
+    assert torch.nn.functional.conv2d(image, window).shape == (1, 1, 2001, 2001)

@@ -46,7 +46,7 @@ def import_dataset(
         _Texts, typer.Option(metavar="FIELD=TYPE", help="Store as this type, such as float16.")
     ] = None,
     overwrite: Annotated[
-        bool, typer.Option("--overwrite", help="Replace the dataset. Its grants stay.")
+        bool, typer.Option("--overwrite", help="Replace it. Grants stay; saves made from it close.")
     ] = False,
     config: ConfigPath = SITE_FILE,
 ) -> None:

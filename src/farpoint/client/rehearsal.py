@@ -23,6 +23,8 @@ REAL_RUN_BYTES_MAX = 64 * MIB
 """For operands and results together."""
 _UNUSUAL_RUN_BYTES_MAX = 4096 * MIB
 _SMALL_ELEMENTS_MAX = 1 << 27
+_WORK_MAX = 1 << 33
+"""Arithmetic steps for each `REAL_RUN_BYTES_MAX` that a call may use: seconds at worst."""
 _LAYERS = allow_list.LAYERS | allow_list.LOSSES | allow_list.REARRANGING
 _PAIRING = allow_list.LINEAR_ALGEBRA | allow_list.INDEXING | {"convolution"}
 _SIZES = frozenset(
@@ -44,7 +46,8 @@ def rehearse(
     operand_bytes = sum(layout.span_bytes for layout in operands)
     shapes = [layout.shape for layout in operands]
     with pytorch.plain_dispatch(), _choosing_kernels_as_the_site(operation, is_threaded):
-        if operand_bytes <= REAL_RUN_BYTES_MAX and _looks_small(operation, given, shapes):
+        is_small = operand_bytes <= REAL_RUN_BYTES_MAX and _looks_small(operation, given, shapes)
+        if is_small and _work(operation, given, shapes) <= _WORK_MAX:
             try:
                 return _run_on_constants(operation, given, operands)
             except Exception as error:
@@ -58,7 +61,10 @@ def rehearse(
             return _run_on_constants(operation, given, operands)
         produced = [output for output in flatten(guess[1]) if output is not None]
         result_bytes = sum(output.numel() * output.element_size() for output in produced)
-        if operand_bytes + result_bytes <= _real_run_bytes_max(operation, operands):
+        bytes_max = _real_run_bytes_max(operation, operands)
+        work = _work(operation, given, shapes + [tuple(output.shape) for output in produced])
+        is_quick = work <= _WORK_MAX * bytes_max // REAL_RUN_BYTES_MAX
+        if operand_bytes + result_bytes <= bytes_max and is_quick:
             with contextlib.suppress(Exception):
                 return _run_on_constants(operation, given, operands)
         return guess
@@ -91,6 +97,19 @@ def _real_run_bytes_max(operation: Operation, operands: tuple[Layout, ...]) -> i
         for layout in operands
     )
     return _UNUSUAL_RUN_BYTES_MAX if is_unusual else REAL_RUN_BYTES_MAX
+
+
+def _work(operation: Operation, given: dict[str, Any], shapes: list[tuple[int, ...]]) -> int:
+    """A rough bound: few bytes can take long if they are expanded, windowed or paired."""
+    reach = 1
+    if "kernel_size" in given:
+        window = flatten(given["kernel_size"])
+        reach = math.prod(window) if len(window) > 1 else math.prod(window) ** 2
+    elif operation.packet.startswith("convolution"):
+        reach = math.prod(given["weight"].shape[1:])
+    elif operation.packet in allow_list.LINEAR_ALGEBRA or "attention" in operation.packet:
+        reach = max(itertools.chain([1], *(shape[-2:] for shape in shapes)))
+    return sum(map(math.prod, shapes)) * reach
 
 
 def _looks_small(

@@ -247,14 +247,15 @@ class Interpreter:
         heap.make_room(kernel.result_bytes)
         labels = list(map(_label, cells))
         facts: Any = (labels, offsets, [cell.size_bytes for cell in cells], scalars, operands)
-        new_labels = iter(defined.rule.apply(*facts))
+        new_labels = iter(() if release_shapes else defined.rule.apply(*facts))
         if release_shapes:
             release_shapes(defined.rule.shape_label(*facts))
         results: Any = self.unlocked(kernel.run, operands, scalars)
         for index in kernel.written:
             cells[index].label = next(new_labels)
         if layouts is None:
-            self._put_measured(frame, call.results, results, next(new_labels))
+            label = defined.rule.measured_label(results, *facts)
+            self._put_measured(frame, call.results, results, label)
         else:
             for key, tensor, layout in zip(call.results, results, layouts, strict=True):
                 heap.put(frame, key, tensor, layout, next(new_labels))

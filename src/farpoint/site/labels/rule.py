@@ -15,7 +15,6 @@ from farpoint.site.labels.step import Step, Storage
 from farpoint.site.labels.trace import Program, Trace, Value
 from farpoint.site.labels.view import View
 from farpoint.wire.instructions import Input
-from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import layout_of
 
 RULES_CACHED_MAX = 16_384
@@ -76,8 +75,6 @@ class Rule:
             result = program(labels, scalars, tensors)
             if result is not None:
                 return result
-        if self._kernel.results is None:
-            return self._apply_measured(labels, offsets, sizes, scalars, tensors)
         if self._learns_of_slices(labels, offsets, sizes):
             return self.apply(labels, offsets, sizes, scalars, tensors)
         step = self._step(labels, offsets, sizes, scalars, tensors)
@@ -103,6 +100,30 @@ class Rule:
             return _whole(flow(call, [(view, ()) for view in views], (), ()))
         return _whole(arithmetic.count_of(call, views))
 
+    def measured_label(
+        self,
+        results: Sequence[Tensor | None],
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Label:
+        """In place of `apply`, for all the results of a kernel whose shapes depend on values.
+
+        Call it afterwards: where the records lie depends on strides that only the kernel knows."""
+        step = self._step(labels, offsets, sizes, scalars, tensors)
+        if self.reads_values and any(label.form.tiling for label in labels):
+            [value] = step.run([None if item is None else layout_of(item) for item in results])
+            return value.label()
+        if self._family == "bincount" and len(labels) == 1:
+            return self.shape_label(labels, offsets, sizes, scalars, tensors)
+        call = step.call()
+        call.shapes = [()]
+        [view] = arithmetic.without_rule(call)
+        assert view is not None
+        return _whole(view)
+
     def _step(
         self,
         labels: Sequence[Label],
@@ -123,33 +144,6 @@ class Rule:
             [trace.scalar(index, value) for index, value in enumerate(scalars)],
             [trace.tensor(*item) for item in enumerate(tensors)] if self.reads_values else (),
         )
-
-    def _apply_measured(
-        self,
-        labels: Sequence[Label],
-        offsets: Sequence[int],
-        sizes: Sequence[int],
-        scalars: Scalars,
-        tensors: Sequence[Tensor],
-    ) -> Sequence[Label]:
-        step = self._step(labels, offsets, sizes, scalars, tensors)
-        layouts: list[Layout | None] = [Layout("uint8", (), ())]
-        if self.reads_values and any(label.form.tiling for label in labels):
-            # Where the records lie in the result depends on strides that only the kernel knows.
-            try:
-                results = self._kernel.run(tensors, scalars)
-                layouts = [None if result is None else layout_of(result) for result in results]
-            except (RuntimeError, IndexError, ValueError):
-                pass  # The real call fails in the same way.
-        elif self._family == "bincount" and len(labels) == 1:
-            return [self.shape_label(labels, offsets, sizes, scalars, tensors)]
-        else:
-            call = step.call()
-            call.shapes = [()]
-            [view] = arithmetic.without_rule(call)
-            assert view is not None
-            return [_whole(view)] * (len(self._kernel.written) + 1)
-        return [value.label() for value in step.run(layouts)]
 
     def _learns_of_slices(
         self, labels: Sequence[Label], offsets: Sequence[int], sizes: Sequence[int]
