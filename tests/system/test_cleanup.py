@@ -149,7 +149,7 @@ def test_a_sites_executors_end_with_its_door(pair):
 
 
 def test_the_client_does_not_rehearse_a_long_kernel_over_few_bytes(pair):
-    _, session, site, _ = pair
+    site = pair[2]
     one = torch.ones(1, 1, 1, 1, device=site.device)
     image, window = one.expand(1, 1, 3000, 3000), one.expand(1, 1, 1000, 1000)
     assert one.view(1).expand(1 << 46).sum().shape == ()
