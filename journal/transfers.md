@@ -84,9 +84,9 @@ What remains is probably the issuing thread holding the interpreter; that was no
 ## What bounds the result
 
 - **Rate.** At the quietest time, 800 steps at 20 ms ran at 80.1 and 80.2 steps/s; at other times, 400 steps ran at 72
-  to 79. At 40 and 80 ms, measured only at a busier time, the rates were 41.1 and 22.4, which miss by 9% and 5%. The
+  to 79. At 40 and 80 ms, measured only at a busier time, the rates were 41 to 42 and 22.4, which miss by 8% and 5%. The
   same work costs more CPU the longer the sites sleep between steps: 16, 17 and 21 ms in consecutive runs.
-- **CPU.** The best figure is 1.8 times plain and the usual one 2.2 to 3.4, against a target of 1.5. At 20 ms a site
+- **CPU.** The best figure is 1.8 times plain and the usual one 2.2 to 3.8, against a target of 1.5. At 20 ms a site
   takes about 3 ms a step, of which kernels are 0.3 ms. The rest is six parcels through two Python processes, with
   about nine reads that may each need a waking. Only executors that hold their own connections, or a door whose data
   path is native, would remove much of it. The first would move TLS and the peers' leases into processes that compute.
