@@ -536,3 +536,12 @@ def test_the_guards_raise_no_error_of_the_objects_that_they_read(device):
         return [[step() for _ in range(5)] for step in map(plan, steps)], table["b"]
 
     assert compare(program, is_replayed=False).replays == 3
+
+
+def test_a_plan_that_cannot_see_torch_functions_runs_op_by_op(device):
+    x, local = torch.ones(2, device=device), torch.ones(1)
+    step = fp.plan(lambda: x * local[0].item())
+    with torch._C.DisableTorchFunction():
+        for value in (1, 1, 1, 1, 2, 3):
+            local.fill_(value)
+            assert step().tolist() == [value, value]

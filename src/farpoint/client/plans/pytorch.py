@@ -80,9 +80,13 @@ def ambient() -> Hashable:
 
 
 def is_intercepted() -> bool:
-    """Whether a mode, a transform, a hook or a cache around the call must see each operation."""
+    """Whether a mode, a transform, a hook or a cache around the call must see each operation.
+
+    With torch functions switched off, it is a recording that would not see them.
+    """
     return bool(
         (_function_mode_count() and any(type(m) is not DeviceContext for m in _function_modes()))
+        or torch._C._is_torch_function_all_disabled()
         or torch._C._len_torch_dispatch_stack()
         or torch._C._are_functorch_transforms_active()
         or _saved_tensor_hooks(True)
