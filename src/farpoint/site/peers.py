@@ -1,6 +1,6 @@
-"""Carries parcels to other sites, over one leased stream for each."""
+"""Carries parcels to other sites, over leased streams that a few sessions share."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -12,6 +12,11 @@ from farpoint.wire.network import Network
 from farpoint.wire.replies import Failure
 
 _IDLE_S = 120.0
+_EXTRA_IDLE_S = 10.0
+"""For the links to a site other than the first."""
+_SESSIONS_A_LINK = 4
+"""A full network gives each connection an equal share, so connections must follow sessions."""
+_LINKS_A_SITE_MAX = 64
 
 
 @dataclass(slots=True)
@@ -33,6 +38,8 @@ class _Link:
     def __init__(self, network: Network, site: str, peers: "Peers") -> None:
         self.site = site
         self.undelivered: deque[Delivery] = deque()
+        self.sources: Counter[str] = Counter()
+        """How many of the undelivered parcels each session has."""
         self.used_at = network.now()
         self.caller = Caller(network, site, self)
         self._peers = peers
@@ -45,7 +52,11 @@ class _Link:
 
     def delivered(self) -> None:
         assert self.caller.incarnation
-        self._peers.settle(self.undelivered.popleft(), self.caller.incarnation)
+        delivery = self.undelivered.popleft()
+        self.sources[delivery.source] -= 1
+        if not self.sources[delivery.source]:
+            del self.sources[delivery.source]
+        self._peers.settle(delivery, self.caller.incarnation)
 
     def ended(self, failure: Failure) -> None:
         self._peers.lose(self, failure)
@@ -57,11 +68,11 @@ class Peers:
         self.settle = settle
         self._network = network
         self._site_name = site_name
-        self._links: dict[str, _Link] = {}
+        self._links: dict[str, list[_Link]] = {}
 
     @property
     def undelivered(self) -> int:
-        return sum(len(link.undelivered) for link in self._links.values())
+        return sum(len(link.undelivered) for links in self._links.values() for link in links)
 
     def send(self, transfer: Transfer) -> None:
         first, *others = transfer.destinations
@@ -74,14 +85,17 @@ class Peers:
                 self._deliver(Delivery(source, other, frames.encode(parcel), counted_bytes))
 
     def tick(self) -> None:
-        for link in list(self._links.values()):
-            if not link.undelivered and self._network.now() - link.used_at > _IDLE_S:
+        for link in [link for links in self._links.values() for link in links]:
+            idle_s = _IDLE_S if link is self._links[link.site][0] else _EXTRA_IDLE_S
+            if not link.undelivered and self._network.now() - link.used_at > idle_s:
                 link.caller.end(Failure.of(errors.SiteUnreachable, "the link is idle"))
             else:
                 link.caller.tick()
 
     def lose(self, link: _Link, failure: Failure) -> None:
-        del self._links[link.site]
+        self._links[link.site].remove(link)
+        if not self._links[link.site]:
+            del self._links[link.site]
         # A peer that has restarted is up, and may hold new sessions. A repeated parcel is dropped.
         is_retried = failure.kind == errors.ObjectLost.__name__ and link.caller.incarnation
         message = f"{self._site_name} cannot send a tensor to {link.site}: {failure.message}"
@@ -93,11 +107,23 @@ class Peers:
                 self.settle(delivery, Failure.of(errors.SiteUnreachable, message, origin))
 
     def _deliver(self, delivery: Delivery) -> None:
-        site = delivery.destination.site
-        link = self._links.get(site)
-        if link is None:
-            link = self._links[site] = _Link(self._network, site, self)
-            link.caller.tick()
+        link = self._link_for(delivery.source, delivery.destination.site)
         link.used_at = self._network.now()
         link.undelivered.append(delivery)
+        link.sources[delivery.source] += 1
         link.caller.send(delivery.parcel)
+
+    def _link_for(self, source: str, site: str) -> _Link:
+        """A session changes links only with nothing on its way, so its parcels stay in order."""
+        links = self._links.setdefault(site, [])
+        for link in links:
+            if source in link.sources:
+                return link
+        for link in links:
+            if len(link.sources) < _SESSIONS_A_LINK:
+                return link
+        if len(links) >= _LINKS_A_SITE_MAX:
+            return min(links, key=lambda link: len(link.sources))
+        links.append(link := _Link(self._network, site, self))
+        link.caller.tick()
+        return link

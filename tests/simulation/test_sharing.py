@@ -1,0 +1,47 @@
+"""How a site shares its links and executors among many sessions."""
+
+import torch
+
+from farpoint.wire.limits import MIB
+from tests.simulation.scenes import ones
+
+
+def links_to_b(world):
+    return [len(link.sources) for link in world.sites["a"].door.peers._links.get("b", [])]
+
+
+def test_links_follow_the_sessions_that_are_sending(world):
+    clients = [world.connect(f"r{number}") for number in range(10)]
+    sources = [ones(client) * number for number, client in enumerate(clients)]
+    world.cut("a", "b", 5)
+    copies = [
+        [source.to(client.device("b")) for _ in range(3)]
+        for source, client in zip(sources, clients, strict=True)
+    ]
+    world.run(2)
+    assert links_to_b(world) == [4, 4, 2]
+    assert [sum(each).tolist() for each in copies] == [[3 * n] * 4 for n in range(10)]
+    world.run(15)
+    assert links_to_b(world) == [0]
+
+
+def test_values_of_many_parcels_arrive_whole_as_sessions_change_links(world):
+    clients = [world.connect(f"r{number}") for number in range(6)]
+    value = torch.arange(MIB, dtype=torch.float32)
+    sources = [value.to(client.device("a")) for client in clients]
+    for first in range(3):
+        copies = [(sources[n] + n).to(clients[n].device("b")) for n in range(first, 6)]
+        world.cut("a", "b", 4)
+        assert all(torch.equal(copy.cpu(), value + n) for n, copy in enumerate(copies, first))
+
+
+def test_an_idle_site_goes_back_to_one_fresh_executor(world, ada):
+    pool = world.sites["a"].door.pool
+    ones(ada)
+    ada.session.close()
+    (used,) = pool.workers
+    world.run(15)
+    (fresh,) = pool.workers
+    world.run(60)
+    assert (fresh is not used, pool.workers) == (True, [fresh])
+    assert ones(world.connect("bob")).tolist() == [1] * 4
