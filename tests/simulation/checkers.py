@@ -150,7 +150,7 @@ def _kept(site):
         "sessions at the door": len(site.door.sessions),
         "sessions in executors": len(site.sessions),
         "places in the pool": sum(len(worker.streams) for worker in site.door.pool.workers),
-        "bytes in the ledger": sum(site.ledger),
+        "bytes in the ledger": sum(site.ledger) + site.orphaned_bytes,
         "parked bytes": site.door.parking.size_bytes,
         "undelivered parcels": site.door.peers.undelivered,
         "share files": len(site.share_files),

@@ -103,6 +103,8 @@ class ExecutorProcess(Process):
             site.world.excuses.lose(self.worker.streams, self.clock.time)
             door.worker_exited(self.worker)
 
+        if not self.executor.sessions:
+            site.orphaned_bytes += site.ledger[self.worker.slot]
         self.kill()
         site.executors.remove(self)
         self._door.after(_PIPE_S, notice, True)
@@ -181,6 +183,8 @@ class Site:
         self.disk_s = lambda: 0.002
         self.on_power_loss = self.lose_power
         """Called when the disk's `syncs_left` runs out."""
+        self.orphaned_bytes = 0
+        """What executors with no session had in the ledger when they exited."""
         self.disk = self._share_folder = None
         self.start()
 

@@ -8,7 +8,8 @@ from farpoint.config import SiteConfig
 from farpoint.site.orders import Order, Stop
 
 _SPARE_S = 10.0
-"""How long an executor with no session is kept, unless it is the last."""
+"""How long an executor with no session is kept. A fresh one replaces the last, since a used one
+has copied pages that it shared with the fork server."""
 
 
 class Pipe(Protocol):
@@ -26,6 +27,7 @@ class Worker:
     pipe: Pipe = field(init=False)
     streams: set[str] = field(default_factory=set)
     used_at: float = 0.0
+    has_served: bool = False
     is_stopping: bool = False
 
 
@@ -44,17 +46,19 @@ class Pool:
         ):
             worker = self._start(now)
         worker.streams.add(stream)
+        worker.has_served = True
         return worker
 
     def tick(self, now: float) -> None:
-        serving = self._serving()
-        if not serving:
-            self._start(now)
-        for worker in serving:
+        for worker in self._serving():
             if worker.streams:
                 worker.used_at = now
-            elif now - worker.used_at > _SPARE_S and len(self._serving()) > 1:
+            elif now - worker.used_at > _SPARE_S and (
+                worker.has_served or len(self._serving()) > 1
+            ):
                 self.stop(worker)
+        if not self._serving():
+            self._start(now)
 
     def stop(self, worker: Worker) -> None:
         worker.is_stopping = True
