@@ -62,6 +62,15 @@ Mapping a 400 GB file that way failed with `ENOMEM` on this 125 GB machine, and 
 worked. So mappings are read-only, and the interpreter must refuse writes. One mapping holds all of a
 dataset's fields, because four checkpoints of 16,384 fields would pass Linux's default of 65,530.
 
+## A quota for saves
+
+Without one, a researcher's loop of saves could fill the disks under a whole site. A counter would be a
+second truth to keep whole across crashes, so a save instead adds up its owner's heads: before it writes,
+to refuse quickly, and again as it commits, under a lock for that owner, so that racing saves cannot share
+the same room. Each sum took 0.08 ms with 2 datasets at the site, 3 ms with 100 and 51 ms with 1,000 (two
+folders, medians of 9, on a busy machine). No counter was built to compare. Saves still being written do
+not count, so several at once can pass the quota until all but those that fit are refused.
+
 ## What it does not do
 
 - If every disk is rolled back together, nothing is left that knows better.
