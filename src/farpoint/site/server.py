@@ -11,7 +11,7 @@ import shutil
 import signal
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from typing import cast
 
 import msgspec
@@ -110,7 +110,7 @@ class _Server:
             self._loop.add_signal_handler(number, stop.set)
         listener = await self._bind()
         self._tick()
-        self._sweep()
+        self._run_in_background(self._sweep())
         if refusal := await self._started:
             raise SetupError(refusal)
         await listener.start_serving()
@@ -153,10 +153,13 @@ class _Server:
     def _spawn(self, worker: Worker) -> _ExecutorPipe:
         pipe = _ExecutorPipe(self._report, lambda: self._exited(worker))
         start = pipe.start(self._config, worker.slot, is_first=not self._started.done())
-        task = self._loop.create_task(start)
+        self._run_in_background(start)
+        return pipe
+
+    def _run_in_background(self, work: Coroutine[None, None, None]) -> None:
+        task = self._loop.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
-        return pipe
 
     def _report(self, report: orders.Report) -> None:
         if isinstance(report, orders.Ready) and not self._started.done():
@@ -176,9 +179,14 @@ class _Server:
         self._door.tick()
         self._allocator.trim_now_and_then(time.monotonic())
 
-    def _sweep(self) -> None:
-        swept = self._loop.run_in_executor(None, self._shares.sweep, time.monotonic())
-        swept.add_done_callback(lambda _: self._loop.call_later(_SWEEP_S, self._sweep))
+    async def _sweep(self) -> None:
+        """A task and not a timer, so that it is cancelled before the loop's threads are."""
+        while True:
+            try:
+                await asyncio.to_thread(self._shares.sweep, time.monotonic())
+            except OSError:
+                _log.exception("expired shares could not be removed")
+            await asyncio.sleep(_SWEEP_S)
 
     def _answer_admin(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         report = admin.report(self._config.name, self._door, time.monotonic())
