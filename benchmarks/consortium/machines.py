@@ -69,8 +69,10 @@ def work(root: Path, part: int, parts: int, start_at: float, seconds: float, out
     crowd.check_sample(crowd.records_in(out), 1, part)
 
 
-def summarize(folder: Path, start_at: float, seconds: float) -> None:
-    records = crowd.records_in(folder)
+def summarize(root: Path, folder: Path, start_at: float, seconds: float) -> None:
+    records, expected = crowd.records_in(folder), len(_load(root).researchers)
+    if len(records) != expected:
+        raise SystemExit(f"{len(records)} records for {expected} researchers: gather every part's")
     report.print_start(records)
     report.print_errors(records)
     report.print_rates(records, start_at + SETTLE_S, start_at + SETTLE_S + seconds)
