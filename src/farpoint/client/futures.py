@@ -1,11 +1,14 @@
 """Values and completions that arrive later."""
 
+import queue
+import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import TypeVar
 
 import torch
 
+from farpoint import errors
 from farpoint.client import issue
 from farpoint.client.courier import Courier
 from farpoint.client.storage import Storage
@@ -17,6 +20,9 @@ from farpoint.wire.replies import Answer, Failure
 
 T = TypeVar("T")
 
+_completing = threading.local()
+"""`courier` is that of the future whose callbacks this thread is running."""
+
 
 class SiteFuture(Future[T]):
     """Its work is in a stream already, so it cannot be cancelled."""
@@ -26,13 +32,13 @@ class SiteFuture(Future[T]):
         self.set_running_or_notify_cancel()
         self._courier = courier
         self._failure: Failure | None = None
+        self._outcome: queue.SimpleQueue[tuple[Failure | None, Callable[[], T]]]
+        self._outcome = queue.SimpleQueue()
 
     def settle(self, failure: Failure | None, value: Callable[[], T]) -> None:
         """Called on the loop. The user's callbacks run elsewhere, so they cannot stop renewals."""
-        if failure:
-            self._courier.loop.notify(lambda: self.fail(failure))
-        else:
-            self._courier.loop.notify(lambda: self.set_result(value()))
+        self._outcome.put((failure, value))
+        self._courier.loop.notify(self._complete)
 
     def fail(self, failure: Failure) -> None:
         self._failure = failure
@@ -41,6 +47,10 @@ class SiteFuture(Future[T]):
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if not self.done():
             self._courier.loop.post(self._courier.flush)
+            if getattr(_completing, "courier", None) is self._courier:
+                # A callback would otherwise wait for the very thread that runs it.
+                self._complete(timeout)
+                timeout = 0
         super().exception(timeout)
         # A new exception each time: a stored one would keep its traceback's pointers alive.
         return self._courier.error(self._failure) if self._failure else None
@@ -49,6 +59,30 @@ class SiteFuture(Future[T]):
         if self.exception(timeout) and self._failure:
             raise self._courier.error(self._failure)
         return super().result()
+
+    def _complete(self, timeout_s: float | None = 0) -> None:
+        """Does nothing if the outcome was taken already, or does not come in that time."""
+        try:
+            failure, value = self._outcome.get(timeout=timeout_s)
+        except queue.Empty:
+            return
+        outer, _completing.courier = getattr(_completing, "courier", None), self._courier
+        try:
+            if failure:
+                self.fail(failure)
+            else:
+                self._succeed(value)
+        finally:
+            _completing.courier = outer
+
+    def _succeed(self, value: Callable[[], T]) -> None:
+        try:
+            result = value()
+        except Exception as error:
+            message = f"this process could not hold the value ({error!r}): fetch it in slices"
+            self.fail(Failure.of(errors.OperationFailed, message))
+        else:
+            self.set_result(result)
 
 
 def _request_value(

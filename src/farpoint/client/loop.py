@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import queue
 import threading
@@ -18,6 +19,8 @@ from farpoint.sockets import TlsNetwork
 from farpoint.trust import tls
 
 _POLL_S = 0.25
+
+_log = logging.getLogger(__name__)
 
 
 class ThreadLoop(TlsNetwork):
@@ -78,6 +81,10 @@ class ThreadLoop(TlsNetwork):
 
     def _run_notices(self) -> None:
         while action := self._notices.get():
-            action()
+            try:
+                action()
+            except BaseException:
+                # A future lets `SystemExit` through, and without this thread no other completes.
+                _log.exception("a future's callback failed")
             # The future, and any pointer that its callbacks hold, must not wait for the next one.
             del action

@@ -1,0 +1,50 @@
+"""One thread completes all of a session's futures, so no callback or failure may stop it."""
+
+import queue
+import sys
+
+import pytest
+import torch
+
+import farpoint as fp
+from farpoint.wire import tensors
+
+PATIENCE_S = 20
+
+
+@pytest.fixture(scope="module")
+def distant_cluster():
+    """Far enough away that a callback is added before its future is done."""
+    with fp.LocalCluster(sites=1, rtt_ms=300) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def ones(distant_cluster):
+    with distant_cluster.connect() as session:
+        yield torch.ones(2, device=session.sites["site-00"].device)
+
+
+def test_a_callback_may_wait_for_another_future(ones):
+    seen = queue.SimpleQueue()
+    fp.fetch(ones).add_done_callback(lambda _: seen.put(fp.fetch(ones * 3).result()))
+    assert seen.get(timeout=PATIENCE_S).tolist() == [3, 3]
+    assert fp.fetch(ones * 2).result(PATIENCE_S).tolist() == [2, 2]
+
+
+def test_a_callback_that_exits_does_not_stop_later_futures(ones):
+    first = fp.fetch(ones)
+    first.add_done_callback(lambda _: sys.exit("the loss is NaN"))
+    first.result(PATIENCE_S)
+    assert fp.fetch(ones * 2).result(PATIENCE_S).tolist() == [2, 2]
+
+
+def test_a_value_with_no_room_at_the_client_fails_its_own_future_only(ones, monkeypatch):
+    def no_room(*_):
+        raise MemoryError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(tensors, "from_bytes", no_room)
+        with pytest.raises(fp.OperationFailed, match="MemoryError"):
+            fp.fetch(ones).result(PATIENCE_S)
+    assert fp.fetch(ones * 2).result(PATIENCE_S).tolist() == [2, 2]
