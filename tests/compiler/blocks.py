@@ -8,13 +8,12 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from farpoint.site.block import Block, Step
 from farpoint.site.compiler import StepFailed
-from farpoint.site.kernel_results import flatten
 from farpoint.site.kernels import prepare
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Constant, Operand, Scalar, Signature
-from farpoint.wire.tensors import dtype_name, layout_of, view
+from farpoint.wire.tensors import dtype_name, flatten, layout_of, view
 
 
 @dataclass

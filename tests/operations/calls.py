@@ -7,12 +7,11 @@ from dataclasses import dataclass, replace
 import msgspec
 import torch
 
-from farpoint.site.kernel_results import flatten
 from farpoint.site.kernels import prepare
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Complex, Constant, Operand, Scalar, Signature
-from farpoint.wire.tensors import allocate, layout_of
+from farpoint.wire.tensors import allocate, flatten, layout_of
 
 
 def tensors_in(arguments):

@@ -53,7 +53,7 @@ def _cast(value: Any, dtype: torch.dtype) -> Any:
     if not _is_eligible(value) or value.dtype is dtype:
         return value
     is_weight = value.dtype is torch.float32 and value.requires_grad and value.is_leaf
-    if not is_weight or value._base is not None or not torch.is_autocast_cache_enabled():
+    if not is_weight or pytorch.is_view(value) or not torch.is_autocast_cache_enabled():
         return value.to(dtype)
     if id(value) not in _casts.by_id:
         _casts.by_id[id(value)] = (value, value.to(dtype))

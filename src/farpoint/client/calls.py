@@ -9,7 +9,7 @@ import torch
 from farpoint import errors
 from farpoint.client import issue
 from farpoint.client.devices import DEVICE_TYPE, place_of
-from farpoint.client.inference import Recipe, infer_call, measured
+from farpoint.client.inference import RECIPES_MAX, Recipe, infer_call, measured
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
 from farpoint.client.pytorch import STRIDED, make_wrapper
 from farpoint.client.storage import OUTGROWN, Place, Storage
@@ -20,8 +20,6 @@ from farpoint.wire.layout import Layout
 
 aten = torch.ops.aten
 
-_RECIPES_MAX = 16_384
-"""For each operation."""
 
 _default_dtype = torch.get_default_dtype
 
@@ -69,7 +67,7 @@ def handler_for(overload: Any) -> Handler:
         key.append(place.courier.threads)
         recipe = recipes.get(tuple(key))
         if recipe is None:
-            if len(recipes) >= _RECIPES_MAX:
+            if len(recipes) >= RECIPES_MAX:
                 recipes.clear()
             given = traits.named(args, kwargs)
             recipe = recipes[tuple(key)] = _infer(traits, given, operands, place)
@@ -202,7 +200,7 @@ def _measure(
     traits: Traits, place: Place, call: ins.Call, recipe: Recipe, storages: list[Storage]
 ) -> Any:
     """Run a call whose results' shapes only the site can tell."""
-    results = [Storage(place, 0) for _ in traits.overload._schema.returns]
+    results = [Storage(place, 0) for _ in range(traits.return_count)]
     call.results.extend(result.id for result in results)
     waiter = issue.request(
         place, lambda number: ins.Measure(number, call), storages + results, recipe.note

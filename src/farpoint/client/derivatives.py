@@ -6,7 +6,6 @@ from typing import Any
 import torch
 
 from farpoint.client import facades, pytorch
-from farpoint.client.rehearsal import flatten
 from farpoint.wire import tensors
 
 aten = torch.ops.aten
@@ -33,7 +32,7 @@ class _OwnFormula(torch.autograd.Function):
         ctx.call = call
         ctx.args = [None if isinstance(value, torch.Tensor) else value for value in args]
         ctx.positions = [at for at, value in enumerate(args) if isinstance(value, torch.Tensor)]
-        first, *rest = flatten(results)
+        first, *rest = tensors.flatten(results)
         # Saving a result that the formula never reads would forbid writing to it.
         kept = None if call.func in _NOT_READING_THE_RESULT else first
         ctx.save_for_backward(*[args[at] for at in ctx.positions], kept, *rest)
@@ -53,7 +52,7 @@ class _OwnFormula(torch.autograd.Function):
                 zeros = torch.zeros(layout.span_bytes, dtype=torch.uint8, device="cpu")
                 args[at] = facades.stand_for(tensors.view(zeros, layout).detach(), pointer)
                 args[at].requires_grad_(pointer.requires_grad)
-            results = flatten(ctx.call(*args))
+            results = tensors.flatten(ctx.call(*args))
         for result, pointer in zip(results, saved[len(ctx.positions) :], strict=True):
             if pointer is not None:
                 facades.stand_for(result, pointer)

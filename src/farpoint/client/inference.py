@@ -10,13 +10,15 @@ import torch
 
 from farpoint import errors
 from farpoint.client import pytorch
-from farpoint.client.rehearsal import flatten, rehearse
+from farpoint.client.rehearsal import rehearse
 from farpoint.client.stream import Definition, Note
 from farpoint.client.traits import Traits
 from farpoint.wire import frames, operations, tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.signature import Argument, Complex, Constant, Operand, Scalar, Signature
 
+RECIPES_MAX = 16_384
+"""Cached for each operation."""
 _COMPARISONS = frozenset({"eq", "ne", "lt", "le", "gt", "ge"})
 _numbers = itertools.count(1)
 
@@ -70,7 +72,7 @@ def infer_view(
         stand_in = tensors.view(torch.empty(elements, dtype=dtype, device="meta"), layout, offset)
         outputs = pytorch.call_native_meta(traits.overload, stand_in, arguments)
     views = []
-    for view in flatten(outputs):
+    for view in tensors.flatten(outputs):
         viewed = tensors.layout_of(view)
         start = int(view.storage_offset()) * viewed.item_bytes
         if viewed.span_bytes and start + viewed.span_bytes > size_bytes:
@@ -99,7 +101,7 @@ def infer_call(
     resized = tuple((index, layout) for index, layout in after if layout != operands[index])
     written_by_id = {id(stand_ins[index]): index for index in written}
     returned: list[Returned | None] = []
-    for output in flatten(outputs):
+    for output in tensors.flatten(outputs):
         if output is None:
             returned.append(None)
         else:
@@ -115,7 +117,7 @@ def infer_call(
 def measured(traits: Traits, given: dict[str, Any], operands: tuple[Layout, ...]) -> Recipe:
     """The recipe for a call whose outcome the client waits for."""
     note = _note(Signature(traits.name, _wire_arguments(traits, given), operands, None))
-    return Recipe(note, None, _only if len(traits.overload._schema.returns) == 1 else tuple)
+    return Recipe(note, None, _only if traits.return_count == 1 else tuple)
 
 
 def _state_the_default_dtype(

@@ -147,7 +147,7 @@ def point_at(storage: Storage, layout: Layout, offset: int = 0) -> Pointer:
 
 def relocate(pointer: Pointer, storage: Storage, layout: Layout, offset: int) -> None:
     """Make an existing pointer a different view, as `t_` or `resize_` does."""
-    if pointer._base is not None and (storage, layout, offset) != pointer._location:
+    if pytorch.is_view(pointer) and (storage, layout, offset) != pointer._location:
         # Autograd rebuilds a subclass's view by repeating the call that first made it.
         if pointer.requires_grad and torch.is_grad_enabled():
             raise errors.OperationFailed(

@@ -42,7 +42,7 @@ def _keys(*names: str) -> Any:
     return functools.reduce(lambda one, other: one | other, sets)
 
 
-_CATCHER, _COMPOSITE = map(_C._dispatch_key_parse, (_CATCHER_KEY, _COMPOSITE_KEY))
+_COMPOSITE = _C._dispatch_key_parse(_COMPOSITE_KEY)
 _CATCHING = _keys(_CATCHER_KEY)
 _AUTOCASTS = _keys("AutocastCPU", AUTOCAST_KEY)
 _ALWAYS_INCLUDED = _keys("BackendSelect", "ADInplaceOrView")
@@ -91,6 +91,11 @@ def looks_channels_last(tensor: torch.Tensor) -> bool:
     return outline.to(outline.dtype, memory_format=torch.contiguous_format) is not outline
 
 
+def is_view(tensor: torch.Tensor) -> bool:
+    """As autograd tracks it."""
+    return tensor._base is not None
+
+
 def stop_replaying_view(view: torch.Tensor) -> None:
     """Make autograd refuse a later write to this view, or to its base, that it must follow."""
     _C._autograd._set_creation_meta(view, _C._autograd.CreationMeta.NO_GRAD_MODE)
@@ -118,6 +123,10 @@ def tensor_tables(module: torch.nn.Module) -> tuple[dict[str, Any], dict[str, An
 def overload_named(name: str) -> Any:
     packet, _, overload = name.partition(".")
     return getattr(getattr(torch.ops.aten, packet), overload or "default")
+
+
+def schema_of(overload: Any) -> Any:
+    return overload._schema
 
 
 def overloads_cast_on_the_cpu() -> list[Any]:
@@ -162,7 +171,7 @@ def python_body(overload: Any) -> Callable[..., Any] | None:
 
 def call_by_name(function: Any, overload: Any, arguments: dict[str, Any]) -> Any:
     """Call `function` with arguments that are named as in `overload`'s schema."""
-    names = [item.name for item in overload._schema.arguments if not item.kwarg_only]
+    names = [item.name for item in schema_of(overload).arguments if not item.kwarg_only]
     count = next((at for at, name in enumerate(names) if name not in arguments), len(names))
     rest = {name: value for name, value in arguments.items() if name not in names[:count]}
     return function(*[arguments[name] for name in names[:count]], **rest)

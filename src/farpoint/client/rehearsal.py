@@ -23,8 +23,8 @@ REAL_RUN_BYTES_MAX = 64 * MIB
 """For operands and results together."""
 _UNUSUAL_RUN_BYTES_MAX = 4096 * MIB
 _SMALL_ELEMENTS_MAX = 1 << 27
-_WORK_MAX = 1 << 33
-"""Arithmetic steps for each `REAL_RUN_BYTES_MAX` that a call may use: seconds at worst."""
+_WORK_A_BYTE_MAX = 128
+"""Arithmetic steps for each byte that a real run is allowed: seconds at worst."""
 _LAYERS = allow_list.LAYERS | allow_list.LOSSES | allow_list.REARRANGING
 _PAIRING = allow_list.LINEAR_ALGEBRA | allow_list.INDEXING | {"convolution"}
 _SIZES = frozenset(
@@ -47,7 +47,7 @@ def rehearse(
     shapes = [layout.shape for layout in operands]
     with pytorch.plain_dispatch(), _choosing_kernels_as_the_site(operation, is_threaded):
         is_small = operand_bytes <= REAL_RUN_BYTES_MAX and _looks_small(operation, given, shapes)
-        if is_small and _work(operation, given, shapes) <= _WORK_MAX:
+        if is_small and _work(operation, given, shapes) <= _WORK_A_BYTE_MAX * REAL_RUN_BYTES_MAX:
             try:
                 return _run_on_constants(operation, given, operands)
             except Exception as error:
@@ -59,21 +59,15 @@ def rehearse(
             guess = _run_on_fakes(operation, given, operands)
         except pytorch.no_fake_kernel_errors():
             return _run_on_constants(operation, given, operands)
-        produced = [output for output in flatten(guess[1]) if output is not None]
+        produced = [output for output in tensors.flatten(guess[1]) if output is not None]
         result_bytes = sum(output.numel() * output.element_size() for output in produced)
         bytes_max = _real_run_bytes_max(operation, operands)
         work = _work(operation, given, shapes + [tuple(output.shape) for output in produced])
-        is_quick = work <= _WORK_MAX * bytes_max // REAL_RUN_BYTES_MAX
+        is_quick = work <= _WORK_A_BYTE_MAX * bytes_max
         if operand_bytes + result_bytes <= bytes_max and is_quick:
             with contextlib.suppress(Exception):
                 return _run_on_constants(operation, given, operands)
         return guess
-
-
-def flatten(outputs: Any) -> list[Any]:
-    if isinstance(outputs, tuple | list):
-        return [leaf for item in outputs for leaf in (item if type(item) is list else (item,))]
-    return [] if outputs is None else [outputs]
 
 
 @contextlib.contextmanager
@@ -103,7 +97,7 @@ def _work(operation: Operation, given: dict[str, Any], shapes: list[tuple[int, .
     """A rough bound: few bytes can take long if they are expanded, windowed or paired."""
     reach = 1
     if "kernel_size" in given:
-        window = flatten(given["kernel_size"])
+        window = tensors.flatten(given["kernel_size"])
         reach = math.prod(window) if len(window) > 1 else math.prod(window) ** 2
     elif operation.packet.startswith("convolution"):
         reach = math.prod(given["weight"].shape[1:])
@@ -125,7 +119,7 @@ def _looks_small(
     elif operation.packet in allow_list.FIXED_SCALARS:
         elements = abs((given["end"] - given.get("start", 0)) / (given.get("step") or 1))
     for name in _SIZES & given.keys():
-        stated = [size for size in flatten(given[name]) if isinstance(size, int | float)]
+        stated = [size for size in tensors.flatten(given[name]) if isinstance(size, int | float)]
         elements = max(elements, 1) * math.prod(max(abs(size), 1) for size in stated)
     return elements <= _SMALL_ELEMENTS_MAX
 

@@ -227,7 +227,7 @@ def _factories() -> list[Any]:
     for packet in sorted(_FACTORIES):
         for name in getattr(aten, packet).overloads():
             overload = getattr(getattr(aten, packet), name)
-            kinds = {argument.name: str(argument.type) for argument in overload._schema.arguments}
+            kinds = {item.name: str(item.type) for item in pytorch.schema_of(overload).arguments}
             if "device" in kinds and not any("Tensor" in kind for kind in kinds.values()):
                 try:
                     found.append(operations.lookup(f"{packet}.{name}").overload)

@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 
+from farpoint.client import pytorch
 from farpoint.wire import operations
 
 _UNDECLARED_VIEWS = frozenset({"_unsafe_view", "unsafe_split", "unsafe_split_with_sizes"})
@@ -20,6 +21,7 @@ class Traits:
     overload: Any
     name: str
     parameters: tuple[str, ...]
+    return_count: int
     is_view: bool
     """It changes or makes views only, so the site never hears of it."""
     is_positional: bool
@@ -35,7 +37,7 @@ class Traits:
 
 def traits_of(overload: Any) -> Traits:
     """Raises for an operation that sites do not run."""
-    name = overload.__name__
+    name, schema = overload.__name__, pytorch.schema_of(overload)
     is_view = (
         overload.is_view
         or torch.Tag.inplace_view in overload.tags
@@ -47,7 +49,8 @@ def traits_of(overload: Any) -> Traits:
     return Traits(
         overload,
         name,
-        tuple(argument.name for argument in overload._schema.arguments),
+        tuple(argument.name for argument in schema.arguments),
+        len(schema.returns),
         is_view,
         name in _POSITIONAL_VIEWS,
         scalars,

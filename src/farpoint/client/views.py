@@ -4,13 +4,10 @@ from typing import Any
 
 import torch
 
-from farpoint.client.inference import ViewRecipe, infer_view
+from farpoint.client.inference import RECIPES_MAX, ViewRecipe, infer_view
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
 from farpoint.client.pytorch import STRIDED, make_wrapper
 from farpoint.client.traits import Traits
-
-_RECIPES_MAX = 16_384
-"""For each operation."""
 
 _is_inference_mode = torch.is_inference_mode_enabled
 
@@ -39,7 +36,7 @@ def handler_for(traits: Traits) -> Handler:
             key = (key, offset, storage.size_bytes)
         recipe = recipes.get(key)
         if recipe is None:
-            if len(recipes) >= _RECIPES_MAX:
+            if len(recipes) >= RECIPES_MAX:
                 recipes.clear()
             recipe = recipes[key] = _infer(traits, args, kwargs)
         if is_in_place:

@@ -13,20 +13,6 @@ from farpoint.wire.tensors import allocate, layout_of, view
 ALIGNMENT_BYTES = 64
 
 
-def flatten(returned: object) -> list[Tensor | None]:
-    if isinstance(returned, tuple | list):
-        return [leaf for item in returned for leaf in (item if type(item) is list else (item,))]
-    return [returned] if isinstance(returned, Tensor) else []
-
-
-def agrees(actual: Layout, expected: Layout) -> bool:
-    """Equal in type, shape and every stride that addresses anything."""
-    if (actual.dtype, actual.shape) != (expected.dtype, expected.shape):
-        return False
-    steps = zip(actual.shape, actual.stride, expected.stride, strict=True)
-    return 0 in actual.shape or all(size == 1 or one == other for size, one, other in steps)
-
-
 def settle(
     name: str,
     returned: Sequence[Tensor | None],
@@ -44,13 +30,17 @@ def settle(
         if layout is None:
             continue
         actual = None if tensor is None else layout_of(tensor)
-        if tensor is None or actual is None or not agrees(actual, layout):
+        if tensor is None or actual is None or not _agrees(actual, layout):
             raise OperationFailed(
                 f"result {position} of {name} is {actual} at the site, but the client expected "
                 f"{layout}"
             )
         results.append(_own(tensor, layout, taken))
     return results
+
+
+def _agrees(actual: Layout, expected: Layout) -> bool:
+    return actual.dtype == expected.dtype and actual.has_order_of(expected)
 
 
 def _own(tensor: Tensor, layout: Layout, taken: set[int]) -> Tensor:

@@ -21,7 +21,7 @@ from farpoint.site.kernel_internals import zeroed_allocations
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Operand, Scalar, Signature
-from farpoint.wire.tensors import interned, layout_of
+from farpoint.wire.tensors import flatten, interned, layout_of
 
 SMALL_SIGNATURE_BYTES_MAX = 1024
 KERNELS_CACHED_MAX = 16_384
@@ -122,7 +122,7 @@ class Kernel:
             self._rehearse(tensors, scalars)
         with contextlib.nullcontext() if self._fills else zeroed_allocations:
             returned = self._call(tensors, scalars)
-        raw = kernel_results.flatten(returned)
+        raw = flatten(returned)
         results = kernel_results.settle(name, raw, self.signature.results, tensors)
         self._calls += 1
         if self._calls == CALLS_BEFORE_SPECIALISING:

@@ -59,6 +59,16 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, dict
         sizes = [max(size, 1) for size in shape]
         return cls(dtype, shape, tuple(math.prod(sizes[axis + 1 :]) for axis in range(len(shape))))
 
+    def has_order_of(self, other: "Layout") -> bool:
+        """Equal in shape, and in every stride that addresses anything."""
+        if self.shape != other.shape:
+            return False
+        steps = zip(self.shape, self.stride, other.stride, strict=True)
+        return 0 in self.shape or all(size == 1 or mine == theirs for size, mine, theirs in steps)
+
+    def is_contiguous(self) -> bool:
+        return self.has_order_of(Layout.contiguous(self.dtype, self.shape))
+
     @cached_property
     def item_bytes(self) -> int:
         return ITEM_BYTES[self.dtype]

@@ -23,6 +23,13 @@ def dtype_name(dtype: torch.dtype) -> str:
     return str(dtype).removeprefix("torch.")
 
 
+def flatten(outputs: Any) -> list[Any]:
+    """What an ATen operation takes or gives: nothing, one item, or items and lists of them."""
+    if isinstance(outputs, tuple | list):
+        return [leaf for item in outputs for leaf in (item if type(item) is list else (item,))]
+    return [] if outputs is None else [outputs]
+
+
 def layout_of(tensor: torch.Tensor) -> Layout:
     shape, stride = tuple(tensor.shape), tensor.stride()
     return interned(

@@ -7,7 +7,6 @@ from typing import Any
 import torch
 
 from farpoint.errors import OperationFailed
-from farpoint.wire.layout import Layout
 
 INDEX_TYPES = ("int32", "int64")
 LOW_PRECISION_TYPES = ("float16", "bfloat16")
@@ -76,7 +75,7 @@ class Arguments:
 
     def contiguous(self, names: str) -> None:
         for name, item in self.present(names):
-            self.require(is_contiguous(item), f"{name} must be contiguous")
+            self.require(item.is_contiguous(), f"{name} must be contiguous")
 
     def between(self, names: str, low: float, high: float) -> None:
         """Numbers, or lists of them, from `low` to `high` inclusive."""
@@ -116,9 +115,3 @@ def rule(packets: str) -> Callable[[Rule], Rule]:
         return function
 
     return register
-
-
-def is_contiguous(layout: Layout) -> bool:
-    wanted = Layout.contiguous(layout.dtype, layout.shape).stride
-    steps = zip(layout.shape, layout.stride, wanted, strict=True)
-    return 0 in layout.shape or all(size == 1 or step == other for size, step, other in steps)

@@ -8,7 +8,6 @@ from farpoint.site.argument_checks.arguments import (
     INDEX_TYPES,
     Arguments,
     ValueCheck,
-    is_contiguous,
     rule,
 )
 from farpoint.wire.layout import Layout
@@ -35,7 +34,7 @@ def _triangles(a: Arguments) -> None:
     for name, out in a.present("out L U"):
         matrix_elements = math.prod(out.shape[-2:])
         stacked = Layout(out.dtype, (*out.shape[:-2], matrix_elements), (*out.stride[:-2], 1))
-        in_order = len(out.shape) <= 2 or is_contiguous(stacked)
+        in_order = len(out.shape) <= 2 or stacked.is_contiguous()
         a.require(in_order, f"the matrices of {name} must lie one after another")
 
 

@@ -7,7 +7,6 @@ from farpoint.site.argument_checks.arguments import (
     LOW_PRECISION_TYPES,
     Arguments,
     ValueCheck,
-    is_contiguous,
     rule,
 )
 from farpoint.wire import allow_list
@@ -74,7 +73,7 @@ def _connectionist_temporal(a: Arguments) -> ValueCheck:
     a.between("blank", 0, classes - 1)
     a.shaped("grad neg_log_likelihood", (batch,))
     padded = len(a.targets.shape) == 2
-    a.require(padded or is_contiguous(a.targets), "concatenated targets must be contiguous")
+    a.require(padded or a.targets.is_contiguous(), "concatenated targets must be contiguous")
     a.require(not padded or a.targets.shape[0] == batch, "targets must have a row for each input")
 
     def check(call: Arguments) -> None:

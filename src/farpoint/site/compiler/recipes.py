@@ -115,16 +115,8 @@ def guess(kernel: Kernel) -> Recipe | None:
     return Recipe(tuple(instructions), tuple(call.literals)) if instructions else None
 
 
-def _same_order(one: Layout, other: Layout) -> bool:
-    if one.shape != other.shape:
-        return False
-    return all(
-        n == 1 or a == b for n, a, b in zip(one.shape, one.stride, other.stride, strict=True)
-    )
-
-
-def _is_contiguous(layout: Layout) -> bool:
-    return _same_order(layout, Layout.contiguous(layout.dtype, layout.shape))
+def _are_contiguous(*layouts: Layout) -> bool:
+    return all(layout.is_contiguous() for layout in layouts)
 
 
 def _is_one_element(layout: Layout, broadcast_to: Layout) -> bool:
@@ -141,7 +133,7 @@ def _elementwise(call: _Call) -> Recipe | None:
         return None
 
     def is_full(source: _Source) -> bool:
-        return source.layout is not None and _same_order(source.layout, call.destination)
+        return source.layout is not None and source.layout.has_order_of(call.destination)
 
     sources = [call.source(call.arguments[name]) for name in names]
     if opcode == "mul" and not is_full(sources[0]):
@@ -171,7 +163,7 @@ def _copy(call: _Call) -> Sequence[Instruction]:
         return ()
     if source.layout.dtype != call.destination.dtype:
         return ()
-    if not _same_order(source.layout, call.destination):
+    if not source.layout.has_order_of(call.destination):
         return ()
     return [_copy_rows(call.to, source, 1, call.destination.span_bytes, (0, 0))]
 
@@ -185,7 +177,7 @@ def _one(call: _Call) -> Sequence[Instruction]:
 
 def _join(call: _Call) -> Sequence[Instruction]:
     whole, parts = call.destination, call.arguments["tensors"]
-    if not whole.shape or not all(map(_is_contiguous, (whole, *(part.layout for part in parts)))):
+    if not whole.shape or not _are_contiguous(whole, *(part.layout for part in parts)):
         return ()
     if any(part.layout.dtype != whole.dtype for part in parts):
         return ()
@@ -208,7 +200,7 @@ def _gather(call: _Call) -> Sequence[Instruction]:
     rows = indices[0].layout
     if rows.dtype != "int64" or call.destination.shape != rows.shape + table.layout.shape[1:]:
         return ()
-    if not all(map(_is_contiguous, (rows, table.layout, call.destination))):
+    if not _are_contiguous(rows, table.layout, call.destination):
         return ()
     parameters = (
         rows.elements,
@@ -227,7 +219,7 @@ def _sum_rows(call: _Call) -> Sequence[Instruction]:
     # PyTorch adds in another order the columns left over from blocks of four vectors or numbers.
     if (columns % 32 and columns != 4) or rows * columns > SUM_ELEMENTS_MAX:
         return ()
-    if not _is_contiguous(layout) or call.destination.dtype != "float32":
+    if not layout.is_contiguous() or call.destination.dtype != "float32":
         return ()
     return [Instruction("sum_rows", (call.to, source.place), (rows, columns))]
 
@@ -240,7 +232,7 @@ def _nll(call: _Call) -> Sequence[Instruction]:
     shape, dtypes = scores.layout.shape, (scores.layout.dtype, targets.layout.dtype)
     if dtypes != ("float32", "int64") or len(shape) != 2 or targets.layout.shape != shape[:1]:
         return ()
-    if not all(map(_is_contiguous, (scores.layout, targets.layout, call.destination))):
+    if not _are_contiguous(scores.layout, targets.layout, call.destination):
         return ()
     if scores.layout.span_bytes > SMALL_BYTES_MAX:
         return ()
@@ -271,7 +263,7 @@ def _product(call: _Call) -> Sequence[Instruction]:
     if (right.layout.shape[0], result.shape) != (inner, (rows, columns)) or call.to[0] == 0:
         return ()
     left_order, right_order = _blas_order(left.layout), _blas_order(right.layout)
-    if not (left_order and right_order and routine("sgemm_") and _is_contiguous(result)):
+    if not (left_order and right_order and routine("sgemm_") and result.is_contiguous()):
         return ()
     # With a side of 1 the strides are ambiguous, and PyTorch's choice changes the order of sums.
     if min(rows, inner, columns) == 1 or rows * inner * columns > PRODUCT_MULTIPLICATIONS_MAX:
