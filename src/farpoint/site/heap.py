@@ -72,7 +72,7 @@ Frame = dict[int, Cell]
 
 
 class Heap:
-    """Every change to a cell's memory goes through here, so the books cannot drift."""
+    """Every change to a cell's charge goes through here, so the books cannot drift."""
 
     def __init__(self, site_name: str, ledger: Ledger, quota_bytes: int) -> None:
         self.cells: Frame = {}

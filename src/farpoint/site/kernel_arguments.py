@@ -4,7 +4,7 @@ import torch
 
 from farpoint.errors import OperationFailed
 from farpoint.site import kernel_internals
-from farpoint.wire.operations import NAME_CHARACTERS_MAX, Operation, Parameter
+from farpoint.wire.operations import QUOTED_CHARACTERS_MAX, Operation, Parameter
 from farpoint.wire.signature import Argument, Complex, Constant, Operand, Scalar, Signature
 from farpoint.wire.tensors import DTYPES
 
@@ -30,7 +30,7 @@ def bind(operation: Operation, signature: Signature) -> dict[str, object]:
     """Every argument by name, as PyTorch takes it, but with `Operand` and `Scalar` left in."""
     unknown = signature.arguments.keys() - {parameter.name for parameter in operation.parameters}
     if unknown:
-        name = min(unknown)[:NAME_CHARACTERS_MAX]
+        name = min(unknown)[:QUOTED_CHARACTERS_MAX]
         raise OperationFailed(f"{operation.name} has no argument named {name!r}")
     bound = {}
     for parameter in operation.parameters:

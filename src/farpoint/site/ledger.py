@@ -8,19 +8,18 @@ import mmap
 import os
 from pathlib import Path
 
+from farpoint.site.durable import opened
+
 _SLOTS = 4096
 _FILE_BYTES = 8 * _SLOTS
 
 
 def open_entries(run_dir: Path) -> memoryview:
     """Bytes reserved, by executor slot."""
-    descriptor = os.open(run_dir / "memory", os.O_RDWR | os.O_CREAT, 0o600)
-    try:
+    with opened(run_dir / "memory", os.O_RDWR | os.O_CREAT) as descriptor:
         # Allocated now, since a full disk would otherwise kill the first writer with SIGBUS.
         os.posix_fallocate(descriptor, 0, _FILE_BYTES)
         return memoryview(mmap.mmap(descriptor, _FILE_BYTES)).cast("q")
-    finally:
-        os.close(descriptor)
 
 
 class Ledger:

@@ -9,9 +9,10 @@ from typing import Annotated
 import msgspec
 
 from farpoint.wire.layout import Count, Layout
+from farpoint.wire.limits import NAME_CHARACTERS_MAX
 from farpoint.wire.replies import Failure
 
-Name = Annotated[str, msgspec.Meta(max_length=256)]
+Name = Annotated[str, msgspec.Meta(max_length=NAME_CHARACTERS_MAX)]
 
 
 class Input(msgspec.Struct, frozen=True, gc=False):

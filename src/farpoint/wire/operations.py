@@ -12,7 +12,8 @@ from farpoint.wire import allow_list
 from farpoint.wire.layout import Layout
 from farpoint.wire.signature import Argument, Operand
 
-NAME_CHARACTERS_MAX = 100
+QUOTED_CHARACTERS_MAX = 100
+"""Of a name from a client, in an error message."""
 
 _DENSE_KERNEL_KEYS = ("CPU", "CompositeExplicitAutograd", "CompositeExplicitAutogradNonFunctional")
 _STATISTICS = ("running_mean", "running_var")
@@ -75,7 +76,7 @@ def lookup(name: str) -> Operation:
     overload = _dense_overload(packet, overload_name) if packet in allow_list.ALLOWED else None
     if overload is None:
         raise OperationFailed(
-            f"sites do not run the operation {name[:NAME_CHARACTERS_MAX]!r}: it is not on their "
+            f"sites do not run the operation {name[:QUOTED_CHARACTERS_MAX]!r}: it is not on their "
             "allow list. Write it with other operations, or run it on a fetched tensor"
         )
     return Operation(

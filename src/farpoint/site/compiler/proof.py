@@ -26,7 +26,7 @@ from farpoint.site.kernels import KERNELS_CACHED_MAX, Kernel, prepare
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, memory, view
 
-# As many combinations of one, two or three operands' values.
+# A square and a cube, so it holds every combination of one, two or three operands' values.
 GRID_ELEMENTS = 4096
 # Shorter than a turn of any vector loop, so a row of this length is all tail.
 TAIL_ELEMENTS = 4
