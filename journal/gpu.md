@@ -40,6 +40,6 @@ gives freed GPU memory back only when all its sessions are idle.
 
 ## PyTorch 2.11
 
-The GPU's software would have had PyTorch 2.11, the oldest version supported, so much of the suite was
-run on that version's CUDA build, without a GPU. It found one fault: `arange` to int64 with a step such as
+Much of the suite was run on the CUDA build of PyTorch 2.11, the oldest version supported, without a
+GPU. It found one fault: `arange` to int64 with a step such as
 0.5 stops the process with a division by zero, where 2.13 raises an error. An argument check now refuses it.
