@@ -14,8 +14,9 @@ input, a read-only target, too little quota), the block's calls simply run one b
 outcome is op by op's by construction. One case is coarser: when a kernel fails inside a compiled
 block, everything that the block writes is poisoned, since its steps may have been reordered.
 
-Gathers stay outside blocks. Their labels depend on index values, and keeping them out makes a
-block's labels a pure function of its inputs' labels, which can be cached.
+Gathers first stayed outside blocks, since their labels depend on index values. They cost a quarter
+of a replay there. Now a gather is fused if the block has not changed its operands, so that a block
+can still be labelled before it runs.
 
 **Gradients as outputs.** Each replay of the reference step makes 160 gradients. Fresh ids for them
 would cost 160 pointers, ids, frees and allocations a step. A replay may instead name an existing id

@@ -18,7 +18,7 @@ batch can never reach a site that restarted before the client learned its incarn
 ## Frees that go round a stalled stream
 
 **Problem.** A free rides in the stream, so a stream that waits on a paused peer holds memory for
-longer than 5 s. To go round it, a free must name the position of the object's last use.
+longer than 5 s. To go round it, somebody must know the position of the object's last use.
 
 **Options.** (a) Stamp each operand with its position on every call. That taxes the hottest path,
 and a replay would have to stamp all its 160 captured tensors. (b) Work it out only when needed:

@@ -145,7 +145,7 @@ class Courier:
         stream.room_bytes -= note.size_bytes
 
     def submit(self, entries: Iterable[Entry]) -> None:
-        """Queue reserved entries, all or none. Give a list or a tuple."""
+        """Queue reserved entries, all or none. Iterating over them must run no Python code."""
         self.queue.extend(entries)
         if not self.is_flush_due:
             self.is_flush_due = True

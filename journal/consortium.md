@@ -1,0 +1,61 @@
+# Full load on one machine
+
+300 researchers on 40 sites, with everything on 32 cores, so the rate is the machine's CPU divided
+by the CPU of a step, times how fairly it is shared. All runs are `python -m benchmarks.consortium
+full`, single runs unless said otherwise. "EPYC" is an otherwise idle sandbox whose speed varied
+between sandboxes by 1.3 times or more; "Xeon" had other work on it.
+
+## The door starved, and then sank
+
+The first run at full size lost 148 of 300 researchers to "site-00 was silent for 28 s". The busiest
+door needs most of a core, but it was one of 500 runnable processes and got a sixth of one. Callers
+took it for dead and dialled afresh twice a second, each dial cost it a TLS handshake, and it never
+caught up. Two changes, made together: the door runs ten nice levels ahead of its executors, and a
+caller with a dial pending dials again only every 3 s until its lease is nearly over. No run since
+has lost a lease. The simulation could not have found this, since its handshakes cost nothing.
+
+## CPU of a replay at the site (Xeon, one session, ms)
+
+| Change | ms |
+|---|---|
+| Baseline, step by step | 3.3 |
+| Compiled blocks (`replay-*.md`) | 0.50 |
+| `labels[rows]` no longer splits the block in two, with 38 activations crossing the split | 0.34 |
+| `scans[rows]` by `index_select`, which copies rows where `index` copies elements | 0.28 |
+| Gathers fused into the block, and the plan's frame kept between replays | 0.22 |
+
+The wrong guess was that the 40 allocations a replay were gradients that the client failed to reuse.
+The client reused them; they were the activations. At full load the same replay costs 0.37 ms on the
+Xeon and 0.8 to 0.9 ms on the EPYC, averaging included. A profile of the whole Xeon at full load had
+47% in the Python interpreter, 18% in the kernel and 15% in the arithmetic.
+
+## Fairness: two things that did not help (EPYC, steps/s)
+
+The slowest 1% get 0.7 to 0.83 of the mean.
+
+| Sessions an executor | Slowest 1% | Mean | Sites' memory | All training after |
+|---|---|---|---|---|
+| 4 | 16.0 | 22.4 | 15.8 GB | 18.8 s |
+| 8 (kept) | 19.0 | 23.2 | 13.1 GB | 21.8 s |
+| 20 | 19.0 | 24.8 | 11.3 GB | 14.2 s |
+
+Finer executors were expected to be fairer, and were not. Twenty is as good as eight here, but
+leaves a busy site of a small cluster too few executors.
+
+Credit is proportional to a session's own rate, which looked like a way for the slow to stay slow.
+Commit d4bc4fa weighed a replay by its cost, which raised the least window from 16 replays to about 100.
+
+| Least window | Slowest 1% | Mean | Worst stall | All training after |
+|---|---|---|---|---|
+| 16 replays (kept) | 16.2 | 19.5 | 4.3 s | 18.1 s |
+| about 100 | 15.6 | 20.2 | 12.1 s | 37.1 s |
+
+The rate did not move, and those who started first crowded out those still starting, so it was
+taken out. One part stayed: a free now goes round the stream only once its last use has been
+executed, so a deep backlog no longer sends every free twice. The rest of the spread is probably
+the operating system's balancing of 170 executors over 32 cores. That is not confirmed.
+
+## Large values
+
+A fetch or transfer was one message, copied whole at each hop before the next began: 280 MB took
+2.0 and 2.4 times the link's floor. In pieces of 1 MB they took 1.12 and 1.01 times.
