@@ -43,7 +43,7 @@ Finer executors were expected to be fairer, and were not. Twenty is as good as e
 leaves a busy site of a small cluster too few executors.
 
 Credit is proportional to a session's own rate, which looked like a way for the slow to stay slow.
-Commit d4bc4fa weighed a replay by its cost, which raised the least window from 16 replays to about 100.
+Commit 477fb1c weighed a replay by its cost, which raised the least window from 16 replays to about 100.
 
 | Least window | Slowest 1% | Mean | Worst stall | All training after |
 |---|---|---|---|---|

@@ -15,8 +15,6 @@ from farpoint.wire import frames, limits, tensors
 from farpoint.wire import instructions as ins
 
 _WORK_MAX = 256
-_CALLS_A_WORK, _BYTES_A_WORK = 8, 32 * limits.KIB
-"""This much of a replay costs a site about as much as one small call sent by itself."""
 """A replay's weight in the backlog, where compiled calls are far cheaper than single ones."""
 _COMMAND_BYTES_MAX = limits.COMMAND_BYTES_MAX // 2
 """Half, since a command also carries the rest of its batch."""
@@ -60,8 +58,7 @@ class Program:
         )
         definitions = list({event.definition: None for event in events if event.definition})
         self._register_note = Note(definitions, size_bytes=len(frames.encode(self._register)))
-        made_bytes = sum(trace.slots[s].size_bytes for s in named if not trace.slots[s].origin)
-        self.note = self._replay_note(events, input_count, made_bytes)
+        self.note = self._replay_note(events, input_count)
         if len(definitions) > limits.DEFINITIONS_MAX // 2:
             raise TooLarge(f"{len(definitions)} kinds of call")
         if self._register_note.size_bytes > _COMMAND_BYTES_MAX:
@@ -79,7 +76,7 @@ class Program:
             self._handle, self._register = handle, replace(register, instructions=[])
         return self._handle.id
 
-    def _replay_note(self, events: list[Event], input_count: int, made_bytes: int) -> Note:
+    def _replay_note(self, events: list[Event], input_count: int) -> Note:
         size_bytes = _NUMBER_BYTES * (len(self.held) + len(self.passed) + input_count + 8)
         size_bytes += sum(layout.span_bytes + _NUMBER_BYTES for layout in self._register.uploads)
         if size_bytes > _COMMAND_BYTES_MAX:
@@ -89,8 +86,7 @@ class Program:
                 size_bytes += instruction.layout.elements * instruction.layout.item_bytes
         if size_bytes > limits.VALUE_BYTES_MAX:
             raise TooLarge(f"{size_bytes} bytes of transfers")
-        work = max(1 + len(events) // _CALLS_A_WORK, made_bytes // _BYTES_A_WORK)
-        return Note(work=min(work, _WORK_MAX), size_bytes=size_bytes)
+        return Note(work=min(len(events), _WORK_MAX), size_bytes=size_bytes)
 
 
 def programs_of(
