@@ -10,6 +10,7 @@ import torch
 from torch import nn
 
 import farpoint as fp
+from farpoint.client import devices
 
 
 def tied():
@@ -182,7 +183,6 @@ UNSUPPORTED = {
     "pin_memory": lambda x: x.pin_memory(),
     "set_ to a storage": lambda x: x.set_(torch.ones(3).untyped_storage()),
     "a generator at a site": lambda x: torch.Generator(x.device),
-    "no site's device": lambda x: x.to("farpoint:127"),
     "mixed devices": lambda x: x + torch.ones(3),
     "writing to the cpu": lambda x: torch.ones(()).add_(x[0]),
     "float8": lambda x: x.to(torch.float8_e5m2),
@@ -195,6 +195,16 @@ def test_what_sites_lack_raises_and_harms_nothing(device, name):
     pointer = torch.ones(3, device=device)
     with pytest.raises((RuntimeError, TypeError)):
         UNSUPPORTED[name](pointer)
+    assert pointer.tolist() == [1, 1, 1]
+
+
+def test_a_device_that_no_site_has_raises_and_harms_nothing(device, monkeypatch):
+    pointer, unclaimed = torch.ones(3, device=device), 126 if device.index == 127 else 127
+    # Earlier tests in this process may have used every index.
+    tenants = {index: tenant for index, tenant in devices._tenants.items() if index != unclaimed}
+    monkeypatch.setattr(devices, "_tenants", tenants)
+    with pytest.raises(fp.OperationFailed, match="no site's device"):
+        pointer.to(f"farpoint:{unclaimed}")
     assert pointer.tolist() == [1, 1, 1]
 
 
