@@ -9,6 +9,7 @@ import torch
 
 from farpoint.client import facades, issue, pytorch
 from farpoint.client.dispatch import replaces
+from farpoint.wire.operations import MEAN
 
 aten = torch.ops.aten
 
@@ -20,7 +21,6 @@ _ON_FACADES = """
     linalg_matrix_rank.atol_rtol_float_out linalg_matrix_rank.atol_rtol_tensor_out
     linalg_matrix_rank.out linalg_matrix_rank.out_tol_tensor
 """.split()  # noqa: SIM905
-_MEAN = 1
 _IGNORED_BY_DEFAULT = -100
 
 
@@ -47,7 +47,7 @@ def _cross_entropy(
     scores: torch.Tensor,
     target: torch.Tensor,
     weight: torch.Tensor | None = None,
-    reduction: int = _MEAN,
+    reduction: int = MEAN,
     ignore_index: int = _IGNORED_BY_DEFAULT,
     label_smoothing: float = 0.0,
 ) -> Any:
@@ -57,7 +57,7 @@ def _cross_entropy(
     is chosen, a plan takes the other path, and fails on a target that it would have ignored.
     """
     run: Any = pytorch.run_composite
-    if weight is not None and label_smoothing and reduction == _MEAN:
+    if weight is not None and label_smoothing and reduction == MEAN:
         if ignore_index == _IGNORED_BY_DEFAULT and threading.get_ident() in issue.tracers:
             ignore_index = torch.iinfo(torch.int64).min
         else:

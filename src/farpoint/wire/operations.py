@@ -15,8 +15,11 @@ from farpoint.wire.signature import Argument, Operand
 QUOTED_CHARACTERS_MAX = 100
 """Of a name from a client, in an error message."""
 
+NO_REDUCTION, MEAN, SUM = range(3)
+"""ATen's numbers for the reductions of a loss."""
+STATISTICS = ("running_mean", "running_var")
+"""The arguments that batch normalisation writes in training."""
 _DENSE_KERNEL_KEYS = ("CPU", "CompositeExplicitAutograd", "CompositeExplicitAutogradNonFunctional")
-_STATISTICS = ("running_mean", "running_var")
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,7 +66,7 @@ class Operation:
         """The indices of the operands that a call writes, whether or not the schema says so."""
         names = [parameter.name for parameter in self.parameters if parameter.written]
         if self.packet == "native_batch_norm" and arguments.get("training"):
-            names.extend(_STATISTICS)
+            names.extend(STATISTICS)
         elif self.packet == "mkldnn_rnn_layer_backward":
             names.append("workspace")
         return tuple(index for name in names for index in _operand_indices(arguments.get(name)))

@@ -10,8 +10,7 @@ from farpoint.site.argument_checks.arguments import (
     rule,
 )
 from farpoint.wire import allow_list
-
-_NO_REDUCTION = 0
+from farpoint.wire.operations import NO_REDUCTION
 
 
 @rule(" ".join(allow_list.LOSSES))
@@ -22,7 +21,7 @@ def _reduction(a: Arguments) -> None:
 
 
 def _gradient_fits(a: Arguments, unreduced_elements: int) -> None:
-    a.sized("grad_output", unreduced_elements if a.reduction == _NO_REDUCTION else 1)
+    a.sized("grad_output", unreduced_elements if a.reduction == NO_REDUCTION else 1)
 
 
 @rule("nll_loss_forward nll_loss_backward nll_loss2d_forward nll_loss2d_backward")

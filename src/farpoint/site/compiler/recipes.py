@@ -8,13 +8,12 @@ from typing import Any
 from farpoint.site.compiler.tape import Instruction, Place, routine
 from farpoint.site.kernels import Kernel
 from farpoint.wire.layout import Layout
+from farpoint.wire.operations import MEAN
 
 # Past these sizes a call's overhead is no longer worth saving, and PyTorch uses several threads.
 SMALL_BYTES_MAX = 1 << 20
 PRODUCT_MULTIPLICATIONS_MAX = 1 << 22
 SUM_ELEMENTS_MAX = 32_767
-MEAN = 1
-"""ATen's number for that reduction of a loss."""
 
 # For each operation: its opcode, its arguments for a, b and c, and its argument for s.
 _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | None]] = {

@@ -9,10 +9,9 @@ from farpoint.site.labels.call import Call, NoRule
 from farpoint.site.labels.flow import LAYER, Axes, broadcast, flow
 from farpoint.site.labels.label import Kind
 from farpoint.site.labels.view import View, derived
+from farpoint.wire.operations import MEAN, NO_REDUCTION, STATISTICS, SUM
 
-_STATISTICS = ("running_mean", "running_var")
-_NO_REDUCTION = 0
-_REDUCTIONS = range(3)
+_REDUCTIONS = (NO_REDUCTION, MEAN, SUM)
 """Some kernels take any other number as no reduction."""
 _SQUEEZING = ("binary_cross_entropy", "binary_cross_entropy_backward")
 """These line their operands up after dropping axes of size 1, which is not broadcasting."""
@@ -35,7 +34,7 @@ def batch_norm(call: Call) -> Results:
     source: View = call["input"]
     axes, channel = range(len(source.shape)), (1,)
     training = call.arguments.get("training", not call.family.endswith("no_training"))
-    tensors = call.tensors("input", *(_STATISTICS if training else ()))
+    tensors = call.tensors("input", *(STATISTICS if training else ()))
     operands = [(source, axes), *((view, channel) for view in tensors.values())]
     if not training:
         return [
@@ -44,7 +43,7 @@ def batch_norm(call: Call) -> Results:
         ]
     weighted = source if source.rows is None else source.but(form=source.form.but(modelled=True))
     statistic = flow(call, [(weighted, axes)], channel, source.shape[1:2])
-    for name in call.tensors().keys() & _STATISTICS:
+    for name in call.tensors().keys() & STATISTICS:
         update = dataclasses.replace(call, family="running_statistics", target=call[name])
         running = call[name]
         if running.form.modelled and running.form.weights and statistic.kind is Kind.AGGREGATE:
@@ -63,7 +62,7 @@ def _unused_statistics(call: Call, views: list[View]) -> Results:
 def batch_norm_backward(call: Call) -> Results:
     axes, channel = range(len(call["input"].shape)), (1,)
     training = call.arguments.get("train", call.arguments.get("update"))
-    unused = _STATISTICS if training else ("save_mean", "save_invstd", "save_var")
+    unused = STATISTICS if training else ("save_mean", "save_invstd", "save_var")
     statistics = call.tensors("grad_out", "input", "reserve", *unused).values()
     operands = [(call["grad_out"], axes), (call["input"], axes)]
     return each(call, [*operands, *((v, channel) for v in statistics)], [axes, channel], LAYER)
@@ -146,7 +145,7 @@ def embedding(call: Call) -> Results:
 def pointwise_loss(call: Call) -> Results:
     shape = call["self"].shape
     axes = range(len(shape))
-    kept = "grad_output" in call.arguments or call["reduction"] == _NO_REDUCTION
+    kept = "grad_output" in call.arguments or call["reduction"] == NO_REDUCTION
     if call["reduction"] not in _REDUCTIONS:
         raise NoRule
     if call.family in _SQUEEZING and any(
@@ -161,7 +160,7 @@ def pointwise_loss(call: Call) -> Results:
 def class_loss(call: Call) -> Results:
     """Scores have a class axis after the batch's. Class weights are looked up, so they mix."""
     batch = "n" if len(call["self"].shape) > 1 else ""
-    losses = batch if call["reduction"] == _NO_REDUCTION else ""
+    losses = batch if call["reduction"] == NO_REDUCTION else ""
     if call["reduction"] not in _REDUCTIONS:
         raise NoRule
     operands = named(call, self=batch, target=batch, grad_output=losses, weight="", total_weight="")
