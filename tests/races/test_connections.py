@@ -166,3 +166,12 @@ def test_race_23_a_power_cut_at_any_sync_leaves_the_old_save_or_the_confirmed_on
             outcomes.append((is_confirmed, version))
     assert outcomes == sorted(outcomes)
     assert set(outcomes) == {(False, 1), (False, 2), (True, 2)}
+
+
+def test_reopening_an_idle_site_leaves_no_record_of_its_streams(world, ada):
+    for _ in range(5):
+        assert ones(ada).tolist() == [1] * 4
+        world.run(1)
+        ada.session.reopen("a")
+    assert not ada.session._courier._idle_losses
+    ada.session.synchronize()

@@ -118,6 +118,7 @@ class Courier:
             stream.caller.abandon(failure)
             self._abandoned.append(stream.caller)
             self._unseen.pop(stream.id, None)
+            self._idle_losses.discard(stream.id)
             ended.finish(Answer(0))
 
         self.loop.post(end)
@@ -231,10 +232,11 @@ class Courier:
 
     def lost(self, stream: Stream, failure: Failure, had_work: bool) -> None:
         self.streams = {key: other for key, other in self.streams.items() if other is not stream}
-        self._unseen[failure.origin] = failure
-        self._losses.append((stream.id, failure))
+        # First, or another thread could take an idle loss for one with work outstanding.
         if not had_work:
             self._idle_losses.add(failure.origin)
+        self._unseen[failure.origin] = failure
+        self._losses.append((stream.id, failure))
         for other in self.streams.values():
             other.cancel(stream.id, None, failure)
         self._check_all_ended()
