@@ -67,19 +67,25 @@ def survivors(processes):
     return list(filter(is_alive, processes))
 
 
-def descendants():
-    return set(psutil.Process().children(recursive=True))
+def children():
+    return set(psutil.Process().children())
+
+
+def started_since(before):
+    """New children and all below them. An older cluster may replace an executor at any time."""
+    new = children() - before
+    return new.union(*(child.children(recursive=True) for child in new))
 
 
 def test_sites_answer_by_name_on_loopback_only_and_go_when_closed():
-    before = descendants()
+    before = children()
     with LocalCluster(sites=2, rtt_ms=0, session_memory_bytes=1 << 20) as cluster:
         assert [greet(cluster, site) for site in cluster.site_names] == ["site-00", "site-01"]
         assert cluster.stats("site-00") == Usage()
         assert cluster.config("site-01").session_memory_bytes == 1 << 20
         assert list(load_profile(cluster.profile("ada", sites=["site-01"])).sites) == ["site-01"]
         assert cluster.resident_bytes("site-00") > 1 << 20
-        started = descendants() - before
+        started = started_since(before)
         hosts = {
             connection.laddr.ip
             for process in started
@@ -162,10 +168,10 @@ def test_a_root_serves_one_cluster_at_a_time(tmp_path):
 def test_a_site_that_cannot_start_is_reported_with_its_log(tmp_path):
     (tmp_path / "site-01").mkdir()
     (tmp_path / "site-01" / "state").write_text("a file where the folder belongs")
-    before = descendants()
+    before = children()
     with pytest.raises(SetupError, match=r"(?s)site-01 did not start.*site-01\.log:.*state"):
         LocalCluster(sites=2, root=tmp_path)
-    assert descendants() <= before
+    assert not started_since(before)
 
 
 @pytest.mark.parametrize(

@@ -1,3 +1,4 @@
+import contextlib
 import subprocess
 import sys
 import textwrap
@@ -34,5 +35,9 @@ def start_client(cluster, body):
 
 def private_bytes(cluster, site="site-00"):
     """Resident memory but for mapped files, whose share changes as other tests come and go."""
-    infos = [psutil.Process(pid).memory_info() for pid in cluster.pids(site)]
+    infos = []
+    for pid in cluster.pids(site):
+        # An executor may exit between the listing and the reading.
+        with contextlib.suppress(psutil.NoSuchProcess):
+            infos.append(psutil.Process(pid).memory_info())
     return sum(info.rss - info.shared for info in infos)
