@@ -120,7 +120,7 @@ class _Process:
             needed_bytes = sum(session.heap.reserved_bytes for session in sessions)
             self._executor.tick()
             self._allocator.tick(needed_bytes)
-            if sessions and self.host.config.device == "cpu":
+            if sessions:
                 limit_growth(self.host.config.session_memory_bytes)
 
     def _tidy_when_idle(self) -> None:
