@@ -9,6 +9,7 @@ import typer
 
 from farpoint.cli import shared
 from farpoint.cli.shared import SITE_FILE, AsJson, ConfigPath, steward_of
+from farpoint.config import MIN_RECORDS_DEFAULT
 from farpoint.errors import SetupError
 
 commands = shared.group()
@@ -38,7 +39,7 @@ def grant(
     ] = None,
     min_records: Annotated[
         int, typer.Option(help="The fewest records that an aggregate may cover.")
-    ] = 10,
+    ] = MIN_RECORDS_DEFAULT,
     expires: Annotated[
         str | None, typer.Option(help="A span such as 90d or 12h, or the start of 2030-06-30.")
     ] = None,

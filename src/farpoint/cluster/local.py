@@ -20,7 +20,14 @@ from farpoint.cluster.emulator.network import Network
 from farpoint.cluster.folder import Folder
 from farpoint.cluster.ports import HOST, reserve_port
 from farpoint.cluster.processes import Lifeline, ProcessGroup
-from farpoint.config import Address, Credentials, Profile, SiteConfig, check_name
+from farpoint.config import (
+    MIN_RECORDS_DEFAULT,
+    Address,
+    Credentials,
+    Profile,
+    SiteConfig,
+    check_name,
+)
 from farpoint.errors import SetupError
 from farpoint.trust.tls import Identity
 
@@ -104,7 +111,7 @@ class LocalCluster:
         dataset: str,
         researcher: str = "researcher",
         release: Literal["aggregates"] | None = None,
-        min_records: int = 10,
+        min_records: int = MIN_RECORDS_DEFAULT,
         expires: float | None = None,
     ) -> None:
         """Let a researcher compute on a dataset, until `expires` (seconds since 1970)."""

@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from farpoint.config import MIN_RECORDS_DEFAULT
 from farpoint.site.database import Database
 
 STALE_SECONDS_MAX = 1.0
@@ -36,7 +37,7 @@ class Grant(msgspec.Struct, frozen=True):
     dataset: str
     researcher: str
     release: Literal["aggregates"] | None = None
-    min_records: int = 10
+    min_records: int = MIN_RECORDS_DEFAULT
     expires: float | None = None
     version: str = ""
 

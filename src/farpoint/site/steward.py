@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Literal
 
-from farpoint.config import SiteConfig, check_name
+from farpoint.config import MIN_RECORDS_DEFAULT, SiteConfig, check_name
 from farpoint.errors import AccessDenied, ObjectLost, SetupError
 from farpoint.site.audit import Audit
 from farpoint.site.grants import Grant, Grants
@@ -88,7 +88,7 @@ class Steward:
         dataset: str,
         researcher: str,
         release: Literal["aggregates"] | None = None,
-        min_records: int = 10,
+        min_records: int = MIN_RECORDS_DEFAULT,
         expires: float | None = None,
     ) -> None:
         """Let a researcher compute on a dataset, until the Unix time `expires`."""
