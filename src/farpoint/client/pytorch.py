@@ -26,6 +26,7 @@ AUTOGRAD_KEY = "AutogradPrivateUse1"
 AUTOCAST_KEY = "AutocastPrivateUse1"
 
 STRIDED = torch.strided
+TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 no_function_modes: Any = torch._C.DisableTorchFunction
@@ -34,7 +35,6 @@ _C: Any = torch._C
 _CATCHER_KEY = "DeferredInit"
 """A dispatch key above autograd that PyTorch itself leaves unused."""
 _COMPOSITE_KEY = "CompositeImplicitAutograd"
-_TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 
 def _keys(*names: str) -> Any:
@@ -106,7 +106,7 @@ def swap_contents(old: torch.Tensor, new: torch.Tensor) -> None:
     if old.requires_grad and _C.TensorBase._use_count(old) > 1:
         torch.autograd.graph.get_gradient_edge(old).node.register_prehook(_refuse_backward)
     _C._swap_tensor_impl(old, new)
-    for name in _TENSOR_HOOKS:
+    for name in TENSOR_HOOKS:
         if (hooks := getattr(old, name)) is not None:
             setattr(old, name, hooks)
 

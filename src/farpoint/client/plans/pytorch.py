@@ -46,7 +46,6 @@ _SWITCHES: tuple[Any, ...] = (
 HOOK_COUNTER = (RemovableHandle, "next_id")
 """An attribute that rises whenever a hook is registered on anything."""
 POINTER_ATTRIBUTES = frozenset({"_location", "_is_param"})
-TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 HOOK_TABLES = frozenset(name for name in vars(torch.nn.Module()) if "_hooks" in name)
 GLOBAL_HOOK_TABLES = [
     table

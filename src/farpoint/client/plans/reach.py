@@ -29,6 +29,7 @@ from farpoint.client.plans.exact import (
 from farpoint.client.plans.optimizers import is_stock, is_tunable
 from farpoint.client.plans.world import MAPPINGS, World, storage_key, views_of
 from farpoint.client.pointer import Pointer
+from farpoint.client.pytorch import TENSOR_HOOKS
 
 OWN_ATTRIBUTE = "_farpoint_plans"
 """Where an instance keeps the plans of its methods."""
@@ -177,7 +178,7 @@ class _Walk:
         if is_leaf and follows_grad:
             world.leaves.append(pointer)
         if is_leaf and pointer.requires_grad:
-            self._pending += [getattr(pointer, name) for name in pytorch.TENSOR_HOOKS]
+            self._pending += [getattr(pointer, name) for name in TENSOR_HOOKS]
         if vars(pointer).keys() <= pytorch.POINTER_ATTRIBUTES:
             world.watch_size(vars(pointer))
         else:

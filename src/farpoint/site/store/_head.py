@@ -7,10 +7,9 @@ import xxhash
 
 from farpoint.errors import OperationFailed, QuotaExceeded
 from farpoint.wire.layout import Layout
+from farpoint.wire.limits import FIELDS_MAX, NAME_CHARACTERS_MAX
 
 ALIGNMENT_BYTES = 64
-FIELDS_MAX = 16_384
-NAME_CHARACTERS_MAX = 256
 FIELD_CHARACTERS_MAX = 1024
 
 
