@@ -1,13 +1,16 @@
 """The smallest cases of what fault runs have found."""
 
 import gc
+import time
 
 import pytest
 import torch
 
+import farpoint as fp
+from farpoint.site import orders
 from tests.simulation.conftest import ada, world
 from tests.simulation.scenes import ones
-from tests.system.helpers import MB, within
+from tests.system.helpers import MB, start_client, within
 
 __all__ = ["ada", "world"]
 
@@ -62,3 +65,67 @@ def test_a_busy_clients_pointers_in_an_old_cycle_go_within_5_s(cluster, session)
         assert within(5, lambda: not work_and_look())
         del cycle
         assert within(5, work_and_look)
+
+
+@pytest.fixture
+def own_cluster():
+    with fp.LocalCluster(2, rtt_ms=0) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("write", ["save", "delete"])
+def test_a_crashed_clients_queued_write_cannot_undo_its_successors_save(own_cluster, write):
+    cluster, name = own_cluster, "weights"
+    queued = {
+        "save": f"site.save({name!r}, {{'value': late}}, overwrite=True)",
+        "delete": f"site.delete({name!r})",
+    }[write]
+    body = f"""
+        torch.ones(4, device=site.device).cpu()
+        elsewhere = torch.ones(4, device=other[0].device)
+        elsewhere.cpu()
+        print(flush=True)
+        input()
+        late = elsewhere.to(site.device) * 1
+        print(flush=True)
+        {queued}
+    """
+    with start_client(cluster, body) as client, cluster.connect() as successor:
+        try:
+            client.stdout.readline()
+            cluster.cut("site-00", "site-01")
+            print(file=client.stdin, flush=True)
+            client.stdout.readline()
+            time.sleep(1)
+            client.kill()
+            site = successor.sites["site-00"]
+            site.save(name, {"value": torch.full((4,), 2, device=site.device)}, overwrite=True)
+        finally:
+            cluster.heal()
+        assert not within(4, lambda: site.dataset(name)["value"].tolist() != [2] * 4)
+
+
+def test_an_executor_that_is_slow_to_hear_of_a_reopen_cannot_overwrite_a_later_save(world, ada):
+    site, old = ada.site("a"), ones(ada)
+    old.tolist()
+    (slow,) = [each for each in world.sites["a"].executors if each.executor.sessions]
+    send = slow.send
+
+    def send_the_end_late(order):
+        if isinstance(order, orders.End):
+            world.after(5, lambda: send(order))
+        else:
+            send(order)
+
+    def interrupt():
+        raise KeyboardInterrupt
+
+    world.sites["a"].disk_s = lambda: 3
+    world.after(1, interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        site.save("weights", {"value": old}, overwrite=True)
+    slow.send, world.sites["a"].disk_s = send_the_end_late, lambda: 0.01
+    ada.session.reopen(site)
+    site.save("weights", {"value": ones(ada) * 2}, overwrite=True)
+    world.run(12)
+    assert site.dataset("weights")["value"].tolist() == [2] * 4

@@ -269,7 +269,7 @@ class Door:
         session.forwarded_bytes += len(command)
         if session.backlog_bytes > limits.BACKLOG_BYTES_MAX:
             raise errors.ProtocolError("the client sent more than its credit")
-        session.worker.pipe.send(orders.Deliver(session.stream, memoryview(command)))
+        session.worker.pipe.send(orders.Deliver(session.stream, memoryview(command), self._now()))
 
     def _route_parcel(self, encoded: bytes | memoryview, now: float) -> None:
         parcel = frames.decode_parcel(encoded)

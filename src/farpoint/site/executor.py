@@ -88,7 +88,7 @@ class Executor:
     ) -> None:
         match order:
             case orders.Deliver():
-                session.deliver(order.command)
+                session.deliver(order.command, order.received_at)
             case orders.Arrive():
                 session.arrivals.arrive(frames.decode_parcel(order.parcel))
             case orders.Drained():

@@ -91,6 +91,7 @@ class Gate:
         fields: Mapping[str, tuple[Tensor, Label, int, Layout]],
         overwrite: bool,
         still_wanted: Callable[[], bool],
+        received_at: float | None = None,
     ) -> None:
         """Each field is a view, then its storage's label, its byte offset and its layout."""
         labels = {
@@ -106,12 +107,13 @@ class Gate:
             provenance=encoding.encode(labels),
             overwrite=overwrite,
             still_wanted=still_wanted,
+            received_at=received_at,
         )
         self._record("save", [name, *sources], sum(item.nbytes for item in tensors.values()))
 
-    def delete(self, name: str) -> None:
+    def delete(self, name: str, received_at: float | None = None) -> None:
         try:
-            self._store.delete(name, owner=self._researcher)
+            self._store.delete(name, owner=self._researcher, received_at=received_at)
         except AccessDenied as error:
             self._refuse(error, [name], 0, "")
         self._record("delete", [name], 0)

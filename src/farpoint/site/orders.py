@@ -28,6 +28,8 @@ class Deliver(_Message, tag=1):
 
     stream: str
     command: memoryview
+    received_at: float
+    """By the door's clock, which orders the saves and deletes of all sessions."""
 
 
 class Arrive(_Message, tag=2):

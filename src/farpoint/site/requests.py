@@ -34,6 +34,8 @@ class Requests:
     ) -> None:
         self.is_on_disk = False
         """Whether disk work of this session's is under way."""
+        self.received_at = 0.0
+        """When the door got the batch that is running."""
         self._host = host
         self._researcher = begin.researcher
         self._other_sessions = begin.other_sessions
@@ -76,7 +78,7 @@ class Requests:
                 answer.usage = Usage(objects, self._heap.size_bytes, 1)
                 answer.other_sessions = self._other_sessions
             case ins.Delete():
-                yield from self._on_disk(lambda: self._gate.delete(request.name))
+                yield from self._on_disk(lambda: self._gate.delete(request.name, self.received_at))
             case ins.Share():
                 answer.names = [(yield from self._share(request))]
             case ins.Adopt():
@@ -129,7 +131,11 @@ class Requests:
         interpreter = self._interpreter
         yield from self._on_disk(
             lambda: self._gate.save(
-                save.name, fields, save.overwrite, lambda: not interpreter.is_ended
+                save.name,
+                fields,
+                save.overwrite,
+                lambda: not interpreter.is_ended,
+                self.received_at,
             )
         )
 

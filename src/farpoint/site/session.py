@@ -74,7 +74,7 @@ class Session:
         self._scope = _Scope(self.heap.cells, {})
         self._replay_frame: Frame = {}
         self._plans: dict[int, Plan] = {}
-        self._batches: deque[tuple[msgspec.Raw, int]] = deque()
+        self._batches: deque[tuple[msgspec.Raw, int, float]] = deque()
         self._consumed_bytes = 0
         self._failures = 0
         self._slice_end = 0.0
@@ -89,10 +89,10 @@ class Session:
     def objects(self) -> int:
         return len(self.heap.cells) + len(self._plans)
 
-    def deliver(self, encoded: memoryview) -> None:
+    def deliver(self, encoded: memoryview, received_at: float) -> None:
         command = _decode_command(encoded)
         if isinstance(command, ins.Batch):
-            self._batches.append((command.instructions.copy(), len(encoded)))
+            self._batches.append((command.instructions.copy(), len(encoded), received_at))
             return
         self._consumed_bytes += len(encoded)
         if isinstance(command, ins.Cancel):
@@ -156,7 +156,7 @@ class Session:
             yield from self.replies.room()
             if self.objects + len(self.arrivals) > limits.OBJECTS_MAX:
                 raise errors.QuotaExceeded(f"a session may hold {limits.OBJECTS_MAX} objects")
-            encoded, size_bytes = self._batches.popleft()
+            encoded, size_bytes, self.requests.received_at = self._batches.popleft()
             yield from self._execute(_decode_instructions(encoded), self._scope)
             self._consumed_bytes += size_bytes
             del encoded

@@ -18,6 +18,7 @@ from farpoint.site.durable import opened
 from farpoint.site.store._copies import Copies, every_dataset, key_of
 from farpoint.site.store._folder import Folder
 from farpoint.site.store._head import Description, Head, check, place
+from farpoint.site.store._order import WriteOrder
 from farpoint.site.store._quota import Quota
 from farpoint.site.store._writer import Writer
 from farpoint.wire.layout import ITEM_BYTES, Layout
@@ -53,6 +54,7 @@ class Store:
         self._folders = [Folder(path) for path in paths]
         self._quota = Quota(self._folders, researcher_disk_bytes)
         self._verified = run_dir / "verified"
+        self._order = WriteOrder(run_dir)
         self._mappings: weakref.WeakValueDictionary[tuple[str, int], mmap.mmap] = (
             weakref.WeakValueDictionary()
         )
@@ -74,8 +76,12 @@ class Store:
         provenance: bytes = b"",
         overwrite: bool = False,
         still_wanted: Callable[[], bool] = lambda: True,
+        received_at: float | None = None,
     ) -> None:
-        """Return once every folder has the new version on disk."""
+        """Return once every folder has the new version on disk.
+
+        A save or delete with a `received_at` is refused if it would undo one received later.
+        """
         with self.writer(
             name,
             self.layouts(fields),
@@ -83,6 +89,7 @@ class Store:
             provenance=provenance,
             overwrite=overwrite,
             still_wanted=still_wanted,
+            received_at=received_at,
         ) as writer:
             for field, tensor in fields.items():
                 writer.write(field, tensor)
@@ -111,6 +118,7 @@ class Store:
         provenance: bytes = b"",
         overwrite: bool = False,
         still_wanted: Callable[[], bool] = lambda: True,
+        received_at: float | None = None,
     ) -> Iterator[Writer]:
         """Stream a dataset in. Leaving the block cleanly commits it; an error leaves nothing."""
         fields = {key: Layout.contiguous(each.dtype, each.shape) for key, each in layouts.items()}
@@ -129,6 +137,8 @@ class Store:
             checksum = writer.finish()
             with copies.data_lock(), self._quota.admitting(description), copies.head_lock():
                 self._check_replaceable(copies, description, overwrite)
+                self._order.check(name, received_at)
+                self._order.note(name, received_at)
                 copies.commit(description, files, checksum, still_wanted)
 
     def open(self, name: str) -> Stored:
@@ -145,7 +155,7 @@ class Store:
         with _disk_errors("look up", name):
             return self._current(self._copies(name), name).description
 
-    def delete(self, name: str, *, owner: str | None) -> None:
+    def delete(self, name: str, *, owner: str | None, received_at: float | None = None) -> None:
         copies = self._copies(name)
         with _disk_errors("delete", name), copies.data_lock(), copies.head_lock():
             try:
@@ -156,6 +166,10 @@ class Store:
                 # Whose it was is lost too, so only the steward may clear it away.
                 if owner is not None:
                     raise
+            self._order.check(name, received_at)
+            # Deleting is the cure for a full disk, so it cannot wait for room.
+            with contextlib.suppress(OSError):
+                self._order.note(name, received_at)
             copies.delete()
 
     def recover(self) -> None:
