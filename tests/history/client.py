@@ -232,8 +232,8 @@ class Program:
                 self.drop()
 
     def haul(self):
-        """A value that takes many frames, up, across and down again."""
-        if uploaded := self.upload(size=512):
+        """A value of two pieces and many frames, up, across and down again."""
+        if uploaded := self.upload(size=640):
             moved = self.move(uploaded)
             self.forget([uploaded])
             if moved:
