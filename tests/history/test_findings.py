@@ -129,3 +129,16 @@ def test_an_executor_that_is_slow_to_hear_of_a_reopen_cannot_overwrite_a_later_s
     site.save("weights", {"value": ones(ada) * 2}, overwrite=True)
     world.run(12)
     assert site.dataset("weights")["value"].tolist() == [2] * 4
+
+
+def test_a_lost_link_keeps_none_of_its_parcels(world, ada):
+    sent = ones(ada)
+    world.cut("a", "b", 40)
+    fp.fetch(sent.to(ada.device("b")))
+    world.run(1)
+    # The link is in a reference cycle, and a quiet door's collector may never run.
+    (link,) = world.sites["a"].door.peers._links["b"]
+    assert link.undelivered
+    world.run(30)
+    assert link.caller.is_ended
+    assert not link.undelivered

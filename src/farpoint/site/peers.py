@@ -105,6 +105,8 @@ class Peers:
             else:
                 origin = f"{delivery.source}/ticket {delivery.destination.ticket}"
                 self.settle(delivery, Failure.of(errors.SiteUnreachable, message, origin))
+        # The link and its caller are a cycle, and a quiet door's collector may never run.
+        link.undelivered.clear()
 
     def _deliver(self, delivery: Delivery) -> None:
         link = self._link_for(delivery.source, delivery.destination.site)
