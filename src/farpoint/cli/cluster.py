@@ -17,7 +17,7 @@ _MILLISECONDS = r"([0-9]+(?:\.[0-9]+)?)"
 
 @commands.command()
 def up(
-    sites: Annotated[int, typer.Option(min=1, max=1000, help="How many sites.")] = 4,
+    sites: Annotated[int, typer.Option(min=1, help="How many sites.")] = 4,
     rtt: Annotated[
         str, typer.Option(help="The round trip in ms, or a range such as 20-80 to spread evenly.")
     ] = "40",
