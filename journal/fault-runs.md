@@ -59,9 +59,7 @@ None was a wrong value. `tests/history/test_findings.py` has the smallest cases 
    again, and then the transfer arrives. In the simulation, 19 of 140 timings lost the newer save before
    the fix for 3, and none after it. That was luck: with the old connection in TCP's backoff it failed
    again. A new stream now names its predecessor, and the door ends that one first (288502a).
-   **Still open:** the door does not wait for the old executor to hear of it. One that is stopped for the
-   whole of the new stream's opening and save could still commit. So could a crashed client's queued save,
-   within its lease, against a successor with a new session.
+   Two cases stayed open: an old executor that is slow to hear of the end, and a crashed client. See 5.
 
 ## The checker can fail
 
@@ -86,8 +84,48 @@ The suite forges 13 kinds of history. These bugs were also planted in the source
 - That `synchronize` raises only its own thread's failures. It once raised another thread's refused open,
   which that thread had not yet seen.
 
+## A second, independent check
+
+It came after transfers went into pieces, and after changes to frees, redialling, gathers, the gate and
+the plans' guards. All of it ran on one busy 32-core machine, with no power losses.
+
+| Code | Schedule, seed | Seconds | Calls | Values | Writes | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 5cb9289 | all three, 7141 | 300 each | 327,317 | 30,530 | 1,711 | 1,904 | None |
+
+Reading the checker against the manual showed what it could not see. Its largest transfer was exactly
+1 MiB, so one piece; it is now two. One writer a dataset hides every race between sessions. It has no
+quotas, revocations, resident memory or Trainer. `tests/history/test_beyond_the_run.py` adds those four,
+and larger values. On 86e1ca0, with `FAULT_SEED=71 FAULT_SECONDS=45`:
+
+| Test | Faults | Outcome |
+|---|---|---|
+| Values of 1 to 9 MB fetched, moved and averaged | 71 resets, cuts and pauses | 455 right, none lost |
+| The same | 52, of which 16 kills | 342 right, 264 losses, none wrong |
+| A transfer past the quota | 52, of which 16 kills | Refused 124 times, with held values intact; the quota was whole afterwards |
+| A revocation during a cut, a pause or a crash | 3 | No fetch, transfer, replay, adoption or opening got through |
+| The Trainer, resumed from either kind of checkpoint | 69, of which 19 kills | The bits of an unbroken run |
+
+One-off programs, not kept, ran under resets, cuts and pauses: 1,242 replays of a gather with good, negative,
+repeated and out-of-range rows, and 105 of a plan that averages 3.6 MB. All were right or rightly refused.
+A cut of over a lease in the middle of a 24 MB transfer failed it after 28.2 s. `on_site_loss="continue"`
+lost and took back a site 10 times in 700 steps; its bits were not compared.
+
+5. **Both open cases of 4 lost an acknowledged save, at the first try, and so did a queued delete.** The
+   door now stamps each command with its clock, and the store refuses a write whose stamp is older than the
+   dataset's last (c759af4). I did not build the alternatives. Making the door wait for the old executor
+   does nothing for a crash, and hangs the new session behind a stopped process. Reporting the overtaken save as
+   done would confirm data that never reached the disk. The price: of two live sessions that write one name
+   at once, the earlier may get an error; and each name leaves a small file in the run folder until a restart.
+   **Still open:** a dead client's bytes that a cut link delivers after its successor's save carry the later
+   stamp. Only the lease bounds that, and the manual says so.
+6. **A door kept a lost link's parcels.** With every session closed, the sending site stayed 23 and 33 MB above
+   its start in two runs, while the counters said 0. A link and its caller are a reference cycle, and a quiet
+   door allocates too little to run the collector. It is 5 MB in both after 3309a4e. With no lost link, a door
+   stayed 2 to 7 MB above its start over five rounds of large transfers.
+
 ## Not covered
 
-Quotas, full disks, revoked grants, Ctrl-C and forks have their own tests and are not among these faults.
-Memory is read from the sites' counters, not from the kernel. Long silences block the clients, so `leases`
+Full disks, Ctrl-C and forks have their own tests and are not among these faults.
+The fault run reads memory from the sites' counters, not from the kernel. Long silences block the clients, so `leases`
 carries little load for much of its time; `storm` is the answer to that.
