@@ -101,11 +101,15 @@ researchers. Memory is the sites' proportional set size, and growth is the slope
 | Commit | Seed | Sessions ended, crashed | Under load | Growth in 10 minutes | Idle before | After |
 |---|---|---|---|---|---|---|
 | 654e43d | 11 | 1,478, 338 | 4.42 GB | +0.38% | 2.14 GB | 2.39 GB, **+11.5%** |
+| 5206790 with 4404dad and 14ab065 | 12 | 1,423, 376 | 4.33 GB | +0.74% | 2.14 GB | 2.23 GB, +4.3% |
 
 The first missed the 10% limit. A trial of one minute had already ended at +9.7%, so most of it was no leak. Of the 25 MB a
 site, 10 were in the door, and the rest in the fork server and the one executor that is kept: a used executor has copied pages that
 the two shared. A fresh one now replaces it after 10 idle seconds (14ab065). That hid a planted leak from the simulation,
 since an executor's exit clears its ledger entry, so the simulation now reads the entry first.
+
+Neither run had an error, and the 8 and 6 researchers checked were bit-equal. Growth is under the limit of 1%, but above zero
+in both: half an hour does not show whether it levels off. The doors kept 9 MB each, and the rest went back to its first size.
 
 ## On paper: 1,000 sites
 
