@@ -92,6 +92,7 @@ the plans' guards. All of it ran on one busy 32-core machine, with no power loss
 | Code | Schedule, seed | Seconds | Calls | Values | Writes | Faults | Violations |
 |---|---|---|---|---|---|---|---|
 | 5cb9289 | all three, 7141 | 300 each | 327,317 | 30,530 | 1,711 | 1,904 | None |
+| 0bcfab8, with fixes 5 and 6 | all three, 8253 | 240 each | 225,650 | 21,817 | 1,158 | 1,456 | None |
 
 Reading the checker against the manual showed what it could not see. Its largest transfer was exactly
 1 MiB, so one piece; it is now two. One writer a dataset hides every race between sessions. It has no
