@@ -25,7 +25,7 @@ def full(
     load = draw(sites, researchers, average_every, seed)
     settings = {}
     if heavy_neighbours:
-        load, settings = local.with_heavy_neighbours(load), {"session_memory_bytes": 2 << 30}
+        load, settings = local.with_heavy_neighbours(load), {"session_memory_bytes": 256 << 20}
     local.full_load(load, seconds, settle_s, checked, plot, **settings)
 
 
@@ -52,10 +52,15 @@ def soak(
 
 @app.command()
 def prepare(
-    root: Path, hosts: list[str], researchers: int = 300, port: int = 7400, seed: int = 0
+    root: Path,
+    hosts: list[str],
+    researchers: int = 300,
+    port: int = 7400,
+    average_every: int = 50,
+    seed: int = 0,
 ) -> None:
     """For real machines: write keys and settings for one site on each host."""
-    machines.prepare(root, draw(len(hosts), researchers, 50, seed), hosts, port)
+    machines.prepare(root, draw(len(hosts), researchers, average_every, seed), hosts, port)
 
 
 app.command(help="For real machines: run the site with this number.")(machines.serve)

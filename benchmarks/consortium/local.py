@@ -167,8 +167,10 @@ def failure_at_peak(load: Load, seconds: float, checked: int) -> None:
         records = run.finish()
     crowd.check_sample(records, checked, 0)
     report.print_errors(records)
-    for site, fault in ((killed_site, "kill"), (cut_site, "cut")):
-        hit = [r for r in records if site in r.researcher.sites]
+    # Those who use both sites may be waiting for the silent one when the other dies.
+    cut_off = [r for r in records if cut_site in r.researcher.sites]
+    bereft = [r for r in records if killed_site in r.researcher.sites and r not in cut_off]
+    for hit, fault in ((bereft, "kill"), (cut_off, "cut")):
         if waits := [r.failed_at - fault_at if r.error else float("inf") for r in hit]:
             print(
                 f"{len(hit)} researchers got their error within {max(waits):.1f} s of the {fault}"
