@@ -22,7 +22,8 @@ _libc = ctypes.CDLL(None)
 class Allocator:
     """Without this, glibc returns each freed 4 MB tensor, and the next one faults it all in."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, has_kernel_threads: bool = False) -> None:
+        """Kernels' threads each need an arena: MKL allocates in every call, under its lock."""
         self._recent_bytes: deque[int] = deque(maxlen=_RECENT_TICKS)
         self._untrimmed_bytes = 0
         self._trimmed_at = 0.0
@@ -30,7 +31,8 @@ class Allocator:
             _libc.mallopt(_M_MMAP_THRESHOLD, _HEAP_BLOCK_BYTES_MAX)
             _libc.mallopt(_M_TRIM_THRESHOLD, GIB)
             # Only the main arena is trimmed in full.
-            _libc.mallopt(_M_ARENA_MAX, 1)
+            if not has_kernel_threads:
+                _libc.mallopt(_M_ARENA_MAX, 1)
 
     def tick(self, needed_bytes: int) -> None:
         """`needed_bytes` is the most that sessions held since the last tick."""

@@ -48,7 +48,7 @@ class _Process:
         self._lock = threading.Lock()
         self._wake = os.eventfd(0, os.EFD_NONBLOCK)
         self._disk = ThreadPoolExecutor(_DISK_THREADS, "disk")
-        self._allocator = Allocator()
+        self._allocator = Allocator(has_kernel_threads=True)
         self._ticked_at = self._worked_at = time.monotonic()
         self._is_tidy = True
         self.host = Host(
