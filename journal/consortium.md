@@ -59,3 +59,16 @@ the operating system's balancing of 170 executors over 32 cores. That is not con
 
 A fetch or transfer was one message, copied whole at each hop before the next began: 280 MB took
 2.0 and 2.4 times the link's floor. In pieces of 1 MB they took 1.12 and 1.01 times.
+
+## Eight threads were slower than one
+
+Found by timing the finished system, not the compiler alone: 1,500 intermediates of 4 MB ran at 3.4
+steps/s on one thread and 1.2 on eight. Half the profile was the kernel's futex code. Executors had
+been limited to one malloc arena, so that trimming returns everything, and MKL's `tanh` allocates in
+every call, which the tape makes for each 2,048 elements. With an arena for each thread the rate is
+17. The cost is that the top of a secondary arena, at most 64 MB, is not trimmed until the executor
+is replaced. The door still has one arena.
+
+## The final runs (Xeon, idle, commit 21d2589, seeds 31 to 33)
+
+The slowest 1% completed 35.8, 28.3 and 34.6 steps/s. The medians were 41.2, 36.7 and 42.5.
