@@ -72,3 +72,4 @@ is replaced. The door still has one arena.
 ## The final runs (Xeon, idle, commit 21d2589, seeds 31 to 33)
 
 The slowest 1% completed 35.8, 28.3 and 34.6 steps/s. The medians were 41.2, 36.7 and 42.5.
+At 1e35900, with the arenas changed, seed 34 gave 35.0 and 41.7.

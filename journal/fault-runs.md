@@ -130,3 +130,8 @@ lost and took back a site 10 times in 700 steps; its bits were not compared.
 Full disks, Ctrl-C and forks have their own tests and are not among these faults.
 The fault run reads memory from the sites' counters, not from the kernel. Long silences block the clients, so `leases`
 carries little load for much of its time; `storm` is the answer to that.
+
+## After the last change
+
+The executors' malloc arenas changed after that check, so the run was repeated at 1e35900 (seed 9377,
+180 s, beside the whole test suite): 207,518 calls, and no violation.
