@@ -15,7 +15,7 @@ from farpoint.client.pytorch import STRIDED, make_wrapper
 from farpoint.client.storage import OUTGROWN, Place, Storage
 from farpoint.client.traits import Traits, traits_of
 from farpoint.wire import instructions as ins
-from farpoint.wire import tensors
+from farpoint.wire import operations, switches, tensors
 from farpoint.wire.layout import Layout
 
 aten = torch.ops.aten
@@ -30,11 +30,13 @@ def handler_for(overload: Any) -> Handler:
     traits = traits_of(overload)
     recipes: dict[tuple[Any, ...], Recipe] = {}
     is_scalar = [name in traits.scalar_parameters for name in traits.parameters]
+    is_simple = switches.heeds_only_the_processor(operations.lookup(traits.name))
+    read_switches = switches.flushes_denormals if is_simple else switches.snapshot
 
     def call(
         _: Any, __: Any, ___: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None
     ) -> Any:
-        key: list[Any] = [_default_dtype()]
+        key: list[Any] = [(_default_dtype(), read_switches())]
         operands: list[Any] = []
         scalars: list[Any] = []
         for value in args:

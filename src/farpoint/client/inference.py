@@ -13,7 +13,7 @@ from farpoint.client import pytorch
 from farpoint.client.rehearsal import rehearse
 from farpoint.client.stream import Definition, Note
 from farpoint.client.traits import Traits
-from farpoint.wire import frames, operations, tensors
+from farpoint.wire import frames, operations, switches, tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.signature import Argument, Complex, Constant, Operand, Scalar, Signature
 
@@ -89,12 +89,18 @@ def infer_call(
     """`given` holds the arguments by name, in the order of `operands`."""
     operation = operations.lookup(traits.name)
     arguments = _wire_arguments(traits, given)
+    if is_threaded and switches.flushes_denormals():
+        raise errors.OperationFailed(
+            "`torch.set_flush_denormal` reaches only some of a kernel's threads, so the bits "
+            "could not be repeated: switch it off, or connect with one thread"
+        )
     if operation.shapes_depend_on_values(arguments, operands):
         if any(parameter.is_out for parameter in operation.parameters):
             raise errors.OperationFailed(
                 f"{traits.name}: the shape depends on values, so leave out `out=`"
             )
         return measured(traits, given, operands)
+    switched = switches.now_for(operation)
     stand_ins, outputs = rehearse(operation, given, operands, is_threaded)
     written = operation.written(arguments)
     after = [(index, tensors.layout_of(stand_ins[index])) for index in written]
@@ -110,13 +116,14 @@ def infer_call(
     results = tuple(item.layout if item and item.operand is None else None for item in returned)
     if torch.get_default_dtype() is not torch.float32:
         _state_the_default_dtype(operation, arguments, operands, results)
-    note = _note(Signature(traits.name, arguments, operands, results))
+    note = _note(Signature(traits.name, arguments, operands, results, switched))
     return Recipe(note, tuple(returned), _nesting(outputs), written, resized)
 
 
 def measured(traits: Traits, given: dict[str, Any], operands: tuple[Layout, ...]) -> Recipe:
     """The recipe for a call whose outcome the client waits for."""
-    note = _note(Signature(traits.name, _wire_arguments(traits, given), operands, None))
+    switched = switches.now_for(operations.lookup(traits.name))
+    note = _note(Signature(traits.name, _wire_arguments(traits, given), operands, None, switched))
     return Recipe(note, None, _only if traits.return_count == 1 else tuple)
 
 

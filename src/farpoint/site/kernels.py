@@ -18,6 +18,7 @@ from farpoint.errors import OperationFailed
 from farpoint.site import argument_checks, kernel_arguments, kernel_quirks, kernel_results
 from farpoint.site.kernel_calls import INTEGER_MAX, CallSource, Run
 from farpoint.site.kernel_internals import zeroed_allocations
+from farpoint.wire import switches
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Operand, Scalar, Signature
@@ -91,7 +92,8 @@ class Kernel:
         # An empty operand sends many kernels down an early return that writes nothing.
         self._fills = operation.fills_results and all(item.elements for item in self.operands)
         self._source = CallSource(operation, signature, self._bound)
-        self._call = self._source.caller(kernel_quirks.function_for(operation, signature))
+        function = kernel_quirks.function_for(operation, signature)
+        self._call = self._source.caller(switches.applying(signature.switches, function))
         self._calls = 0
         self.run = self._run_carefully
 
@@ -145,6 +147,7 @@ class Kernel:
             function = self._source.fastest_function(tensors, scalars)
             if self._takes_rows():
                 function = _take_rows
+            function = switches.applying(self.signature.switches, function)
             self.run = self._source.runner(function, self.scalar_kinds, single, self._run_carefully)
 
     def _takes_rows(self) -> bool:

@@ -41,6 +41,25 @@ Atom = bool | int | float | str | Operand | Scalar | Constant | Complex | None
 Argument = Atom | Annotated[tuple[Atom, ...], msgspec.Meta(max_length=OPERANDS_MAX)]
 
 
+Precision = Literal["none", "ieee", "tf32", "bf16"]
+
+
+class Switches(msgspec.Struct, frozen=True, array_like=True):
+    """PyTorch's process-wide settings, with its defaults. The last three are oneDNN's."""
+
+    flushes_denormals: bool = False
+    onednn: bool = True
+    onednn_deterministic: bool = False
+    nnpack: bool = True
+    reduces_in_float16: bool = False
+    deterministic: bool = False
+    only_warns: bool = False
+    fills_empty: bool = True
+    matmul: Precision = "none"
+    conv: Precision = "none"
+    rnn: Precision = "none"
+
+
 class Signature(msgspec.Struct, frozen=True, array_like=True):
     """Compare and cache signatures by their encoded bytes, since `1 == 1.0 == True`."""
 
@@ -53,3 +72,5 @@ class Signature(msgspec.Struct, frozen=True, array_like=True):
     """One entry for each returned tensor, lists flattened. A layout is a new storage of
     `span_bytes`, with the tensor at its start. An entry of None is undefined, or an operand
     given back. None for the whole means that the shapes depend on the operands' values."""
+    switches: Switches | None = None
+    """None for the defaults."""

@@ -16,6 +16,7 @@ from torch.utils.hooks import RemovableHandle
 
 from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.plans.exact import frozen
+from farpoint.wire import switches
 
 increment_versions: Callable[[Any], None] = torch._C._increment_version
 use_count: Callable[[torch.Tensor], int] = vars(torch._C.TensorBase)["_use_count"]
@@ -38,7 +39,6 @@ _SWITCHES: tuple[Any, ...] = (
     torch._C._get_flash_sdp_enabled,
     torch._C._get_math_sdp_enabled,
     torch._C._get_math_sdp_allow_fp16_bf16_reduction,
-    torch._C._get_mkldnn_enabled,
     functools.partial(getattr, torch.backends.mha, "_is_fastpath_enabled"),
     torch.is_autocast_cache_enabled,
 )
@@ -68,7 +68,7 @@ def numerics() -> Hashable:
         torch.get_default_dtype(),
         torch.is_autocast_enabled(DEVICE_TYPE) and torch.get_autocast_dtype(DEVICE_TYPE),
         torch.is_autocast_enabled("cpu") and torch.get_autocast_dtype("cpu"),
-        torch._C._get_deterministic_algorithms(),
+        switches.snapshot(),
     )
 
 

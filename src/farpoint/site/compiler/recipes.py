@@ -94,6 +94,8 @@ class _Call:
 def guess(kernel: Kernel) -> Recipe | None:
     """It may be wrong, or raise, if the kernel would refuse its own signature."""
     operation, written = kernel.operation, destinations(kernel)
+    if (switches := kernel.signature.switches) and switches.flushes_denormals:
+        return None
     count = 2 if operation.packet == "nll_loss_forward" else 1
     if (len(kernel.results or ()), kernel.written) not in ((count, ()), (0, (0,))):
         return None
