@@ -1,4 +1,8 @@
-"""Pairs a session's receives with the parcels from other sites, in whichever order they come."""
+"""Pairs a session's receives with the parcels from other sites, in whichever order they come.
+
+A parcel that comes before its receive is charged to the site's memory. A session may have as many
+as it has room for, and its credit's worth more, since credit lets any sender run that far ahead.
+"""
 
 from collections import deque
 from dataclasses import dataclass
@@ -8,11 +12,12 @@ from msgspec.structs import replace
 from farpoint import errors
 from farpoint.site.heap import Cell, Heap
 from farpoint.site.labels import UPLOADED
+from farpoint.site.ledger import Ledger
 from farpoint.wire import tensors
 from farpoint.wire.frames import Parcel, encode
 from farpoint.wire.instructions import Cancel
 from farpoint.wire.layout import Layout
-from farpoint.wire.limits import MESSAGE_BYTES_MAX, OBJECTS_MAX
+from farpoint.wire.limits import CREDIT_BYTES, OBJECTS_MAX
 from farpoint.wire.replies import Failure
 
 
@@ -25,13 +30,15 @@ class _Awaited:
 
 
 class Arrivals:
-    def __init__(self, heap: Heap) -> None:
+    def __init__(self, heap: Heap, site_name: str, ledger: Ledger) -> None:
         self._heap = heap
+        self._site_name = site_name
+        self._early_room = Heap(site_name, ledger, ledger.limit_bytes)
+        """Apart from the objects' books, so that an early parcel fails no other operation."""
         self._last_ticket = -1
         self._awaited: dict[int, _Awaited] = {}
         """In the order of their tickets."""
         self._early: dict[int, list[Parcel]] = {}
-        self._early_bytes = 0
         self._cancelled: dict[int, Failure] = {}
         self._lost_sources: dict[str, Failure] = {}
         self._marks: deque[tuple[int, int]] = deque()
@@ -50,7 +57,7 @@ class Arrivals:
             raise errors.ProtocolError("a receive needs a dense layout and a rising ticket")
         self._last_ticket = ticket
         parcels, failure = self._early.pop(ticket, []), self._cancelled.pop(ticket, None)
-        self._early_bytes -= sum(len(parcel.data or b"") for parcel in parcels)
+        self._early_room.other_bytes -= sum(len(parcel.data or b"") for parcel in parcels)
         if cell.failure:
             return
         cell.ticket = ticket
@@ -83,6 +90,14 @@ class Arrivals:
             self._cancelled[cancel.ticket] = cancel.failure
         elif cancel.ticket in self._awaited:
             self._fail(cancel.ticket, cancel.failure)
+
+    def give_back_room(self) -> None:
+        self._early_room.give_back_room()
+
+    def clear(self) -> None:
+        for kept in (self._awaited, self._early, self._cancelled, self._lost_sources, self._marks):
+            kept.clear()
+        self._early_room.clear()
 
     def mark(self, request: int) -> None:
         self._marks.append((self._last_ticket, request))
@@ -127,8 +142,24 @@ class Arrivals:
             return
         if len(self._early) >= OBJECTS_MAX:
             raise errors.ProtocolError("too many tensors were sent ahead of their receives")
-        if self._early_bytes + len(parcel.data or b"") > MESSAGE_BYTES_MAX:
-            message = "too many bytes were sent ahead of their receives"
-            parcel = replace(parcel, data=None, failure=Failure.of(errors.QuotaExceeded, message))
-        self._early.setdefault(parcel.ticket, kept).append(parcel)
-        self._early_bytes += len(parcel.data or b"")
+        try:
+            self._charge_early(len(parcel.data or b""))
+        except errors.QuotaExceeded as error:
+            self._early_room.other_bytes -= sum(len(each.data or b"") for each in kept)
+            failure = Failure.of(errors.QuotaExceeded, str(error))
+            self._early[parcel.ticket] = [replace(parcel, data=None, failure=failure)]
+        else:
+            # A copy, so that it keeps no larger buffer alive than it is charged for.
+            data = memoryview(bytes(parcel.data or b""))
+            self._early.setdefault(parcel.ticket, kept).append(replace(parcel, data=data))
+
+    def _charge_early(self, size_bytes: int) -> None:
+        heap, early = self._heap, self._early_room
+        own_room_bytes = max(heap.quota_bytes - heap.size_bytes - heap.other_bytes, 0)
+        if early.other_bytes + size_bytes > own_room_bytes + CREDIT_BYTES:
+            raise errors.QuotaExceeded(
+                f"tensors sent ahead of their use would pass the session's quota of "
+                f"{heap.quota_bytes} at {self._site_name}: drop pointers, or use smaller tensors"
+            )
+        early.make_room(size_bytes)
+        early.other_bytes += size_bytes

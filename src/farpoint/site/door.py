@@ -74,8 +74,8 @@ class Door:
         spawn: Callable[[Worker], Pipe],
     ) -> None:
         self.pool = Pool(config, spawn)
-        self.parking = Parking(config.name)
         self.sessions: dict[str, Tenancy] = {}
+        self.parking = Parking(config, lambda: usage_of(self.sessions.values()).bytes)
         self._links: dict[str, Tenancy] = {}
         self._config = config
         self._name = config.name

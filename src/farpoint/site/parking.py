@@ -1,48 +1,68 @@
-"""Parcels that arrive before their session does."""
+"""Parcels that arrive before their session does.
 
-from collections import deque
+A researcher's parcels may take one session's quota, and only what sessions have left of the site's.
+"""
+
+from collections import Counter, deque
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from farpoint import errors
+from farpoint.config import SiteConfig
 from farpoint.wire import frames
-from farpoint.wire.limits import LEASE_S, MESSAGE_BYTES_MAX, TICK_S
+from farpoint.wire.limits import CREDIT_BYTES, LEASE_S, TICK_S
 from farpoint.wire.replies import Failure
 
 _WAIT_S = LEASE_S + 4 * TICK_S
 """A client gives up on opening a stream after one lease, so no parcel is wanted later."""
-_PARCELS_MAX = 1_000_000
-_PARCEL_OVERHEAD_BYTES = 256
+_REFUSALS_BYTES_MAX = CREDIT_BYTES
+"""Room past the quota for failures in place of parcels: far more than credit lets a client ask."""
 
 _Key = tuple[str, str]
 """The researcher and the stream."""
 
 
 class Parking:
-    def __init__(self, site_name: str) -> None:
+    def __init__(self, config: SiteConfig, held_bytes: Callable[[], int]) -> None:
+        """`held_bytes` gives what the site's sessions hold."""
         self.size_bytes = 0
-        self._site_name = site_name
-        self._parcels: dict[_Key, list[bytes | memoryview]] = {}
+        self._config = config
+        self._held_bytes = held_bytes
+        self._researcher_bytes: Counter[str] = Counter()
+        self._parcels: dict[_Key, list[bytes]] = {}
         self._deadlines: deque[tuple[float, _Key]] = deque()
 
     def park(self, parcel: frames.Parcel, encoded: bytes | memoryview, now: float) -> None:
-        key = (parcel.researcher, parcel.stream)
-        if self.size_bytes + len(encoded) > MESSAGE_BYTES_MAX:
-            if self.size_bytes > MESSAGE_BYTES_MAX + _PARCELS_MAX * _PARCEL_OVERHEAD_BYTES:
-                return
-            message = f"{self._site_name} has no room for tensors sent ahead of their sessions"
+        config, key = self._config, (parcel.researcher, parcel.stream)
+        own_room_bytes = config.session_memory_bytes - self._researcher_bytes[parcel.researcher]
+        site_room_bytes = config.memory_bytes - self._held_bytes() - self.size_bytes
+        if own_room_bytes < -_REFUSALS_BYTES_MAX:
+            return
+        if parcel.data and len(parcel.data) > min(own_room_bytes, site_room_bytes):
+            message = (
+                f"tensors sent ahead of their session would pass a memory quota at {config.name}: "
+                "use that site once before sending it this much"
+            )
             failure = Failure.of(errors.QuotaExceeded, message)
             encoded = frames.encode(replace(parcel, data=None, failure=failure))
         if key not in self._parcels:
             self._deadlines.append((now + _WAIT_S, key))
-        self._parcels.setdefault(key, []).append(encoded)
-        self.size_bytes += len(encoded)
+        # A copy, so that it keeps no larger buffer alive than it is charged for.
+        self._parcels.setdefault(key, []).append(bytes(encoded))
+        self._charge(parcel.researcher, len(encoded))
 
-    def take(self, researcher: str, stream: str) -> list[bytes | memoryview]:
+    def take(self, researcher: str, stream: str) -> list[bytes]:
         parcels = self._parcels.pop((researcher, stream), [])
-        self.size_bytes -= sum(map(len, parcels))
+        self._charge(researcher, -sum(map(len, parcels)))
         return parcels
 
     def tick(self, now: float) -> None:
         while self._deadlines and self._deadlines[0][0] <= now:
             self.take(*self._deadlines.popleft()[1])
+
+    def _charge(self, researcher: str, size_bytes: int) -> None:
+        self.size_bytes += size_bytes
+        self._researcher_bytes[researcher] += size_bytes
+        if not self._researcher_bytes[researcher]:
+            del self._researcher_bytes[researcher]

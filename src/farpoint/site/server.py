@@ -34,6 +34,8 @@ _EXECUTOR_MODULE = "farpoint.site.executor_process"
 _LISTEN_BACKLOG = 4096
 _SHUTDOWN_S_MAX = 60.0
 _SWEEP_S = 1.0
+_PARKING_SLOT = -1
+"""The door's place in the memory ledger. Executors take theirs from the other end."""
 _DOOR_PRIORITY = 10
 """Leases and all traffic pass the one door, so it runs this far ahead of the executors."""
 _PIPE_BUFFER_BYTES = 4 * MIB
@@ -183,10 +185,16 @@ class _Server:
         """A task and not a timer, so that it is cancelled before the loop's threads are."""
         while True:
             try:
-                await asyncio.to_thread(self._shares.sweep, time.monotonic())
+                await asyncio.to_thread(self._keep_books)
             except OSError:
                 _log.exception("expired shares could not be removed")
             await asyncio.sleep(_SWEEP_S)
+
+    def _keep_books(self) -> None:
+        """Off the loop, since even a write to the mapped ledger can wait for the disk."""
+        if self._ledger[_PARKING_SLOT] != (parked_bytes := self._door.parking.size_bytes):
+            self._ledger[_PARKING_SLOT] = parked_bytes
+        self._shares.sweep(time.monotonic())
 
     def _answer_admin(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         report = admin.report(self._config.name, self._door, time.monotonic())

@@ -64,7 +64,7 @@ class Session:
         self._host = host
         config = host.config
         self.heap = Heap(config.name, host.ledger, config.session_memory_bytes)
-        self.arrivals = Arrivals(self.heap)
+        self.arrivals = Arrivals(self.heap, config.name, host.ledger)
         self.replies = Replies(host, begin)
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
         gate = Gate(
@@ -122,6 +122,7 @@ class Session:
 
     def tick(self, now: float) -> None:
         self.requests.tick(now)
+        self.arrivals.give_back_room()
         self.report(force=True)
 
     def end(self) -> None:
@@ -131,7 +132,7 @@ class Session:
         self.heap.clear()
         self._plans.clear()
         self._batches.clear()
-        self.arrivals = Arrivals(self.heap)
+        self.arrivals.clear()
         if not self._steps.gi_running:  # type: ignore[attr-defined]
             self._steps.close()
 
