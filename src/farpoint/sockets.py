@@ -54,8 +54,12 @@ class TlsConnection(asyncio.Protocol):
         self._handler.opened(self)
 
     def data_received(self, data: bytes) -> None:
-        if self._handler:
-            self._handler.received(self, data)
+        try:
+            if self._handler:
+                self._handler.received(self, data)
+        except OSError as error:
+            # The loop would take it for a broken connection, and go on without the message.
+            raise RuntimeError(f"a handler raised {error!r}") from error
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.lose(None)

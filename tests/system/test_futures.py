@@ -1,12 +1,15 @@
 """One thread completes all of a session's futures, so no callback or failure may stop it."""
 
+import concurrent.futures
 import queue
 import sys
+import time
 
 import pytest
 import torch
 
 import farpoint as fp
+from farpoint.client.stream import Stream
 from farpoint.wire import tensors
 
 PATIENCE_S = 20
@@ -48,3 +51,31 @@ def test_a_value_with_no_room_at_the_client_fails_its_own_future_only(ones, monk
         with pytest.raises(fp.OperationFailed, match="MemoryError"):
             fp.fetch(ones).result(PATIENCE_S)
     assert fp.fetch(ones * 2).result(PATIENCE_S).tolist() == [2, 2]
+
+
+@pytest.mark.parametrize("bug", [KeyError, OSError, SystemExit])
+@pytest.mark.parametrize("where", ["add", "message"])
+def test_a_bug_on_the_io_thread_fails_every_future_and_wait(
+    distant_cluster, monkeypatch, where, bug
+):
+    def fail(*_):
+        raise bug("planted")
+
+    session = distant_cluster.connect()
+    ones = torch.ones(2, device=session.sites["site-00"].device)
+    session.synchronize()
+    called_back = queue.SimpleQueue()
+    # Sent before the bug, and not held by this test: only its callback can tell.
+    fp.fetch(ones).add_done_callback(called_back.put)
+    pending = [fp.fetch(ones), session.mark()]
+    time.sleep(0.05)
+    monkeypatch.setattr(Stream, where, fail)
+    pending.append(fp.fetch(ones))
+    assert not concurrent.futures.wait(pending, PATIENCE_S).not_done
+    for future in (*pending, called_back.get(timeout=PATIENCE_S), fp.fetch(ones)):
+        with pytest.raises(fp.ObjectLost, match="planted"):
+            future.result(0)
+    for wait in (ones.tolist, session.synchronize):
+        with pytest.raises(fp.ObjectLost, match="planted"):
+            wait()
+    session.close()

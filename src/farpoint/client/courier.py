@@ -42,7 +42,15 @@ class Loop(Network, Protocol):
     def notify(self, action: Callable[[], None]) -> None:
         """Run `action`, which may call the user's code, in order and off the loop."""
 
+    def on_exit(self, action: Callable[[Failure], None]) -> None:
+        """Run `action` as the loop's last, whatever stops it."""
+
     def stop(self) -> None: ...
+
+
+class Promise(Protocol):
+    def break_off(self, failure: Failure) -> None:
+        """Fail, unless an outcome is on its way."""
 
 
 class Release(weakref.ref[object]):
@@ -76,6 +84,9 @@ class Courier:
         self._abandoned: list[Caller] = []
         """Those whose sites may not know yet, and would hold their objects for a whole lease."""
         self._on_all_ended: Waiter | None = None
+        self._promises: set[weakref.ref[Promise]] = set()
+        self._exit: Failure | None = None
+        loop.on_exit(self._exited)
         loop.post(self._tick)
 
     @property
@@ -157,6 +168,11 @@ class Courier:
         self.loop.post(self.flush)
         self.loop.wait(waiter)
         return waiter.answer
+
+    def guard(self, promise: Promise) -> Failure | None:
+        """Break it off when the loop exits. If the loop has exited, this gives the cause."""
+        self._promises.add(weakref.ref(promise, self._promises.discard))
+        return self._exit
 
     def error(self, failure: Failure) -> errors.FarpointError:
         """The exception for a failure, which from now on counts as seen."""
@@ -240,6 +256,15 @@ class Courier:
         for other in self.streams.values():
             other.cancel(stream.id, None, failure)
         self._check_all_ended()
+
+    def _exited(self, failure: Failure) -> None:
+        """A bug may have stopped the loop anywhere, so this relies on no stream's books."""
+        self._exit, self._end = failure, self._end or failure
+        for stream in self.streams.values():
+            stream.failure = stream.failure or failure
+        for reference in self._promises.copy():
+            if promise := reference():
+                promise.break_off(failure)
 
     def _check_all_ended(self) -> None:
         if self._on_all_ended and not self.streams:

@@ -4,7 +4,7 @@ import queue
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 import torch
 
@@ -32,6 +32,8 @@ class SiteFuture(Future[T]):
         self.set_running_or_notify_cancel()
         self._courier = courier
         self._failure: Failure | None = None
+        self._is_open = threading.Lock()
+        """Taken by the first outcome, which alone counts."""
         self._outcome: queue.SimpleQueue[tuple[Failure | None, Callable[[], T]]]
         self._outcome = queue.SimpleQueue()
 
@@ -40,9 +42,18 @@ class SiteFuture(Future[T]):
         self._outcome.put((failure, value))
         self._courier.loop.notify(self._complete)
 
+    def guard(self) -> None:
+        """Call once its work is issued, so that it fails if the loop exits without an answer."""
+        if failure := self._courier.guard(self):
+            self.fail(failure)
+
+    def break_off(self, failure: Failure) -> None:
+        self.settle(failure, _no_value)
+
     def fail(self, failure: Failure) -> None:
-        self._failure = failure
-        self.set_exception(failure.error())
+        if self._is_open.acquire(blocking=False):
+            self._failure = failure
+            self.set_exception(failure.error())
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if not self.done():
@@ -82,7 +93,12 @@ class SiteFuture(Future[T]):
             message = f"this process could not hold the value ({error!r}): fetch it in slices"
             self.fail(Failure.of(errors.OperationFailed, message))
         else:
-            self.set_result(result)
+            if self._is_open.acquire(blocking=False):
+                self.set_result(result)
+
+
+def _no_value() -> NoReturn:
+    raise AssertionError("a failed future has no value")
 
 
 def _request_value(
@@ -116,4 +132,5 @@ def value_later(storage: Storage, layout: Layout, offset: int) -> Future[torch.T
         future.fail(failure)
     else:
         _request_value(storage, layout, offset, settle)
+        future.guard()
     return future

@@ -17,6 +17,7 @@ from farpoint.client.stream import Waiter
 from farpoint.config import Profile
 from farpoint.sockets import TlsNetwork
 from farpoint.trust import tls
+from farpoint.wire.replies import Failure
 
 _POLL_S = 0.25
 
@@ -28,6 +29,7 @@ class ThreadLoop(TlsNetwork):
         super().__init__(tls.client_context(profile.credentials), profile.sites)
         self._pid = os.getpid()
         self._crash: BaseException | None = None
+        self._on_exit: Callable[[Failure], None] = lambda _: None
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(self._crashed)
         self._notices: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
@@ -52,10 +54,13 @@ class ThreadLoop(TlsNetwork):
             if not self._thread.is_alive() and timeout_s >= 0:
                 return
             if not self._thread.is_alive():
-                raise errors.ObjectLost("the session is closed") from self._crash
+                raise self._ending().error() from self._crash
 
     def notify(self, action: Callable[[], None]) -> None:
         self._notices.put(action)
+
+    def on_exit(self, action: Callable[[Failure], None]) -> None:
+        self._on_exit = action
 
     def stop(self) -> None:
         self.post(self._loop.stop)
@@ -63,21 +68,36 @@ class ThreadLoop(TlsNetwork):
 
     def _crashed(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         """After a bug on this thread a stream may have a gap, so nothing more is sent."""
-        if not isinstance(context.get("exception"), OSError):
-            self._crash = context.get("exception")
+        if "handle" in context or not isinstance(context.get("exception"), OSError):
+            self._crash = self._crash or context.get("exception")
             loop.default_exception_handler(context)
             loop.stop()
 
+    def _ending(self) -> Failure:
+        if self._crash is None:
+            return Failure.of(errors.ObjectLost, "the session is closed")
+        message = f"the session is closed: its I/O thread failed with {self._crash!r}"
+        return Failure.of(errors.ObjectLost, message)
+
     def _run(self) -> None:
         asyncio.set_event_loop(self._loop)
-        self._loop.run_forever()
+        try:
+            self._loop.run_forever()
+        except BaseException as error:
+            self._crash = error
+        try:
+            self._close()
+        finally:
+            self._on_exit(self._ending())
+            self._notices.put(None)
+
+    def _close(self) -> None:
         dials = asyncio.all_tasks(self._loop)
         for dial in dials:
             dial.cancel()
         with contextlib.suppress(RuntimeError):
             self._loop.run_until_complete(asyncio.gather(*dials, return_exceptions=True))
         self._loop.close()
-        self._notices.put(None)
 
     def _run_notices(self) -> None:
         while action := self._notices.get():

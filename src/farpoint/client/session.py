@@ -85,6 +85,7 @@ class Session:
             future.fail(loss)
         elif places:
             self._mark(places, count)
+            future.guard()
         else:
             future.set_result(None)
         return future
