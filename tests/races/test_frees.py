@@ -91,6 +91,40 @@ def test_race_04_a_finalizer_may_run_inside_the_send_path(world, ada):
     assert (total.tolist(), world.sites["a"].objects) == ([11] * 4, 1)
 
 
+def _object_in_a_cycle(pointer, at_the_end):
+    class Cycle:
+        def __del__(self):
+            at_the_end(self.pointer)
+
+    cycle = Cycle()
+    cycle.me, cycle.pointer = cycle, pointer
+
+
+def _generator_in_a_cycle(pointer, at_the_end):
+    def run(cycle):
+        try:
+            yield
+        finally:
+            at_the_end(pointer)
+
+    cycle = []
+    cycle.append(run(cycle))
+    next(cycle[0])
+
+
+@pytest.mark.parametrize("abandon", [_object_in_a_cycle, _generator_in_a_cycle])
+def test_race_04_a_finalizer_may_use_or_keep_a_pointer_of_its_own_cycle(world, ada, abandon):
+    total, kept = ones(ada), []
+    abandon(ones(ada) * 2, total.add_)
+    abandon(ones(ada) * 5, kept.append)
+    gc.collect()
+    world.run(RECLAIM_S)
+    assert (total.tolist(), kept[0].tolist()) == ([3] * 4, [5] * 4)
+    kept.clear()
+    gc.collect()
+    assert world.run(RECLAIM_S, lambda: world.sites["a"].objects == 1)
+
+
 def test_race_05_an_idle_client_sends_its_buffered_frees(world, ada):
     x = ones(ada)
     world.run(10)

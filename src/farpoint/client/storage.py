@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+import numpy as np
 import torch
 
 from farpoint.client.courier import Courier
@@ -22,11 +23,14 @@ class Place(NamedTuple):
 class Storage:
     """When the last reference to this goes, the site frees the storage."""
 
-    __slots__ = ("__weakref__", "id", "place", "size_bytes")
+    __slots__ = ("__weakref__", "_life", "id", "place", "size_bytes")
 
     def __init__(self, place: Place, size_bytes: int, object_id: int | None = None) -> None:
         courier = place.courier
         self.place = place
         self.size_bytes = size_bytes
         self.id = courier.new_id() if object_id is None else object_id
-        courier.own(self, place.stream, self.id)
+        # Python clears weak references to a garbage cycle before it runs the cycle's finalizers,
+        # which may use a pointer or keep it. It cannot see an array, so that dies only with this.
+        self._life = np.empty(0)
+        courier.own(self._life, place.stream, self.id)
