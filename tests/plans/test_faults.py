@@ -216,3 +216,14 @@ def test_a_plan_and_all_that_it_captured_are_collected(device):
     del model, optimizer, step
     gc.collect()
     assert [reference() for reference in references] == [None] * 4
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_ctrl_c_as_an_argument_dies_leaves_nothing_to_the_next_at_its_address(device, monkeypatch):
+    step, x = fp.plan(lambda model: model(x).detach()), torch.ones(1, device=device)
+    monkeypatch.setattr(plans.planned, "id", lambda _: 0, raising=False)
+    for weight in (2.0, 3.0):
+        models = [nn.Linear(1, 1, bias=False, device=device)]
+        nn.init.constant_(models[0].weight, weight)
+        assert [step(models[0]).item() for _ in range(4)] == [weight] * 4
+        interrupted(models.clear, 1)

@@ -46,6 +46,13 @@ class Scope:
         self.bindings: weakref.WeakKeyDictionary[object, Binding] = weakref.WeakKeyDictionary()
         self.roots = roots
         """Its key has their ids, so it must hold them or go when they do."""
+        self._ties = [root for root in roots if type(root) is weakref.ref]
+
+    def is_current(self) -> bool:
+        """Ctrl-C can stop a dead root's callback, and a new object can take the root's id."""
+        if self._ties and any(tie() is None for tie in self._ties):
+            return False
+        return bool(self.world.watches) and self.world.is_current()
 
 
 class Scopes:
@@ -68,7 +75,7 @@ class Scopes:
 
     def _scope(self, key: Hashable, roots: list[Any]) -> Scope:
         scope = self._scopes.get(key)
-        if scope is None or not scope.world.watches or not scope.world.is_current():
+        if scope is None or not scope.is_current():
             self._scopes.pop(key, None)
             world = reach.snapshot(self._function, roots, self._package, self._fingerprints)
             scope = Scope(world, [self._tie(root, key) for root in roots])
