@@ -151,6 +151,18 @@ def test_values_come_as_python_objects(device):
     assert torch.tensor([pointer[1], pointer[0]]).tolist() == [2.5, 1.5]
 
 
+@pytest.mark.filterwarnings("ignore:TypedStorage")
+def test_a_storage_cannot_be_made_at_a_site(device):
+    for make in (
+        lambda: torch.UntypedStorage(4, device=device),
+        lambda: torch.TypedStorage(4, dtype=torch.float32, device=str(device)),
+        lambda: torch.ones(3).untyped_storage().to(device=device),
+    ):
+        with pytest.raises(fp.OperationFailed, match="make a tensor"):
+            make()
+    assert torch.UntypedStorage([1, 2], device="cpu").tolist() == [1, 2]
+
+
 REACHING_FOR_MEMORY = {
     "numpy": lambda x: x.numpy(),
     "asarray": np.asarray,

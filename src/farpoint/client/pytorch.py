@@ -285,6 +285,21 @@ def register_backend(name: str, module: object) -> None:
     autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)
     _tune_linear_cross_entropy_as_on_the_cpu(name)
     _interpolate_as_on_the_cpu(name)
+    _refuse_storages(name)
+
+
+def _refuse_storages(name: str) -> None:
+    """PyTorch would call the device's allocator, which is null."""
+    create = torch.UntypedStorage.__new__
+
+    def create_elsewhere(kind: Any, *args: Any, **options: Any) -> Any:
+        if str(options.get("device")).partition(":")[0] == name:
+            raise errors.OperationFailed(
+                "a site's storages have no memory in this process: make a tensor, and move that"
+            )
+        return create(kind, *args, **options)
+
+    torch.UntypedStorage.__new__ = staticmethod(create_elsewhere)  # type: ignore[assignment]
 
 
 def _interpolate_as_on_the_cpu(name: str) -> None:
