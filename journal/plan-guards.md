@@ -86,7 +86,26 @@ They were never searched, so a class instantiated in the body hid its globals. T
 Trainer's test, which then took 19 recordings where it allows 10: searching all constructors whenever some code
 names `type`, and whenever some code calls `type(x)(...)`. Error messages and helpers that rebuild containers do
 both, and the Trainer's constructor names `param_groups`, which makes the rate a condition. Now a constructor
-counts if the code has the class in hand, or one of its methods calls `type(self)`.
+counts if the code has the class in hand, or one of its methods calls `type(self)`. If the user's own code calls any
+`type(x)`, all the user's constructors count: both causes of the failure were in Farpoint's code, which is left out.
+
+## State outside the user's variables
+
+The docs once listed a dozen places that no guard saw, and told the user to call `reset()`. Each was a silently wrong
+step. `tests/plans/test_hidden_state.py` has a case for each.
+
+| State | Now | Why that way |
+|---|---|---|
+| A `ContextVar`, an object's `__class__` and `__dict__` | A probe that calls a C function | For an argument the scope compares them, since a probe kept the argument alive |
+| The user's `lru_cache` | Its table, keys and results | Its function was guarded already, but the cache can be older than what that reads |
+| The environment | Whole, if any reachable code names it | Always guarding it would cost a recording whenever a lazy import sets a variable |
+| A package's globals and classes | By name, three containers deep, and never an obstacle | Names lead to far more code than runs, and one `itertools.count` in it would stop every plan |
+| Replaced functions of PyTorch | By name, followed only through `nn.modules` and `nn.functional` | The rest leads to all of PyTorch |
+| Clocks and files | Op by op, if the user's code has the module in hand and names the call | `if time.time() > deadline` agrees in two recordings |
+| An `autocast` block around the call | Its cache is part of the world, and a replay repeats the casts that the function added | PyTorch keeps using a weight's first cast after the optimizer has written the weight |
+
+Tracing the recording with `sys.setprofile` would give the exact set of code that ran, where names give too much. It was
+not built: it takes the one slot that profilers and debuggers use, and cannot give theirs back if it is written in C.
 
 ## Empty dictionaries
 

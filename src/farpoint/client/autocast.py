@@ -28,15 +28,29 @@ _CAST_INSIDE = """
 """.split()  # noqa: SIM905
 """On the CPU, autocast reaches the calls inside these kernels. At a site it cannot."""
 
+Entry = tuple[torch.Tensor, torch.Tensor]
+"""A weight and its cast."""
+
 
 class _Casts(threading.local):
     """A weight is cast once in a region, so the gradients of its uses add up in low precision."""
 
     def __init__(self) -> None:
-        self.by_id: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
+        self.by_id: dict[int, Entry] = {}
 
 
 _casts = _Casts()
+
+
+def cached_casts() -> dict[int, Entry]:
+    """This thread's, by the `id` of the weight."""
+    return _casts.by_id
+
+
+def cast_weight(weight: torch.Tensor, dtype: torch.dtype) -> None:
+    """Put it in the cache, as an operation that used it would."""
+    with pytorch.no_autocast(), pytorch.no_function_modes():
+        _cast(weight, dtype)
 
 
 def _is_eligible(value: Any) -> bool:

@@ -1,15 +1,31 @@
-"""What an installed package's code may read of the user's objects, such as a model's options."""
+"""Follows an installed package's code by name, to its own settings and to the user's options.
 
+Names lead to far more code than ever runs. So a package's data is taken only to a small depth,
+and what cannot be guarded there stops no plan.
+"""
+
+import contextvars
 import functools
-import inspect
 import types
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Callable, Hashable, Iterable
 from typing import Any
 
-from farpoint.client.plans import source
+import torch
+
+from farpoint.client.plans import opaque, source
+from farpoint.client.plans.exact import ARRAYS, Identity, frozen, is_local_tensor, is_plain
+from farpoint.client.plans.world import MISSING, World, views_of
+from farpoint.client.pointer import Pointer
 
 ENTRANCES = frozenset({"forward", "__call__"})
 """Methods that run without being named."""
+_LAYERS = ("torch.nn.modules.", "torch.nn.functional")
+"""The part of PyTorch whose functions are followed, since users replace some of them."""
+_DEPTH_MAX = 3
+_HOLDERS = frozenset({"types", "argparse", "_thread"})
+"""The standard modules whose objects serve as settings."""
+_HANDED_BACK = (Pointer, contextvars.ContextVar, *opaque.GENERATORS)
 
 
 def is_third_party(module: str) -> bool:
@@ -17,27 +33,151 @@ def is_third_party(module: str) -> bool:
     return not source.is_runtime(module) and module.partition(".")[0] not in ("torch", "numpy")
 
 
-@functools.lru_cache(maxsize=4096)
-def names_behind(code_owner: types.FunctionType, kind: type | None = None) -> frozenset[str]:
-    """Every name in a function, and in the functions and methods of `kind` that it leads to."""
-    names: set[str] = set()
-    seen, pending = {code_owner}, [code_owner]
-    while pending:
-        function = pending.pop()
-        own = set(_names_in(function.__code__))
-        names |= own
-        scope = function.__globals__
-        found = [scope.get(name) for name in own] + [vars(function).get("__wrapped__")]
-        for owner in (*getattr(kind, "__mro__", ()), *filter(inspect.ismodule, found)):
-            found += map(vars(owner).get, own)
-        for each in map(function_in, found):
-            if each and each not in seen and is_third_party(each.__globals__.get("__name__", "")):
-                seen.add(each)
-                pending.append(each)
-    return frozenset(names)
+def module_of(owner: Any) -> str:
+    """For a class, a module or a function."""
+    if type(owner) is types.FunctionType:
+        return owner.__globals__.get("__name__") or ""
+    return source.module_of(owner) if isinstance(owner, type) else str(vars(owner).get("__name__"))
 
 
-def function_in(member: Any) -> types.FunctionType | None:
+class Survey:
+    def __init__(
+        self,
+        world: World,
+        tokens: list[Hashable],
+        handed_back: deque[Any],
+        is_library: Callable[[str], bool],
+    ) -> None:
+        """`handed_back` receives what is to be guarded in full, such as the user's own objects."""
+        self.names: set[str] = set()
+        """All that third parties' code names."""
+        self._world, self._tokens, self._handed_back = world, tokens, handed_back
+        self._is_library = is_library
+        self._taken: dict[tuple[int, str], Any] = {}
+        self._entered: dict[int, Any] = {}
+        self._followed: set[tuple[types.FunctionType, type | None]] = set()
+        self._pending: list[tuple[types.FunctionType, type | None]] = []
+
+    def follow(self, function: types.FunctionType) -> None:
+        self._enqueue(function, None)
+        self._drain()
+
+    def read(self, owner: Any, names: Iterable[str]) -> list[Any]:
+        """Take these members of a class or module. Gives the classes and modules among them."""
+        found = self._take_members(owner, frozenset(names))
+        self._drain()
+        return [each for each in found if isinstance(each, type | types.ModuleType)]
+
+    def _enqueue(self, function: types.FunctionType, kind: type | None) -> None:
+        module = module_of(function)
+        if not self._is_library(module):
+            self._handed_back.append(function)
+        elif (is_third_party(module) or module.startswith(_LAYERS)) and (
+            (function, kind) not in self._followed
+        ):
+            self._followed.add((function, kind))
+            self._pending.append((function, kind))
+        elif type(inner := vars(function).get("__wrapped__")) is types.FunctionType:
+            if (inner, kind) not in self._followed and inner is not function:
+                self._enqueue(inner, kind)
+
+    def _drain(self) -> None:
+        while self._pending:
+            function, kind = self._pending.pop()
+            names, scope = _names_in(function.__code__), function.__globals__
+            is_foreign = is_third_party(module_of(function))
+            if is_foreign:
+                self.names |= names
+            if type(inner := vars(function).get("__wrapped__")) is types.FunctionType:
+                self._enqueue(inner, kind)
+            if kind:
+                self._take_members(kind, names)
+            found = self._take(scope, scope, sorted(scope.keys() & names), None, is_foreign)
+            seen = set()
+            while found:
+                owner = found.pop()
+                is_owner = issubclass(type(owner), types.ModuleType) or (
+                    is_foreign and issubclass(type(owner), type)
+                )
+                if is_owner and id(owner) not in seen:
+                    seen.add(id(owner))
+                    found += self._take_members(owner, names)
+
+    def _take_members(self, owner: Any, names: frozenset[str]) -> list[Any]:
+        kind = owner if isinstance(owner, type) else None
+        owners = [
+            each
+            for each in (kind.__mro__ if kind else (owner,))
+            if self._is_library(module := module_of(each)) and not source.is_runtime(module)
+        ]
+        found, inherited = [], set[str]()
+        # Bases first: a name that one of them has may later be set on its subclass.
+        for each in reversed(owners):
+            members = vars(each)
+            inherited |= members.keys() & names
+            if not (kind and _is_immutable(each)):
+                has_data = is_third_party(module_of(each))
+                found += self._take(each, members, sorted(inherited), kind, has_data)
+        return found
+
+    def _take(
+        self, owner: Any, members: Any, names: list[str], kind: type | None, has_data: bool
+    ) -> list[Any]:
+        found = []
+        for name in names:
+            value = members.get(name, MISSING)
+            function = _function_in(value)
+            if function:
+                self._enqueue(function, kind)
+            found.append(value)
+            is_guarded = has_data or function or value is MISSING or callable(value)
+            if is_guarded and (id(owner), name) not in self._taken:
+                self._taken[id(owner), name] = owner
+                self._world.watch_call(repr(name), functools.partial(members.get, name, MISSING))
+                self._enter(value, 0 if has_data else _DEPTH_MAX)
+        return found
+
+    def _enter(self, value: Any, depth: int) -> None:
+        kind = type(value)
+        if is_plain(value):
+            self._tokens.append(frozen(value))
+            return
+        is_code = issubclass(kind, type | types.ModuleType | types.FunctionType)
+        module = module_of(value if is_code else kind)
+        self._tokens.append(Identity(value))
+        if not self._is_library(module) or issubclass(kind, _HANDED_BACK) or _is_data(value):
+            self._handed_back.append(value)
+        elif not is_code and depth < _DEPTH_MAX and id(value) not in self._entered:
+            self._entered[id(value)] = value
+            contents = self._contents(value, kind, module)
+            self._tokens.append(len(contents))
+            for each in contents:
+                self._enter(each, depth + 1)
+
+    def _contents(self, value: Any, kind: type, module: str) -> list[Any]:
+        if issubclass(kind, dict):
+            return [*views_of(value)[0], *self._world.watch_whole(value)]
+        if kind in (list, set, deque):
+            return self._world.watch_whole(value)
+        if kind is tuple:
+            return list(value)
+        is_holder = module in _HOLDERS or is_third_party(module)
+        if is_holder and (kind.__dictoffset__ or module == "_thread"):
+            attributes = opaque.attributes_of(value)
+            return self._contents(attributes, dict, module) if attributes is not None else []
+        return []
+
+
+def _is_data(value: Any) -> bool:
+    is_small_array = type(value) in ARRAYS and opaque.is_small(value)
+    return is_small_array or (type(value) is torch.Tensor and is_local_tensor(value))
+
+
+def _is_immutable(kind: type) -> bool:
+    return bool(kind.__flags__ & 1 << 8)  # Py_TPFLAGS_IMMUTABLETYPE
+
+
+def _function_in(member: Any) -> types.FunctionType | None:
     if type(member) is property:
         member = member.fget
     elif type(member) in (staticmethod, classmethod):
@@ -45,10 +185,12 @@ def function_in(member: Any) -> types.FunctionType | None:
     return member if type(member) is types.FunctionType else None
 
 
-def _names_in(code: types.CodeType) -> Iterator[str]:
-    yield from code.co_names
+@functools.lru_cache(maxsize=16384)
+def _names_in(code: types.CodeType) -> frozenset[str]:
+    names = set(code.co_names)
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
-            yield from _names_in(constant)
+            names |= _names_in(constant)
         elif isinstance(constant, str) and constant.isidentifier():
-            yield constant
+            names.add(constant)
+    return frozenset(names)

@@ -4,6 +4,7 @@ import functools
 import gc
 import operator
 import random
+import threading
 import types
 import weakref
 from collections import deque
@@ -18,12 +19,14 @@ from farpoint.client.plans.world import MAPPINGS, MISSING
 
 CONTAINERS = (*MAPPINGS, list, set, deque, tuple)
 GENERATORS = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)
-UNTRACEABLE_DRAWS = frozenset(
+NEW_GENERATORS = frozenset(
     {"default_rng", "RandomState", "SeedSequence", "Random", "SystemRandom", "urandom", "secrets"}
-    | {"fork_rng", "set_rng_state", "setstate"}
 )
+UNTRACEABLE_DRAWS = NEW_GENERATORS | {"fork_rng", "set_rng_state", "setstate"}
 """Names that make a generator or restore one, so that a draw changes no state that lasts."""
 READERS = frozenset({operator.attrgetter, operator.methodcaller})
+MEMO: type = type(functools.cache(id))
+_ARRAY_BYTES_MAX = 1 << 20
 _VIEWS = frozenset({type({}.keys()), type({}.values()), type({}.items())})
 
 
@@ -49,6 +52,36 @@ def parts_of_wrapper(value: Any) -> list[Any] | None:
         case weakref.ref():
             return [value()]
     return None
+
+
+def is_small(array: Any) -> bool:
+    """Whether its contents can be compared at each call."""
+    return np.asarray(array).nbytes <= _ARRAY_BYTES_MAX
+
+
+def attributes_of(value: Any) -> dict[str, Any] | None:
+    """Its dictionary, found without running any code of its class."""
+    base: Any = threading.local if isinstance(value, threading.local) else object
+    try:
+        attributes = base.__getattribute__(value, "__dict__")
+    except AttributeError:
+        return None
+    return attributes if type(attributes) is dict else None
+
+
+def contents_of_memo(memo: Any) -> tuple[dict[Any, Any], list[Any]]:
+    """An `lru_cache`'s table, and its keys and results. With a size limit, the table holds links.
+
+    The collector's view of it is its type, then each link's key, result and type, and last the
+    table, the function, a marker, two types and its attributes, in an order that has varied.
+    """
+    parts, own = gc.get_referents(memo)[1:], vars(memo)
+    table = next(each for each in reversed(parts) if type(each) is dict and each is not own)
+    if memo.cache_info().maxsize is None:
+        return table, [*table, *table.values()]
+    links = parts[: 3 * len(table)]
+    results = dict(zip(map(id, links[::3]), links[1::3], strict=True))
+    return table, [*table, *(results[id(key)] for key in table)]
 
 
 def built_in_part(value: Any) -> Hashable:

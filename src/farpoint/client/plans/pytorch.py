@@ -41,6 +41,9 @@ _SWITCHES: tuple[Any, ...] = (
     torch._C._get_math_sdp_allow_fp16_bf16_reduction,
     functools.partial(getattr, torch.backends.mha, "_is_fastpath_enabled"),
     torch.is_autocast_cache_enabled,
+    # There is no getter for the depth. Both run in one C loop, so Ctrl-C cannot part them.
+    torch.autocast_increment_nesting,
+    torch.autocast_decrement_nesting,
 )
 
 HOOK_COUNTER = (RemovableHandle, "next_id")

@@ -5,18 +5,25 @@ and the user's other objects, only what the reachable code names is taken, so th
 counters and logs disturb no plan.
 """
 
+import contextlib
+import contextvars
 import enum
 import io
+import os
+import sys
 import types
 from collections import deque
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
+from pathlib import PurePath
 from typing import Any
 
 import numpy as np
 import torch
 
-from farpoint.client.plans import libraries, opaque, pytorch, source
+from farpoint.client import autocast
+from farpoint.client.plans import libraries, opaque, outside, pytorch, source
 from farpoint.client.plans.exact import (
     ARRAYS,
     PLAIN,
@@ -27,14 +34,15 @@ from farpoint.client.plans.exact import (
     is_plain,
 )
 from farpoint.client.plans.optimizers import is_stock, is_tunable
-from farpoint.client.plans.world import MAPPINGS, World, storage_key, views_of
+from farpoint.client.plans.world import MAPPINGS, MISSING, World, storage_key, views_of
 from farpoint.client.pointer import Pointer
 from farpoint.client.pytorch import TENSOR_HOOKS
 
 OWN_ATTRIBUTE = "_farpoint_plans"
 """Where an instance keeps the plans of its methods."""
 VALUES_MAX = 500_000
-_ARRAY_BYTES_MAX = 1 << 20
+_HEAP_TYPE = 1 << 9
+_BUILT_IN_READERS = {"open": open, "input": input}
 _REFLECTION = frozenset(
     {"getattr", "setattr", "vars", "attrgetter", "methodcaller", "getmembers", "eval"}
     | {"asdict", "astuple", "__dict__", "__getattribute__", "__match_args__"}
@@ -57,9 +65,8 @@ def snapshot(
     function: Any, roots: Iterable[Any], package: str, fingerprints: Fingerprints
 ) -> World:
     """`package` counts as the user's code even if it is installed."""
-    everything = [function, *roots, *pytorch.GLOBAL_HOOK_TABLES]
     try:
-        return _Walk(package, World(fingerprints)).run(everything)
+        return _Walk(package, World(fingerprints)).run(function, list(roots))
     except Exception as error:  # from some object's own code, or another thread's change to it
         world = World(fingerprints, obstacle=f"it can reach an object that raises {error!r}")
         world.seal([])
@@ -68,7 +75,8 @@ def snapshot(
 
 class _Walk:
     def __init__(self, package: str, world: World) -> None:
-        self._package = package
+        self._is_library = partial(_is_library, package)
+        self._arguments: set[int] = set()
         self._world = world
         self._tokens: list[Hashable] = []
         self._pending: deque[Any] = deque()
@@ -76,15 +84,21 @@ class _Walk:
         self._names: set[str] = set()
         self._namespaces: list[_Namespace] = []
         self._libraries: list[_Namespace] = []
-        self._library_names: set[str] = set()
-        """These count for data only: a method that shares one is not taken to be called."""
+        self._survey = libraries.Survey(world, self._tokens, self._pending, self._is_library)
+        """Its names count for data only: a method that shares one is not taken to be called."""
+        self._outside = outside.Outside()
+        self._lent: set[int] = set()
+        """The `id` of each object that a third party's object holds."""
+        self._calls_any_type = False
         self._constructed: set[type] = set()
         """Classes that the code has in hand, and not only as the types of its objects."""
         self._self_constructing: set[str] = set()
         """The names of classes with a method that calls `type(self)`."""
 
-    def run(self, roots: list[Any]) -> World:
-        self._pending.extend(roots)
+    def run(self, function: Any, roots: list[Any]) -> World:
+        self._arguments.update(map(id, roots))
+        self._pending += [function, *roots, *pytorch.GLOBAL_HOOK_TABLES, torch.Tensor]
+        self._pending += self._world.watch_whole(autocast.cached_casts())
         settled = 0
         while self._pending:
             while self._pending:
@@ -98,10 +112,14 @@ class _Walk:
                 for optimizer in self._world.optimizers[settled:]:
                     self._take_optimizer(optimizer)
                 settled = len(self._world.optimizers)
-        if "param_groups" in self._names or "param_groups" in self._library_names:
+        if "param_groups" in self._names or "param_groups" in self._survey.names:
             for optimizer in self._world.optimizers:
                 for group in optimizer.param_groups:
                     self._tokens += map(repr, self._world.watch_items(group, _tunables(group)))
+        self._take_environment()
+        if draws := opaque.NEW_GENERATORS & self._survey.names:
+            self._world.obstacle = f"a library can draw random numbers locally, with {min(draws)}"
+        self._world.obstacle = self._world.obstacle or self._outside.obstacle(self._names)
         self._world.seal(self._tokens)
         return self._world
 
@@ -111,6 +129,8 @@ class _Walk:
             self._tokens.append(frozen(value))
             if issubclass(kind, enum.Enum):
                 self._enter_type(kind)
+            elif issubclass(kind, PurePath):
+                self._outside.meet(value)
         elif issubclass(kind, type):
             self._constructed.update(value.__mro__)
             self._enter_type(value)
@@ -148,7 +168,14 @@ class _Walk:
             self._pending += self._world.watch_attributes(value, ["cell_contents"])
         elif issubclass(kind, types.ModuleType):
             self._enter_class_or_module(value)
+        elif kind is contextvars.ContextVar:
+            self._tokens.append(Identity(value))
+            read = partial(value.get, MISSING)
+            self._pending.append(self._world.watch_call(f"the variable {value.name!r}", read))
+            with contextlib.suppress(LookupError):
+                self._pending.append(contextvars.Context().run(value.get))  # its default
         elif (parts := opaque.parts_of_wrapper(value)) is not None:
+            self._outside.meet(value)
             self._tokens.append(len(parts))
             self._pending += parts
         elif generator := opaque.state_of_generator(value):
@@ -187,7 +214,7 @@ class _Walk:
     def _enter_local_data(self, value: Any) -> None:
         if is_local_tensor(value):
             self._world.local_tensors.append(value)
-        elif type(value) in ARRAYS and np.asarray(value).nbytes <= _ARRAY_BYTES_MAX:
+        elif type(value) in ARRAYS and opaque.is_small(value):
             self._world.arrays.append(value)
             self._tokens.append(frozen(value))
         elif type(value) in ARRAYS:
@@ -198,6 +225,8 @@ class _Walk:
     def _enter_function(self, function: types.FunctionType) -> None:
         self._tokens.append(Identity(function.__code__))
         module = function.__globals__.get("__name__") or ""
+        if self._is_library(module):
+            self._outside.meet(function)
         if source.is_runtime(module):
             self._pending.append(getattr(function, "__wrapped__", None))
             return
@@ -209,8 +238,7 @@ class _Walk:
             else:
                 self._pending.append(cell)
         if self._is_library(module):
-            if libraries.is_third_party(module):
-                self._library_names |= libraries.names_behind(function)
+            self._survey.follow(function)
             return
         names = source.names_in(function.__code__)
         if draws := opaque.UNTRACEABLE_DRAWS & names.of_attributes.union(names.of_globals):
@@ -218,6 +246,8 @@ class _Walk:
         self._names |= names.of_attributes | _REFLECTION.intersection(names.of_globals)
         self._world.looks_at_types |= "type" in names.of_globals
         if names.calls_a_type:
+            # Farpoint's own code does that only to rebuild containers.
+            self._calls_any_type |= not module.startswith("farpoint.")
             self._self_constructing.add(function.__qualname__.rpartition(".")[0])
         self._pending += self._world.watch_attributes(function, ["__defaults__", "__kwdefaults__"])
         self._world.probe_attribute(function, "__code__")
@@ -225,38 +255,66 @@ class _Walk:
         scope = function.__globals__
         named = scope if "globals" in names.of_globals else names.of_globals
         self._take_items(scope, [name for name in named if name in scope])
-        self._pending += [source.imported(name, scope) for name in names.of_imports]
+        for name in sorted(_BUILT_IN_READERS.keys() & names.of_globals - scope.keys()):
+            self._outside.meet(_BUILT_IN_READERS[name])
+        for name in names.of_imports:
+            self._take_import(source.imported(name, scope))
+
+    def _take_import(self, name: str | None) -> None:
+        """The first call may be the one that loads it."""
+        if name in sys.modules:
+            self._pending.append(sys.modules[name])
+        elif name:
+            self._world.watch_call(f"what {name} is", partial(sys.modules.get, name))
+
+    def _take_environment(self) -> None:
+        names = (self._names, self._outside.names, self._survey.names)
+        if any(map(outside.ENVIRONMENT.intersection, names)) or id(os.environ) in self._seen:
+            table = vars(os.environ)["_data"]
+            self._world.watch_whole(table)
+            self._tokens.append(frozenset(table.items()))
 
     def _enter_class_or_module(self, value: Any) -> None:
         self._tokens.append(Identity(value))
+        self._outside.meet(value)
         is_class = isinstance(value, type)
-        module = source.module_of(value) if is_class else value.__name__
+        module = libraries.module_of(value)
         if not self._is_library(module):
             self._namespaces.append(_Namespace(value))
-        elif libraries.is_third_party(module):
-            self._libraries.append(_Namespace(value))
-            members = vars(value).values()
-            self._pending += [each for each in members if issubclass(type(each), opaque.GENERATORS)]
-        else:
+            if is_class:
+                self._world.probe_attribute(value, "__bases__")
+        elif source.is_runtime(module):
             return
+        else:
+            self._libraries.append(_Namespace(value))
+            members = vars(value).values() if libraries.is_third_party(module) else ()
+            self._pending += [each for each in members if issubclass(type(each), opaque.GENERATORS)]
         for base in value.__bases__ if is_class else ():
             self._enter_type(base)
 
     def _read_library(self, library: _Namespace) -> None:
-        """Learn the names in those of its functions that the code may call."""
-        kind = library.target if isinstance(library.target, type) else None
-        called = (self._names | libraries.ENTRANCES) - library.taken
-        library.taken |= called
-        for owner in kind.__mro__ if kind else (library.target,):
-            members = vars(owner)
-            for member in map(members.get, sorted(called.intersection(members))):
-                function = libraries.function_in(member)
-                if function and libraries.is_third_party(function.__globals__.get("__name__", "")):
-                    self._library_names |= libraries.names_behind(function, kind)
-                elif kind is None and isinstance(member, type | types.ModuleType):
-                    self._pending.append(member)
+        """Follow those of its members that the code may use."""
+        if named := (self._names | libraries.ENTRANCES) - library.taken:
+            library.taken |= named
+            found = self._survey.read(library.target, named)
+            self._pending += () if isinstance(library.target, type) else found
+
+    def _enter_memo(self, memo: Any) -> None:
+        """The user's `lru_cache`. What it holds may be older than what its function reads."""
+        table, contents = opaque.contents_of_memo(memo)
+        self._world.watch_whole(table)
+        self._tokens.append(len(contents))
+        self._pending += contents
+
+    def _watch_class_and_dictionary(self, value: Any, kind: type) -> None:
+        """Not for an argument, which these probes would keep alive. Its scope does that."""
+        if kind.__flags__ & _HEAP_TYPE and id(value) not in self._arguments:
+            self._world.watch_call("an object's class", partial(type, value))
+            if opaque.attributes_of(value) is not None:
+                self._world.watch_call("an object's __dict__", partial(vars, value))
 
     def _enter_instance(self, value: Any, kind: type) -> None:
+        self._watch_class_and_dictionary(value, kind)
         module = source.module_of(kind)
         if hasattr(kind, "__next__") and not issubclass(kind, io.IOBase):
             self._world.obstacle = f"it can reach an iterator, of type {kind.__name__}"
@@ -269,6 +327,8 @@ class _Walk:
             self._tokens.append(Identity(value))
             if "__wrapped__" in getattr(value, "__dict__", ()):
                 self._pending.append(value.__wrapped__)
+                if kind is opaque.MEMO and not self._is_library(value.__module__ or ""):
+                    self._enter_memo(value)
                 self._namespaces.append(_Namespace(value))
         elif issubclass(kind, torch.nn.Module):
             self._take_module(value)
@@ -300,6 +360,8 @@ class _Walk:
                 self._pending += self._world.watch_whole(value)
             elif name not in (OWN_ATTRIBUTE, "_non_persistent_buffers_set"):
                 self._pending.append(value)
+        if self._is_third_party(type(module)):
+            self._lent.update(map(id, attributes.values()))
 
     def _take_optimizer(self, optimizer: torch.optim.Optimizer) -> None:
         """All but its settings and local counters, which `optimizers.Shadow` reads each time."""
@@ -336,6 +398,8 @@ class _Walk:
         namespace.taken.update(keys, (OWN_ATTRIBUTE,))
         if keys or is_first:
             self._take_items(entries, keys)
+            if id(target) in self._lent or self._is_third_party(type(target)):
+                self._lent.update(id(entries[key]) for key in keys)
 
     def _take_items(self, mapping: dict[Any, Any], keys: list[Any]) -> None:
         self._tokens.append(tuple(keys))
@@ -344,6 +408,8 @@ class _Walk:
     def _is_named(self, target: Any, key: str) -> bool:
         if isinstance(target, type):
             if key in _CONSTRUCTORS:
+                if self._calls_any_type and not source.module_of(target).startswith("farpoint."):
+                    return True
                 return target in self._constructed or any(
                     base.__qualname__ in self._self_constructing for base in target.__mro__
                 )
@@ -353,12 +419,13 @@ class _Walk:
             if any(key in vars(base) for base in self._library_bases(target)):
                 return key != "_abc_impl"
         elif type(target) is Pointer:
-            is_named = key in self._names or key in self._library_names
+            is_named = key in self._names or key in self._survey.names
             return is_named and key not in pytorch.POINTER_ATTRIBUTES
         elif key.startswith("__") or type(target) is types.FunctionType:
             return key in self._names
         elif not isinstance(target, types.ModuleType) and (
-            key in self._library_names
+            key in self._survey.names
+            or (id(target) in self._lent and not _REFLECTION.isdisjoint(self._survey.names))
             or any(
                 source.module_of(base) in _WHOLE_RUNTIME_MODULES
                 or not source.is_runtime(source.module_of(base))
@@ -368,11 +435,15 @@ class _Walk:
             return True
         return key in self._names or not _REFLECTION.isdisjoint(self._names)
 
+    def _is_third_party(self, kind: type) -> bool:
+        return any(map(libraries.is_third_party, map(source.module_of, self._library_bases(kind))))
+
     def _library_bases(self, kind: type) -> list[type]:
         return [base for base in kind.__mro__ if self._is_library(source.module_of(base))]
 
-    def _is_library(self, module: str) -> bool:
-        return source.is_library(module) and module.partition(".")[0] != self._package
+
+def _is_library(package: str, module: str) -> bool:
+    return source.is_library(module) and module.partition(".")[0] != package
 
 
 def _tunables(group: dict[str, Any]) -> list[str]:

@@ -10,8 +10,8 @@ from typing import Any
 import numpy as np
 import torch
 
-from farpoint.client import issue
-from farpoint.client.plans import pytorch
+from farpoint.client import autocast, issue
+from farpoint.client.plans import casts, pytorch
 from farpoint.client.plans.arguments import NUMBERS, Arguments, substitute
 from farpoint.client.plans.call import Call
 from farpoint.client.plans.exact import frozen, is_local_tensor
@@ -61,6 +61,7 @@ class Recorder:
         self._randomness = self._generator_states()
         self._pointers = call.pointers()
         self._versions = list(map(pytorch.version_of, self._pointers.values()))
+        self._cached_casts = dict(autocast.cached_casts())
         if world.obstacle:
             self._refuse(f"{world.obstacle}. Use that outside, and pass what it gives")
 
@@ -128,8 +129,15 @@ class Recorder:
             return None
         world = self._call.world
         describer = Describer(self._call, self._trace, self._observer)
-        is_untouched = world.is_current()
-        stores = () if is_untouched else tuple(self._stores(describer))
+        cache = autocast.cached_casts()
+        added = {key: entry for key, entry in cache.items() if key not in self._cached_casts}
+        try:
+            for key in added:
+                del cache[key]
+            is_untouched = world.is_current()
+            stores = () if is_untouched else tuple(self._stores(describer))
+        finally:
+            cache.update(added)
         moves = () if is_untouched else tuple(self._moves(describer))
         returned = describer.describe(result)
         kept_slots = describer.take_slots()
@@ -142,8 +150,9 @@ class Recorder:
         versions = zip(self._pointers.items(), self._versions, strict=True)
         written = tuple(key for (key, each), old in versions if pytorch.version_of(each) != old)
         slots = kept_slots, describer.take_slots()
+        made = casts.describe(list(added.values()), self._call, self._trace)
         return Results(
-            returned, stores, moves, gradients, written, *slots, describer.names_old_gradients
+            returned, stores, moves, gradients, written, *slots, describer.names_old_gradients, made
         )
 
     def _stores(self, describer: Describer) -> list[tuple[int, int, Node]]:

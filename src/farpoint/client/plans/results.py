@@ -10,6 +10,7 @@ from farpoint import errors
 from farpoint.client.plans import pytorch
 from farpoint.client.plans.arguments import assemble, items_of
 from farpoint.client.plans.call import Call, Origin, Table
+from farpoint.client.plans.casts import Cast
 from farpoint.client.plans.exact import Identity, frozen, is_local_tensor, is_plain
 from farpoint.client.plans.numbers import is_tracked
 from farpoint.client.plans.observer import Observer
@@ -118,6 +119,7 @@ class Results(NamedTuple):
     """Those that `returned`, `stores` and `moves` name."""
     gradient_slots: frozenset[int]
     names_old_gradients: bool
+    casts: tuple[Cast, ...]
 
 
 class Describer:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from farpoint.client.plans import pytorch, reach
+from farpoint.client.plans import opaque, pytorch, reach
 from farpoint.client.plans.exact import Fingerprints
 from farpoint.client.plans.gradients import Gradients
 from farpoint.client.plans.optimizers import Shadow
@@ -39,13 +39,15 @@ class Binding:
 class Scope:
     """A world, and what is cached for as long as it is current."""
 
-    def __init__(self, world: World, roots: list[Any]) -> None:
+    def __init__(self, world: World, roots: list[Any], shells: list[tuple[type, int]]) -> None:
         self.world = world
         self.gradients: Gradients | None = None
         """Kept only after a replay that uses them, since it holds them."""
         self.bindings: weakref.WeakKeyDictionary[object, Binding] = weakref.WeakKeyDictionary()
         self.roots = roots
         """Its key has their ids, so it must hold them or go when they do."""
+        self.shells = shells
+        """The class of each, and the `id` of its dictionary."""
         self._ties = [root for root in roots if type(root) is weakref.ref]
 
     def is_current(self) -> bool:
@@ -75,10 +77,11 @@ class Scopes:
 
     def _scope(self, key: Hashable, roots: list[Any]) -> Scope:
         scope = self._scopes.get(key)
-        if scope is None or not scope.is_current():
+        shells = [(type(root), id(opaque.attributes_of(root))) for root in roots]
+        if scope is None or scope.shells != shells or not scope.is_current():
             self._scopes.pop(key, None)
             world = reach.snapshot(self._function, roots, self._package, self._fingerprints)
-            scope = Scope(world, [self._tie(root, key) for root in roots])
+            scope = Scope(world, [self._tie(root, key) for root in roots], shells)
             if key is not None:
                 remember(self._scopes, key, scope, SCOPES_MAX)
         return scope

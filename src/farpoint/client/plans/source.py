@@ -6,7 +6,7 @@ import importlib.util
 import sys
 from dataclasses import dataclass
 from pathlib import PurePath
-from types import CodeType, ModuleType
+from types import CodeType
 from typing import Any
 
 _INSTALLED = frozenset({"site-packages", "dist-packages"})
@@ -94,10 +94,10 @@ def module_of(kind: type) -> str:
     return kind.__module__ if type(kind.__module__) is str else "builtins"
 
 
-def imported(name: str, scope: dict[str, Any]) -> ModuleType | None:
-    """The module that an import in code with these globals finds, if it is loaded."""
+def imported(name: str, scope: dict[str, Any]) -> str | None:
+    """The module that an import in code with these globals means."""
     try:
-        return sys.modules.get(importlib.util.resolve_name(name, scope.get("__package__")))
+        return importlib.util.resolve_name(name, scope.get("__package__"))
     except ImportError:
         return None
 

@@ -74,6 +74,8 @@ class Variant:
             if inputs is None:
                 _roll_back(undo)
                 return MISS
+            for cast in self._results.casts:
+                cast.repeat(call)
             reused = self._reusable_ids(call, binding)
             new = self._new_results + (self._new_gradients if reused is None else [])
             materials = Materials(call, values, inputs, self._slots, self._allocate(new), {})

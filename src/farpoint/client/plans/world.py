@@ -95,6 +95,22 @@ class Watch:
         return f"a {type(self.target).__name__}"
 
 
+class Reading(Watch):
+    """What a call gives, for state that is no entry or attribute. `target` is that call."""
+
+    __slots__ = ()
+
+    def read(self) -> list[Any]:
+        return [self.target()]
+
+    @property
+    def is_writable(self) -> bool:
+        return False
+
+    def describe(self, position: int | None = None) -> str:
+        return str(self.keys[0])
+
+
 def _attribute(target: Any, name: str) -> Any:
     try:
         return getattr(target, name, MISSING)
@@ -135,6 +151,7 @@ class World:
     _sized: list[Any] = field(default_factory=list)
     _items: tuple[list[Any], list[Any]] = field(default_factory=lambda: ([], []))
     _attributes: tuple[list[Any], list[str]] = field(default_factory=lambda: ([], []))
+    _calls: list[Callable[[], Any]] = field(default_factory=list)
     _absent: list[tuple[Any, str]] = field(default_factory=list)
     _expected: list[Any] = field(default_factory=list)
     _sizes: list[int] = field(default_factory=list)
@@ -197,6 +214,12 @@ class World:
                 self.probe_attribute(target, name)
         return values
 
+    def watch_call(self, what: str, read: Callable[[], Any]) -> Any:
+        """`read` must give the same object for as long as nothing changes."""
+        self.watches.append(watch := Reading(read, [what], [read()], None))
+        self._calls.append(read)
+        return watch.values[0]
+
     def probe_attribute(self, target: Any, name: str) -> None:
         """A change makes the snapshot stale, but is no effect of the function."""
         self._attributes[0].append(target)
@@ -245,5 +268,8 @@ class World:
 
     def _probe(self) -> Iterator[Any]:
         return chain(
-            *self._views, map(operator.getitem, *self._items), map(getattr, *self._attributes)
+            *self._views,
+            map(operator.getitem, *self._items),
+            map(getattr, *self._attributes),
+            map(operator.call, self._calls),
         )
