@@ -72,13 +72,11 @@ class Survey:
         module = module_of(function)
         if not self._is_library(module):
             self._handed_back.append(function)
-        elif (is_third_party(module) or module.startswith(_LAYERS)) and (
-            (function, kind) not in self._followed
-        ):
+        elif (function, kind) not in self._followed:
             self._followed.add((function, kind))
-            self._pending.append((function, kind))
-        elif type(inner := vars(function).get("__wrapped__")) is types.FunctionType:
-            if (inner, kind) not in self._followed and inner is not function:
+            if is_third_party(module) or module.startswith(_LAYERS):
+                self._pending.append((function, kind))
+            if type(inner := vars(function).get("__wrapped__")) is types.FunctionType:
                 self._enqueue(inner, kind)
 
     def _drain(self) -> None:
@@ -88,8 +86,6 @@ class Survey:
             is_foreign = is_third_party(module_of(function))
             if is_foreign:
                 self.names |= names
-            if type(inner := vars(function).get("__wrapped__")) is types.FunctionType:
-                self._enqueue(inner, kind)
             if kind:
                 self._take_members(kind, names)
             found = self._take(scope, scope, sorted(scope.keys() & names), None, is_foreign)
