@@ -41,21 +41,15 @@ every norm's backward pass. These were not expected:
 - `nll_loss_backward` follows its targets unchecked, so even the reference step has a value check.
   The checked call takes 15 µs, against 2 µs bare.
 
-## Convolutions in 16 bits
+## Convolutions
 
-The second round crashed on a *valid* bfloat16 transposed convolution. Random valid convolutions
-under the same allocator then gave 36 crashes in 3,000, all in 16-bit types, on a Xeon through
-oneDNN. The first guess, strides above 32, left 3 in 16,000. Three more refinements left 3, 1 and 2.
-The rule now refuses, in 16 bits only, a last stride above both 4 and the kernel's size, above 32 or
-the input's width in a gradient, and windows of pure padding on an axis of one or two. That gave no
-crash in 12,000. The rule is fitted to observed crashes, not derived from oneDNN's source, so more
-probably remain, and other processors may have others.
+Valid convolutions crash too, and no rule could be found for them. `convolution-trials.md` has that.
 
 ## Refusing what is valid
 
 A check that is too strict breaks someone's training. In a separate sweep, the checks saw 259,478
 calls from the three databases and 166,856 from MONAI and `torch.nn` networks, with autocast and
-channels-last. They refused two, both the degenerate bfloat16 transposed convolution above. The
+channels-last. They refused two, both by a rule for 16-bit convolutions that is now gone. The
 sweep also removed a check: `op_db` passes `fractional_max_pool2d` samples outside 0 to 1, and the
 campaign finds no fault without it.
 

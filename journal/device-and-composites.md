@@ -34,8 +34,10 @@ docs/coverage.md has the present counts.
 - Autograd rebuilds a subclass's view by repeating the call that made it. After `view.t_()` that is stale, and a gradient
   was off by 1.63 with no error. It is now refused.
 - `new_tensor` made its result at the first site, whichever site its model was at.
-- `linalg.lstsq` with `gelsy` differed by 2e-6. The survey skips it: we take the cause to be the kernel's
-  uninitialised pivot array, which a site zeroes.
+- `linalg.lstsq` with `gelsy` differed by 2e-6. PyTorch hands LAPACK an uninitialised pivot array, in which any entry but
+  0 pins a column. Plain PyTorch gave 11 different results in 200 calls on one matrix, and one result once new memory was
+  zeroed, as it is at a site. With a column of zeros, 11 of its 50 solutions were simply wrong. So the site was right, and
+  the survey now zeroes the CPU's memory for those samples.
 - `cross_entropy` with `weight` and `label_smoothing` differs only if a target is ignored, and the CPU's path waits.
   Never waiting refused 3 of one module's 36 samples; always waiting would keep such steps out of plans. So only a
   plan takes the path that does not wait.

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import torch
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
+from farpoint.site.kernel_internals import zeroed_allocations
 from tests.coverage.comparison import Mover, gradients
 
 UNINITIALISED = (
@@ -75,6 +76,12 @@ def _run_operator(info, sample, style, device):
     return outputs, first, gradients(first, (args, kwargs))
 
 
+def _with_zeroed_memory(run, device):
+    """PyTorch hands LAPACK's `gelsy` uninitialised pivots, so it repeats only from zeroed ones."""
+    with zeroed_allocations:
+        return run(device)
+
+
 def _has_channels(value):
     return isinstance(value, torch.Tensor) and value.dim() in (4, 5)
 
@@ -114,10 +121,10 @@ def _operator_cases(info, samples_max, dtypes):
         for turn, (number, sample) in enumerate(_some(samples, samples_max)):
             if not _is_dense((sample.input, sample.args, sample.kwargs)):
                 continue
-            if "lstsq" in info.name and sample.kwargs.get("driver") == "gelsy":
-                continue  # On the CPU its pivots start from uninitialised memory.
             for style, styled in _styles(info, sample, turn).items():
                 run = functools.partial(_run_operator, info, styled, style)
+                if sample.kwargs.get("driver") == "gelsy":
+                    run = functools.partial(_with_zeroed_memory, run)
                 yield f"{style} {dtype} #{number}", run
 
 

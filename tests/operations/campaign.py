@@ -13,6 +13,7 @@ from pathlib import Path
 
 import torch
 
+from farpoint.site.kernel_trials import guard_allocator
 from tests.operations.calls import load_calls, save_calls
 
 HERE = Path(__file__).parent
@@ -21,24 +22,20 @@ QUIET_AND_SERIAL = {"OMP_NUM_THREADS": "1", "TORCH_CPP_LOG_LEVEL": "ERROR"}
 
 def mutate(calls_path, names, *options, workers=1):
     """The workers' findings, and their counts of cases for each operation."""
-    with tempfile.TemporaryDirectory() as folder:
-        library = Path(folder) / "guard_allocator.so"
-        source = HERE / "guard_allocator.c"
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
 
-        def work(share):
-            return subprocess.run(
-                [sys.executable, "-m", "tests.operations.mutation_worker", calls_path, *options],
-                input="\n".join(names[share::workers]),
-                env=os.environ | QUIET_AND_SERIAL | {"LD_PRELOAD": str(library)},
-                cwd=HERE.parent.parent,
-                stdout=subprocess.PIPE,
-                text=True,
-                check=True,
-            ).stdout
+    def work(share):
+        return subprocess.run(
+            [sys.executable, "-m", "tests.operations.mutation_worker", calls_path, *options],
+            input="\n".join(names[share::workers]),
+            env=os.environ | QUIET_AND_SERIAL | {"LD_PRELOAD": str(guard_allocator())},
+            cwd=HERE.parent.parent,
+            stdout=subprocess.PIPE,
+            text=True,
+            check=True,
+        ).stdout
 
-        with ThreadPoolExecutor(workers) as pool:
-            output = "".join(pool.map(work, range(workers)))
+    with ThreadPoolExecutor(workers) as pool:
+        output = "".join(pool.map(work, range(workers)))
     lines = [json.loads(line) for line in output.splitlines()]
     return [line for line in lines if "fault" in line], [line for line in lines if "cases" in line]
 

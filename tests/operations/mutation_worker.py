@@ -22,12 +22,13 @@ import numpy as np
 import torch
 
 from farpoint.errors import OperationFailed
-from farpoint.site import argument_checks
+from farpoint.site import argument_checks, kernel_trials
 from farpoint.wire.tensors import layout_of, view
 from tests.operations.calls import Call, load_calls, raw_bytes
 from tests.operations.mutations import single_mutations
 
 CALL_CPU_S_MAX = 2
+BLOCK_BYTES_MAX = 16 << 20
 HEAP_BYTES_MAX = 4 << 30
 CRASHES_PER_OPERATION_MAX = 40
 
@@ -37,6 +38,7 @@ class Guard:
         library = ctypes.CDLL(None)
         self.enabled = ctypes.c_int.in_dll(library, "guard_enabled")
         self.junk = ctypes.c_ubyte.in_dll(library, "guard_junk")
+        ctypes.c_size_t.in_dll(library, "guard_bytes_max").value = BLOCK_BYTES_MAX
 
 
 def place(tensor, at_end):
@@ -151,7 +153,9 @@ def run_operation(name, makers, guard):
         if progress[0] >= len(makers):
             break
         fault = "slow" if code == -signal.SIGPROF else f"crashed ({code})"
-        report(name, build(makers[progress[0]]) or Call(name, {}), fault)
+        call = build(makers[progress[0]])
+        if call is None or not call.prepare()[0].needs_trial:
+            report(name, call or Call(name, {}), fault)
         progress[0] += 1
     print(json.dumps({"operation": name, "cases": int(progress[0]), "ran": int(progress[1])}))
     sys.stdout.flush()
@@ -166,6 +170,8 @@ def main():
     options = parser.parse_args()
     if options.unchecked:
         argument_checks.check_signature = lambda operation, arguments: None
+    # This process is a trial itself. Where one would be needed, a crash stands for its refusal.
+    kernel_trials.refusal = lambda signature, threads: None
     warnings.simplefilter("ignore")
     torch.set_num_threads(1)
     torch.set_grad_enabled(False)

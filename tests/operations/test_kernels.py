@@ -146,3 +146,14 @@ def test_batch_norm_writes_its_statistics_only_in_training():
     written = lookup("native_batch_norm.default").written
     assert written(arguments | {"training": True}) == (1, 2)
     assert written(arguments | {"training": False}) == ()
+
+
+def test_least_squares_starts_from_free_pivots_whatever_memory_held():
+    """PyTorch leaves them uninitialised, and LAPACK takes any but 0 to pin a column."""
+    matrix = torch.tensor([[0.0, 1.0], [0.0, 1.0], [0.0, 1.0]])
+    arguments = {"self": matrix, "b": torch.full((3, 1), 2.0), "driver": "gelsy"}
+    for _ in range(50):
+        junk = [torch.ones(2, dtype=torch.int32) for _ in range(100)]
+        del junk
+        solution, _, rank, _ = Call("linalg_lstsq.default", arguments).run()
+        assert rank == 1 and solution.view(-1).tolist() == pytest.approx([0, 2])

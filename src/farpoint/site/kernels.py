@@ -15,7 +15,14 @@ import torch
 from torch import Tensor
 
 from farpoint.errors import OperationFailed
-from farpoint.site import argument_checks, kernel_arguments, kernel_quirks, kernel_results
+from farpoint.site import (
+    argument_checks,
+    kernel_arguments,
+    kernel_quirks,
+    kernel_results,
+    kernel_trials,
+)
+from farpoint.site.argument_checks.arguments import Arguments
 from farpoint.site.kernel_calls import INTEGER_MAX, CallSource, Run
 from farpoint.site.kernel_internals import zeroed_allocations
 from farpoint.wire import switches
@@ -84,9 +91,11 @@ class Kernel:
                 f"the shapes that {operation.name} gives depend on values, so they cannot be "
                 "stated in advance or through `out=`"
             )
-        self._check_values = argument_checks.check_signature(
-            operation, self.arguments(self.operands, self.scalar_kinds)
-        )
+        described = self.arguments(self.operands, self.scalar_kinds)
+        self._check_values = argument_checks.check_signature(operation, described)
+        self.needs_trial = kernel_trials.is_risky(Arguments(operation.packet, described))
+        self._refusals: dict[int, str | None] = {}
+        """By thread count."""
         self.checks_values = self._check_values is not None
         self._may_resize = bool(self.written) and (has_out or not operation.elementwise)
         # An empty operand sends many kernels down an early return that writes nothing.
@@ -120,6 +129,8 @@ class Kernel:
             raise OperationFailed(f"the scalars of {name} differ in type from its signature's")
         if self._check_values is not None:
             self._check_values(self.arguments(tensors, scalars))
+        if self.needs_trial and tensors[0].is_cpu:
+            self._stand_trial(torch.get_num_threads())
         if self._may_resize:
             self._rehearse(tensors, scalars)
         with contextlib.nullcontext() if self._fills else zeroed_allocations:
@@ -142,7 +153,7 @@ class Kernel:
             and untouched
             and self.results is not None
             and self._fills
-            and not self.checks_values
+            and not (self.checks_values or self.needs_trial)
         ):
             function = self._source.fastest_function(tensors, scalars)
             if self._takes_rows():
@@ -159,6 +170,12 @@ class Kernel:
         return (rows.dtype, len(rows.shape)) == ("int64", 1) and all(
             layout == Layout.contiguous(layout.dtype, layout.shape) for layout in layouts
         )
+
+    def _stand_trial(self, threads: int) -> None:
+        if threads not in self._refusals:
+            self._refusals[threads] = kernel_trials.refusal(self.signature, threads)
+        if refusal := self._refusals[threads]:
+            raise OperationFailed(refusal)
 
     def _rehearse(self, tensors: Sequence[Tensor], scalars: Sequence[int | float]) -> None:
         """Shows, once and on copies, that the kernel leaves its operands' layouts alone."""

@@ -2,14 +2,12 @@
 
 import math
 
-from farpoint.site.argument_checks.arguments import LOW_PRECISION_TYPES, Arguments, ValueCheck, rule
+from farpoint.site.argument_checks.arguments import Arguments, ValueCheck, rule
 
 WINDOW_OPTION_MAX = 1 << 20
 """For a kernel size, stride, dilation or padding."""
 EXTENT_MAX = 1 << 30
 
-_LOW_PRECISION_STRIDE_MAX = 32
-_LOW_PRECISION_GAPPED_STRIDE_MAX = 4
 _PAD_WITH_ZEROS = 0
 _GRID_POSITION_MAX = 1e18
 
@@ -128,31 +126,6 @@ def _convolution(a: Arguments) -> None:
     if a.input.shape[1]:
         a.shaped("grad_output", (a.input.shape[0], channels, *extents))
     a.typed("grad_output weight", a.input.dtype)
-
-
-@rule("convolution convolution_backward")
-def _low_precision_convolution(a: Arguments) -> None:
-    """oneDNN's 16-bit kernels crash on these strides and paddings, though the calls are valid."""
-    if a.input.dtype not in LOW_PRECISION_TYPES:
-        return
-    longest = max(a.weight.shape[-1], _LOW_PRECISION_GAPPED_STRIDE_MAX)
-    if a.transposed == (a.grad_output is None):
-        longest = min(longest, _LOW_PRECISION_STRIDE_MAX)
-    strided = a.grad_output if a.transposed else a.input
-    if strided is not None and strided.shape:
-        axes = (
-            strided.shape[2:],
-            a.weight.shape[2:],
-            _by_axis(a, a.padding),
-            _by_axis(a, a.dilation),
-        )
-        for width, kernel, padding, dilation in zip(*axes, strict=False):
-            first_tap_inside = -(-padding // dilation)
-            touches = first_tap_inside < kernel and first_tap_inside * dilation < padding + width
-            a.require(width > 2 or touches, "a window of nothing but padding needs float32")
-        if a.grad_output is not None:
-            longest = min(longest, max(strided.shape[-1], 2))
-    a.require(a.stride[-1] <= longest, f"a last stride above {longest} needs float32 here")
 
 
 @rule(_both_ways("grid_sampler_2d grid_sampler_3d"))

@@ -1,0 +1,78 @@
+"""Valid convolutions whose kernels leave their buffers give an error, and harm nothing."""
+
+import subprocess
+import sys
+
+import pytest
+import torch
+
+from farpoint.errors import OperationFailed
+from farpoint.site import kernel_trials
+from tests.operations.calls import raw_bytes
+from tests.operations.convolutions import convolution
+
+# On an AMD EPYC (Zen 5) the first two write outside their buffers and the third reads address 0.
+FAULTY = {
+    "16 bits": convolution(
+        [(1, 16, 130, 16), (64, 16, 1, 16)], torch.bfloat16, True, stride=[40, 16], padding=[1, 0]
+    ),
+    "uneven strides": convolution(
+        [(3, 4, 64, 64), (2, 4, 1, 1), (3, 2, 32, 64)],
+        torch.float32,
+        True,
+        stride=[2, 1],
+        dilation=[3, 1],
+    ),
+    "padding only": convolution(
+        [(3, 64, 17, 1), (4, 64, 7, 1)],
+        torch.float32,
+        True,
+        stride=[1, 2],
+        padding=[1],
+        dilation=[1, 3],
+    ),
+}
+
+
+def dilated(size):
+    return convolution([(2, 3, size, 9), (4, 3, 3, 3)], torch.float32, stride=[1], dilation=[2])
+
+
+@pytest.mark.parametrize("name", FAULTY)
+def test_a_faulty_convolution_is_refused_or_right(name):
+    call = FAULTY[name]
+    assert call.prepare()[0].needs_trial
+    try:
+        results = call.run()
+    except OperationFailed as error:
+        assert "leaves its buffers" in str(error)
+    else:
+        assert list(map(raw_bytes, results)) == list(map(raw_bytes, call.run_in_pytorch()))
+
+
+def test_a_trial_passes_a_sound_convolution_after_its_process_was_lost():
+    for size in (9, 10):
+        (result,) = dilated(size).run()
+        assert result.equal(*dilated(size).run_in_pytorch())
+        kernel_trials._process._process.kill()
+
+
+def test_a_trial_that_cannot_be_made_is_an_error_but_no_verdict(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(kernel_trials, "_process", kernel_trials._TrialProcess())
+        patch.setattr(sys, "executable", "/bin/false")
+        with pytest.raises(OperationFailed, match="could not make its trial"):
+            dilated(11).run()
+    assert dilated(11).run()[0].equal(*dilated(11).run_in_pytorch())
+
+
+def test_a_kernels_own_error_comes_back_from_its_trial():
+    call = convolution([(2, 3, 9, 9), (4, 2, 3, 3)], torch.float32, stride=[1], dilation=[2])
+    with pytest.raises(OperationFailed, match="to have 2 channels"):
+        call.run()
+
+
+def test_convolutions_that_get_no_trial_stay_inside_their_buffers():
+    command = [sys.executable, "-m", "tests.operations.convolutions", "--seconds=2"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0 and not result.stdout.startswith("0 calls"), result
