@@ -11,8 +11,15 @@ that is touched without the lock.
 for poison, quota and labels. Here a plan is the same instruction list, with runs of calls fused
 into blocks, and a block is checked as if it were one call. If anything is unusual (a poisoned
 input, a read-only target, too little quota), the block's calls simply run one by one, so the
-outcome is op by op's by construction. One case is coarser: when a kernel fails inside a compiled
-block, everything that the block writes is poisoned, since its steps may have been reordered.
+outcome is op by op's by construction.
+
+**A failure inside a block** at first poisoned all that the block writes: a bad label cost the
+forward pass's results, the running statistics and the generator. Now the runner hands over the
+results that are live at the failed step, the steps before it are labelled again as a shorter block,
+and the rest run one by one. A run that does not fail pays nothing. Running the whole block again
+one by one would have been simpler, but needs a copy of every input that is written before a step
+that can fail, and any step can. The second labelling reads index values, so a write to a gather's
+index starts a new block. Only when the runner itself cannot get memory is the whole block poisoned.
 
 Gathers first stayed outside blocks, since their labels depend on index values. They cost a quarter
 of a replay there. Now a gather is fused if the block has not changed its operands, so that a block

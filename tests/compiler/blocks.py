@@ -134,7 +134,10 @@ def one_by_one(block, inputs, values):
         try:
             storages.update(zip(step.results, step.kernel.run(tensors, scalars), strict=True))
         except Exception as error:
-            raise StepFailed(index) from error
+            failed = StepFailed(index)
+            needed = {*block.outputs, *(s for later in block.steps[index:] for s in later.operands)}
+            failed.live = {s: storages[s] for s in needed - {*block.inputs} if s in storages}
+            raise failed from error
     return [storages[slot] for slot in block.outputs]
 
 

@@ -18,20 +18,25 @@ def threads(request):
     torch.set_num_threads(before)
 
 
-def outcome(run, inputs):
+def outcome(run, block, inputs):
     torch.manual_seed(5)
     try:
         with torch.inference_mode():
             outputs = run(inputs)
     except StepFailed as failure:
-        return failure.index, type(failure.__cause__), str(failure.__cause__)
+        step, cause = block.steps[failure.index], failure.__cause__
+        left = dict(zip(block.inputs, inputs, strict=True)) | failure.live
+        slots = sorted(left.keys() - {step.operands[at] for at in step.kernel.written})
+        tensors = [*map(left.get, slots), torch.get_rng_state()]
+        return failure.index, type(cause), str(cause), slots, blocks.bits(tensors)
     assert all(tensor.data_ptr() % 64 == 0 for tensor in outputs)
     return blocks.bits([*outputs, *inputs, torch.get_rng_state()])
 
 
 def assert_faithful(runner, block, inputs, values, outputs):
-    expected = outcome(lambda x: blocks.one_by_one(block, x, values), [t.clone() for t in inputs])
-    is_same = outcome(lambda x: runner.run(x, outputs, values), inputs) == expected
+    copies = [tensor.clone() for tensor in inputs]
+    expected = outcome(lambda x: blocks.one_by_one(block, x, values), block, copies)
+    is_same = outcome(lambda x: runner.run(x, outputs, values), block, inputs) == expected
     assert is_same
 
 

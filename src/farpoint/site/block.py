@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from farpoint.site.kernels import Kernel
 from farpoint.wire.instructions import Input
+from farpoint.wire.layout import Layout
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,3 +32,11 @@ class Block:
     """Those of the inputs that it writes."""
     outputs: tuple[int, ...]
     """Slots that it creates and that outlive it. Every other result dies inside it."""
+
+    def result_layouts(self) -> dict[int, Layout]:
+        """By slot."""
+        return {
+            slot: layout
+            for step in self.steps
+            for slot, layout in zip(step.results, step.kernel.results or (), strict=True)
+        }

@@ -11,13 +11,14 @@ from typing import Any, TypeVar
 import torch
 
 from farpoint import errors
+from farpoint.site.block import Block
 from farpoint.site.compiler import StepFailed
 from farpoint.site.definitions import Defined, Refused, Runnable
 from farpoint.site.generator import Generator
 from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
-from farpoint.site.labels import Label
-from farpoint.site.plans import Fused, compile_for
+from farpoint.site.labels import BlockRule, Label
+from farpoint.site.plans import Fused, Item, compile_for
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
@@ -139,25 +140,30 @@ class Interpreter:
                 raise errors.OperationFailed(defined.reason)
             self._run(frame, defined, call, cells, release_shapes)
         except Exception as error:
-            failure = self.failure_of(error, defined.name, map(_label, cells), call.definition)
-            written = call.operands
-            if defined.written is not None:
-                written = [slot for at, slot in enumerate(written) if at in defined.written]
-            self._poison(frame, [*written, *call.results], defined.random, failure)
-            return failure
+            return self._fail_call(frame, defined, call, cells, error)
         return None
 
-    def block(self, frame: Frame, fused: Fused, values: Sequence[int | float]) -> bool:
-        """Run a block as one call. False, with nothing changed, if it must go one by one."""
+    def _fail_call(
+        self, frame: Frame, defined: Defined, call: ins.Call, cells: list[Cell], error: Exception
+    ) -> Failure:
+        failure = self.failure_of(error, defined.name, map(_label, cells), call.definition)
+        written = call.operands
+        if defined.written is not None:
+            written = [slot for at, slot in enumerate(written) if at in defined.written]
+        self._poison(frame, [*written, *call.results], defined.random, failure)
+        return failure
+
+    def block(self, frame: Frame, fused: Fused, values: Sequence[int | float]) -> Sequence[Item]:
+        """Run as much of a block as can run as one call. Gives what is left to do one by one."""
         block, heap = fused.block, self._heap
         cells = list(map(frame.__getitem__, block.inputs))
         if list(map(_layout, cells)) != fused.input_layouts and not self._prepare(frame, fused):
-            return False
+            return fused.one_by_one
         written = list(map(frame.__getitem__, block.written))
         if fused.compiled is None or not all(map(_writable, written)):
-            return False
+            return fused.one_by_one
         if fused.random and self.generator.failure:
-            return False
+            return fused.one_by_one
         runner, rule = fused.compiled.runner, fused.compiled.rule
         old = list(map(frame.get, block.outputs))
         reused = [
@@ -170,17 +176,24 @@ class Interpreter:
         try:
             heap.make_room(runner.peak_bytes + sum(new_sizes))
         except errors.QuotaExceeded:
-            return False
+            return fused.one_by_one
         labels = list(map(_label, cells))
         if fused.random:
             self.generator.install()
+        inputs = list(map(_tensor, cells))
         try:
-            inputs = list(map(_tensor, cells))
             new_labels = rule.apply(labels, values, inputs)
+        except Exception:
+            return fused.one_by_one
+        try:
             results = self.unlocked(runner.run, inputs, reused, values)
+        except StepFailed as failed:
+            return self._break_off(frame, fused, failed, (labels, values, inputs))
         except Exception as error:
-            self._fail_block(frame, fused, error, labels)
-            return True
+            # The runner itself ran out of memory, at a point that is not known.
+            failure = self.failure_of(error, "a plan", labels)
+            self._poison(frame, block.written + block.outputs, fused.random, failure)
+            return fused.freed_inputs
         for cell, label in zip(written, new_labels, strict=False):
             cell.label = label
         for slot, kept, tensor, layout, label in zip(
@@ -195,7 +208,7 @@ class Interpreter:
                 kept.label = label
             else:
                 heap.put(frame, slot, tensor, layout, label)
-        return True
+        return fused.freed_inputs
 
     def _prepare(self, frame: Frame, fused: Fused) -> bool:
         try:
@@ -208,16 +221,29 @@ class Interpreter:
         # A dataset's handle is poisoned if its grant was revoked meanwhile.
         return list(map(_layout, cells)) == layouts
 
-    def _fail_block(
-        self, frame: Frame, fused: Fused, error: Exception, labels: list[Label]
-    ) -> None:
-        """The steps before the failed one may have run, so all that the block writes is lost."""
-        name, definition = "a plan", None
-        if isinstance(error, StepFailed) and isinstance(error.__cause__, Exception):
-            name = fused.block.steps[error.index].kernel.operation.name
-            definition, error = fused.calls[error.index].definition, error.__cause__
-        failure = self.failure_of(error, name, labels, definition)
-        self._poison(frame, fused.block.written + fused.block.outputs, fused.random, failure)
+    def _break_off(
+        self,
+        frame: Frame,
+        fused: Fused,
+        failed: StepFailed,
+        facts: tuple[list[Label], Sequence[int | float], list[torch.Tensor]],
+    ) -> list[Item]:
+        """Leaves the frame as the calls up to a failed one would have, and gives the rest."""
+        block, live, call = fused.block, failed.live, fused.calls[failed.index]
+        finished = Block(block.steps[: failed.index], block.inputs, block.written, tuple(live))
+        rule = BlockRule(finished, [frame[slot].size_bytes for slot in block.inputs])
+        labels = iter(rule.apply(*facts))
+        for slot in block.written:
+            frame[slot].label = next(labels)
+        layouts = finished.result_layouts()
+        for (slot, tensor), label in zip(live.items(), labels, strict=True):
+            self._heap.put(frame, slot, tensor, layouts[slot], label)
+        assert isinstance(failed.__cause__, Exception)
+        cells = [frame[slot] for slot in call.operands]
+        self._fail_call(frame, fused.definitions[call.definition], call, cells, failed.__cause__)
+        at = next(at for at, item in enumerate(fused.one_by_one) if item is call)
+        frees: list[Item] = [item for item in fused.one_by_one[:at] if type(item) is int]
+        return frees + fused.one_by_one[at + 1 :]
 
     def _run(
         self,

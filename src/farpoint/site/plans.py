@@ -39,6 +39,7 @@ class Fused:
 
     block: Block
     calls: list[ins.Call]
+    definitions: Mapping[int, Defined]
     one_by_one: list["Item"]
     freed_inputs: list[int]
     output_layouts: list[Layout]
@@ -219,6 +220,7 @@ def _is_fusable(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -
             type(scalar) is kind or (isinstance(scalar, ins.Input) and scalar.plus == 0)
             for scalar, kind in zip(item.scalars, kernel.scalar_kinds, strict=True)
         )
+        and _indices_of(item, definitions).isdisjoint(_changed_by(item, definitions))
     )
 
 
@@ -258,9 +260,11 @@ def _runs(
     """Splits the body. The first read of an arrival starts a run, so earlier work need not wait.
 
     So does a gather from what the run has changed: a block is labelled before it runs, and a
-    gather's label depends on its operands' values.
+    gather's label depends on its operands' values. So does a write to a gather's index, since a
+    block that fails is labelled again.
     """
     changed: set[int] = set()
+    indices: set[int] = set()
     start = size_bytes = 0
     unread: set[int] = set()
     for index, item in enumerate(body):
@@ -270,14 +274,16 @@ def _runs(
         would_wait = not unread.isdisjoint(ins.ids_named(item))
         is_gather = is_fusable and _runnable(item, definitions).rule.reads_values
         needs_values = is_gather and not changed.isdisjoint(ins.ids_named(item))
+        needs_values |= is_fusable and not indices.isdisjoint(_changed_by(item, definitions))
         if not is_fusable or is_full or needs_values or (would_wait and not is_small):
             yield range(start, index)
-            start, size_bytes, changed = index, 0, set()
+            start, size_bytes, changed, indices = index, 0, set(), set()
         unread.difference_update(ins.ids_named(item))
         if isinstance(item, ins.Receive):
             unread.add(item.result)
         if is_fusable:
             changed.update(_changed_by(item, definitions))
+            indices.update(_indices_of(item, definitions))
             size_bytes += _runnable(item, definitions).kernel.result_bytes
         else:
             yield range(index, index + 1)
@@ -288,6 +294,11 @@ def _runs(
 def _changed_by(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> list[int]:
     assert isinstance(call, ins.Call)
     return call.results + [call.operands[at] for at in _runnable(call, definitions).written]
+
+
+def _indices_of(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> set[int]:
+    assert isinstance(call, ins.Call)
+    return {call.operands[at] for at in _runnable(call, definitions).rule.indices}
 
 
 def _runnable(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> Runnable:
@@ -318,6 +329,7 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined]) -> Fused:
     return Fused(
         block=Block(tuple(steps), tuple(inputs), written, tuple(outputs)),
         calls=calls,
+        definitions=definitions,
         one_by_one=one_by_one,
         freed_inputs=[slot for slot in freed if slot not in made],
         output_layouts=list(outputs.values()),

@@ -201,11 +201,8 @@ class Session:
         """An instruction that raises `Awaited` has changed nothing, and is tried again."""
         match item:
             case Fused():
-                if self._interpreter.block(scope.frame, item, scope.values or ()):
-                    for slot in item.freed_inputs:
-                        self.heap.free(scope.frame, slot)
-                else:
-                    yield from self._execute(item.one_by_one, scope)
+                left = self._interpreter.block(scope.frame, item, scope.values or ())
+                yield from self._execute(left, scope)
             case ins.Replay():
                 yield from self._replay(item)
             case Spread():

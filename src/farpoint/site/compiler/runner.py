@@ -17,8 +17,10 @@ from farpoint.site.compiler.stages import (
     Home,
     KernelStage,
     NativeStage,
+    StepFailed,
     Values,
 )
+from farpoint.site.kernel_results import copy_as
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate
@@ -42,6 +44,7 @@ class Runner:
         self.peak_bytes, self._arena_bytes = plan.peak_bytes, plan.arena_bytes
         self.native_steps = sum(recipe is not None for recipe in recipes)
         homes, base_count = _homes(block, layouts, plan)
+        self._block, self._homes = block, homes
         self._literals = array("f")
         self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
         self._counts = (len(block.inputs), len(block.outputs))
@@ -73,11 +76,26 @@ class Runner:
             bases[base] = tensor.data_ptr()
         with arena.lock:
             bases[ARENA] = arena.reserve(self._arena_bytes)
-            for stage in self._stages:
-                stage.run(held, bases, values)
-                for base in stage.dying:
-                    held[base] = None
+            try:
+                for stage in self._stages:
+                    stage.run(held, bases, values)
+                    for base in stage.dying:
+                        held[base] = None
+            except StepFailed as failed:
+                failed.live = self._live_at(failed.index, held)
+                raise
         return held[self._outputs]
+
+    def _live_at(self, index: int, held: Held) -> dict[int, Tensor]:
+        steps = self._block.steps
+        needed = {slot for step in steps[index:] for slot in step.operands}
+        needed.update(self._block.outputs)
+        live = {}
+        for slot in needed.intersection(slot for step in steps[:index] for slot in step.results):
+            home = self._homes[slot]
+            tensor = home.viewer(home.layout, 0)(held)
+            live[slot] = copy_as(tensor, home.layout) if home.base == ARENA else tensor
+        return live
 
 
 def _stages(

@@ -28,11 +28,16 @@ Held = list[Any]
 
 
 class StepFailed(Exception):
-    """The step with this index raised the exception in `__cause__`."""
+    """The step with this index raised the exception in `__cause__`.
+
+    Every earlier step is complete and no later one has begun, so the caller can go on from there.
+    """
 
     def __init__(self, index: int) -> None:
         super().__init__(index)
         self.index = index
+        self.live: dict[int, Tensor] = {}
+        """By slot: the earlier steps' results that are outputs, or operands from this step on."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -185,7 +190,11 @@ class NativeStage:
             for slot, layout, start in targets
         ]
         before = written[0].copy() if done.any() else None
-        results = KernelStage(index, step, self._homes).call(held, values)
+        try:
+            results = KernelStage(index, step, self._homes).call(held, values)
+        except StepFailed as failed:
+            # Some tiles are past this step. Its scalars suited them, so memory has run out.
+            raise failed if before is None else MemoryError() from failed.__cause__
         for data, result in zip(written, results, strict=False):
             data[:] = memory(result)
         if before is not None:

@@ -15,7 +15,7 @@ from farpoint.site.labels.step import Step, Storage
 from farpoint.site.labels.trace import Program, Trace, Value
 from farpoint.site.labels.view import View
 from farpoint.wire.instructions import Input
-from farpoint.wire.tensors import layout_of
+from farpoint.wire.tensors import flatten, layout_of
 
 RULES_CACHED_MAX = 16_384
 SLICES_CACHED_MAX = 4096
@@ -50,6 +50,8 @@ class Rule:
         self._memo = _Memo()
         self._sliced: frozenset[tuple[int, int]] = frozenset()
         self.reads_values = self._family in table.READS_VALUES
+        self.indices = _indices(kernel) if self.reads_values else ()
+        """The operands whose values `apply` may read."""
 
     def apply(
         self,
@@ -158,6 +160,12 @@ class Rule:
         is_new = not found <= self._sliced
         self._sliced |= found
         return is_new
+
+
+def _indices(kernel: Kernel) -> tuple[int, ...]:
+    arguments = kernel.arguments(range(len(kernel.operands)), kernel.scalar_kinds)
+    named = flatten([arguments.get(name) for name in ("index", "indices", "mask")])
+    return tuple(at for at in named if at is not None)
 
 
 def _narrowed(
