@@ -104,6 +104,13 @@ class Faults:
             client.crash(silently=self._rng.random() < 0.5)
             self._expect_reclaim(client, self._world.sites)
 
+    def death_behind_a_cut(self, client, site_name):
+        """What the client sends now reaches the site after its death."""
+        world, duration_s = self._world, self._rng.uniform(0.5, 6)
+        world.cut(client.name, site_name, duration_s)
+        self._outage(pair(client.name, site_name), duration_s)
+        world.after(0.2, lambda: client.is_dead or client.crash(silently=True))
+
     def _inject(self, fault):
         self._world.tell(fault.__name__.upper())
         fault(self)

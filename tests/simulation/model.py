@@ -58,7 +58,7 @@ class Planned:
 
 
 class Versions:
-    """Of one dataset. A save that ended in an error may still land, at any later time."""
+    """Of one dataset. A save that ended in an error may land until a later is confirmed."""
 
     def __init__(self):
         self.confirmed = None

@@ -228,8 +228,17 @@ class Program:
             raise checkers.Leak("a token was adopted after its lifetime")
         self._keep(pointer, local.clone(), stay, stay.fate())
 
-    def save(self):
-        x = self._value()
+    def save_at(self, name, before=lambda: None):
+        """`before` runs once the value is at the site."""
+        self.upload(self._stay(name))
+        x = self.values[-1]
+        self._at_stake.append(x.fate)
+        self._check(x.pointer.cpu(), *x.expectation())
+        before()
+        self.save(x)
+
+    def save(self, x=None):
+        x = x or self._value()
         versions = self._shared.saves.setdefault(x.stay.site.name, Versions())
         if x.stay is not self.stays[x.stay.site.name]:
             return
@@ -238,7 +247,7 @@ class Program:
             versions.unconfirmed.append(local)
         x.stay.site.save("d", {"x": x.pointer}, overwrite=True)
         self._check(local, *x.expectation())
-        versions.confirmed = versions.unconfirmed.pop()
+        versions.confirmed, versions.unconfirmed = local, []
         self._shared.counts["saves"] += 1
 
     def load(self):

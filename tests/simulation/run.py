@@ -82,6 +82,24 @@ def _play(world, programs, faults, rng):
         if actor.client.is_running:
             with contextlib.suppress(Died):
                 actor.step(action)
+    living = [each for each in programs if each.client.is_running]
+    if program.Program.save in mixture and len(living) > 1 and rng.random() < 0.5:
+        _hand_over(*rng.sample(living, 2), rng.choice(list(world.sites)), faults)
+
+
+def _hand_over(dying, successor, name, faults):
+    """A client dies with its save held up, and another saves the same name."""
+
+    def last_save(actor):
+        actor.save_at(name, lambda: faults.death_behind_a_cut(actor.client, name))
+
+    def next_save(actor):
+        actor.save_at(name)
+
+    for actor, action in ((dying, last_save), (successor, next_save)):
+        if actor.client.is_running:
+            with contextlib.suppress(Died):
+                actor.step(action)
 
 
 def _finish(world, programs, shared):

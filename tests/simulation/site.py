@@ -116,17 +116,19 @@ class ExecutorProcess(Process):
     def _offload(self, work):
         site, future = self._site, Future()
 
-        def finish():
+        def finish(future):
             try:
                 future.set_result(work())
             except Exception as error:
                 future.set_exception(error)
+            del future  # As a thread pool does, so that an error is in no cycle.
             site.finish_disk_work()
             self._wake()
 
         duration_s = site.disk_s()
         site.world.expect_delay(duration_s)
-        self.after(duration_s, finish)
+        waiting = [future]
+        self.after(duration_s, lambda: finish(waiting.pop()))
         return future
 
     def _handle(self, order):
@@ -215,7 +217,7 @@ class Site:
         if self._share_folder is None:
             run_dir = self.world.folder / self.name / "run"
             run_dir.mkdir(parents=True, exist_ok=True)
-            folder = self._share_folder = ShareFolder(run_dir)
+            folder = self._share_folder = ShareFolder(run_dir, self.ledger)
             self.process.every(1.0, lambda: folder.sweep(self.now()))
         return self._share_folder
 

@@ -191,6 +191,22 @@ def test_the_sites_quota_holds_across_executors_while_a_kernel_runs():
             world.result(rivals[0])
 
 
+@pytest.mark.parametrize("end", ["close", "executor crash"])
+def test_a_share_counts_once_against_the_sites_quota_until_it_expires(end):
+    with World(memory_bytes=MIB, session_memory_bytes=MIB) as world:
+        site, ada, bob = world.sites["a"], world.connect("ada"), world.connect("bob")
+        tokens = [fp.share(ones(ada, elements=50_000), lifetime_s=20) for _ in range(3)]
+        world.run(2)
+        assert 600_000 < sum(site.ledger) < 650_000
+        ada.session.close() if end == "close" else site.executors[0].exit()
+        world.run(2)
+        with pytest.raises(fp.QuotaExceeded, match="all sessions at a share"):
+            ones(bob, elements=150_000)
+        assert world.connect("ada#2").session.adopt(tokens[0]).sum().item() == 50_000
+        world.run(20)
+        ones(bob, elements=150_000)
+
+
 def test_a_small_site_has_room_for_two_sessions_that_start_together():
     with World(memory_bytes=8 * MIB, session_memory_bytes=8 * MIB) as world:
         clients = [world.connect("ada"), world.connect("bob")]

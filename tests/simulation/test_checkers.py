@@ -12,6 +12,7 @@ from farpoint.site.requests import Requests
 from farpoint.site.session import Session
 from farpoint.site.store import _copies
 from farpoint.site.store._folder import Incoming
+from farpoint.site.store._order import WriteOrder
 from tests.simulation import checkers
 from tests.simulation.run import run_seed
 
@@ -70,6 +71,13 @@ def a_file_is_not_synced(patch):
     patch(Incoming, "finish", lambda self, size_bytes: os.ftruncate(self._descriptor, size_bytes))
 
 
+def writes_are_ordered_by_their_arrival(patch):
+    def check(self, name, timing, check=WriteOrder.check):
+        check(self, name, timing._replace(stamp=timing.received_at))
+
+    patch(WriteOrder, "check", check)
+
+
 def frees_are_not_applied(patch):
     patch(Session, "_free", lambda self, key: None)
 
@@ -98,6 +106,7 @@ PLANTED = {
     a_skipped_draw_leaves_the_generator_alone: checkers.WrongData,
     a_directory_is_not_synced: checkers.LostSave,
     a_file_is_not_synced: checkers.LostSave,
+    writes_are_ordered_by_their_arrival: checkers.LostSave,
     frees_are_not_applied: checkers.Leak,
     a_lease_lasts_three_seconds_too_long: checkers.Leak,
     a_lease_is_three_seconds_too_short: checkers.NeedlessError,

@@ -155,7 +155,7 @@ def test_200_gb_of_mostly_holes_maps_verifies_and_repairs(store, folders):
 def test_data_is_verified_once_a_run(store, folders, tmp_path, monkeypatch):
     store.save("d", version(1), owner="ada")
     reads, checksum_of = [], _copies.checksum_of
-    monkeypatch.setattr(_copies, "checksum_of", lambda file: reads.append(1) or checksum_of(file))
+    monkeypatch.setattr(_copies, "checksum_of", lambda *at: reads.append(1) or checksum_of(*at))
     store.recover()
     store.describe("d")
     assert reads == []

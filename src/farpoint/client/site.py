@@ -2,10 +2,11 @@
 
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import torch
+from msgspec.structs import replace
 
 from farpoint import errors
 from farpoint.client import devices, issue
@@ -39,6 +40,8 @@ class Site:
         self._device: torch.device | None = None
         self._places: list[Place] = []
         self._is_open = False
+        self._last_write = ("", 0.0)
+        """Its stream, and the site's clock in its answer."""
         self._lock = threading.RLock()
 
     def __repr__(self) -> str:
@@ -89,15 +92,12 @@ class Site:
             storages.append(storage)
             described[checked_name(field)] = ins.Field(storage.id, offset, layout)
         note = Note(size_bytes=_FIELD_BYTES * len(fields))
-        waiter = issue.request(
-            place, lambda number: ins.Save(number, name, described, bool(overwrite)), storages, note
-        )
-        issue.outcome(place, waiter)
+        self._write(place, ins.Save(0, name, described, bool(overwrite)), storages, note)
 
     def delete(self, name: str) -> None:
         """Delete a dataset that this researcher saved. Open pointers to it stay valid."""
         name = checked_name(name)
-        self._ask(lambda number: ins.Delete(number, name))
+        self._write(self.place(), ins.Delete(0, name), (), issue.PLAIN)
 
     def manual_seed(self, seed: int) -> None:
         """Seed this site's generator, as `torch.manual_seed` would seed a GPU's."""
@@ -144,6 +144,26 @@ class Site:
             self._courier.submit(((place.stream, ins.Seed(self._seed), issue.PLAIN),))
         self._places.append(place)
         self._is_open = True
+
+    def _write(
+        self, place: Place, write: ins.Save | ins.Delete, storages: Sequence[Storage], note: Note
+    ) -> None:
+        """Only a caller that is still waiting asks again, so no dead one's write can land late."""
+        stream, now = place.stream, self._courier.loop.now
+        if not stream.caller.stamp:
+            issue.outcome(place, issue.request(place, ins.Mark))
+        began_s = now()
+
+        def attempt(number: int) -> ins.Request:
+            answered_on, answered_at = self._last_write
+            stamp = max(stream.caller.stamp, answered_at if answered_on == stream.id else 0.0)
+            return replace(write, request=number, stamp=stamp, waited_s=now() - began_s)
+
+        while True:
+            answer = issue.outcome(place, issue.request(place, attempt, storages, note))
+            self._last_write = stream.id, answer.stamp
+            if not answer.is_stale:
+                return
 
     def _ask(self, make: Callable[[int], ins.Request]) -> Answer:
         place = self.place()

@@ -14,7 +14,7 @@ An executor, in the order in which an instruction passes:
     A call        `definitions`, then the `interpreter`, with `labels/` and the `generator`
     Its kernel    `kernels` and its parts, `kernel_*`, behind `argument_checks/`
     Memory        a session's `heap`, the site's `ledger` and the process's `allocator`
-    Release       the `gate`
+    Release       the `gate`, and the watch on `opened_datasets`
 
 On disk, where several processes meet:
 

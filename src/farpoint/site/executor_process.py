@@ -28,7 +28,7 @@ from farpoint.site.grants import Grants
 from farpoint.site.host import Host
 from farpoint.site.share_folder import ShareFolder
 from farpoint.site.shares import Shares
-from farpoint.site.store import Store
+from farpoint.site.store import Scrubber, Store
 from farpoint.wire import frames
 from farpoint.wire.limits import KIB, TICK_S
 
@@ -51,22 +51,24 @@ class _Process:
         self._allocator = Allocator(has_kernel_threads=True)
         self._ticked_at = self._worked_at = time.monotonic()
         self._is_tidy = True
+        entries = ledger.open_entries(config.run_dir)
         self.host = Host(
             config=config,
             now=time.monotonic,
             report=self.report,
             offload=self._offload,
             lock=self._lock,
-            ledger=ledger.Ledger(ledger.open_entries(config.run_dir), slot, config.memory_bytes),
+            ledger=ledger.Ledger(entries, slot, config.memory_bytes),
             grants=Grants(config.state),
             audit=Audit(config.state),
             store=Store(config.stores, config.run_dir, config.researcher_disk_bytes),
-            shares=Shares(ShareFolder(config.run_dir)),
+            shares=Shares(ShareFolder(config.run_dir, entries)),
         )
         self._executor = Executor(self.host)
 
     def run(self) -> NoReturn:
-        for duty in (self._stand_in, self._flush_audit):
+        scrubber = Scrubber(self.host.store, self.host.config.run_dir)
+        for duty in (self._stand_in, self._flush_audit, scrubber.run):
             threading.Thread(target=duty, daemon=True).start()
         readable = select.poll()
         readable.register(self._pipe, select.POLLIN)

@@ -15,7 +15,7 @@ from farpoint.site.audit import Audit
 from farpoint.site.grants import Grant, Grants
 from farpoint.site.labels import Kind, Label, Source, encoding
 from farpoint.site.labels.label import FORMS_CACHED_MAX, Form, interned, of_field
-from farpoint.site.store import Description, Store, Stored
+from farpoint.site.store import Description, Store, Stored, Timing, Watch
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import DatasetInfo
 
@@ -73,7 +73,7 @@ class Gate:
             return error
         return None
 
-    def open(self, name: str) -> dict[str, tuple[Tensor, Label]]:
+    def open(self, name: str) -> tuple[dict[str, tuple[Tensor, Label]], Watch | None]:
         try:
             # Opening may read the whole dataset, so a stranger is turned away before that.
             self._labels(self._store.describe(name))
@@ -83,7 +83,8 @@ class Gate:
             self._refuse(error, [name], 0, "")
         size_bytes = sum(tensor.nbytes for tensor in stored.fields.values())
         self._record("open", [name, *_datasets(labels.values())], size_bytes)
-        return {field: (tensor, labels[field]) for field, tensor in stored.fields.items()}
+        fields = {field: (tensor, labels[field]) for field, tensor in stored.fields.items()}
+        return fields, stored.watch
 
     def save(
         self,
@@ -91,7 +92,7 @@ class Gate:
         fields: Mapping[str, tuple[Tensor, Label, int, Layout]],
         overwrite: bool,
         still_wanted: Callable[[], bool],
-        received_at: float | None = None,
+        timing: Timing | None = None,
     ) -> None:
         """Each field is a view, then its storage's label, its byte offset and its layout."""
         labels = {
@@ -107,13 +108,13 @@ class Gate:
             provenance=encoding.encode(labels),
             overwrite=overwrite,
             still_wanted=still_wanted,
-            received_at=received_at,
+            timing=timing,
         )
         self._record("save", [name, *sources], sum(item.nbytes for item in tensors.values()))
 
-    def delete(self, name: str, received_at: float | None = None) -> None:
+    def delete(self, name: str, timing: Timing | None = None) -> None:
         try:
-            self._store.delete(name, owner=self._researcher, received_at=received_at)
+            self._store.delete(name, owner=self._researcher, timing=timing)
         except AccessDenied as error:
             self._refuse(error, [name], 0, "")
         self._record("delete", [name], 0)

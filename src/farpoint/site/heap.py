@@ -78,7 +78,9 @@ class Heap:
         self.cells: Frame = {}
         self.size_bytes = 0
         self.other_bytes = 0
-        """Charged to the quota, but not objects: plans' instructions and unexpired shares."""
+        """Charged to the quota, but not objects: plans' instructions."""
+        self.shared_bytes = 0
+        """Unexpired shares. They may outlive the session, so the site's ledger has them apart."""
         self.quota_bytes = quota_bytes
         self.reserved_bytes = 0
         self._asked_bytes = 0
@@ -91,13 +93,14 @@ class Heap:
         needed = self.size_bytes + self.other_bytes + size_bytes
         if needed <= self.reserved_bytes:
             return
-        if needed > self.quota_bytes:
+        allowed = self.quota_bytes - self.shared_bytes
+        if needed > allowed:
             raise errors.QuotaExceeded(
                 f"{size_bytes} more bytes would pass the session's quota of {self.quota_bytes} "
                 f"at {self._site_name}: drop pointers, or use smaller tensors"
             )
         step_bytes = min(_RESERVE_BYTES, self._ledger.limit_bytes // _RESERVE_STEPS_MIN)
-        for wanted in (min(needed + step_bytes, self.quota_bytes), needed):
+        for wanted in (min(needed + step_bytes, allowed), needed):
             if self._ledger.change(wanted - self.reserved_bytes):
                 self.reserved_bytes = wanted
                 return

@@ -12,8 +12,11 @@ from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
 from farpoint.site.interpreter import Interpreter
 from farpoint.site.labels import Label
+from farpoint.site.opened_datasets import OpenedDatasets
 from farpoint.site.orders import Begin
+from farpoint.site.share_folder import charge_of
 from farpoint.site.shares import Snapshot
+from farpoint.site.store import StaleStamp, Timing
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits, tensors
 from farpoint.wire.layout import Layout
@@ -25,8 +28,6 @@ Wait = Callable[[], bool]
 Waiting = Generator[Wait, None, T]
 StoreRequest = ins.Save | ins.Open | ins.Catalogue | ins.Delete | ins.Share | ins.Adopt
 
-_SHARE_OVERHEAD_BYTES = 8 * limits.KIB
-
 
 class Requests:
     def __init__(
@@ -36,6 +37,7 @@ class Requests:
         """Whether disk work of this session's is under way."""
         self.received_at = 0.0
         """When the door got the batch that is running."""
+        self.datasets = OpenedDatasets()
         self._host = host
         self._researcher = begin.researcher
         self._other_sessions = begin.other_sessions
@@ -65,20 +67,15 @@ class Requests:
     def answer(self, request: StoreRequest, objects: int) -> Waiting[Answer]:
         answer = Answer(request.request)
         match request:
-            case ins.Save():
-                yield from self._save(request)
+            case ins.Save() | ins.Delete():
+                answer.is_stale = not (yield from self._write(request))
+                answer.stamp = self._host.now()
             case ins.Open():
-                opened = yield from self._on_disk(lambda: self._gate.open(request.name))
-                for key, (tensor, label) in enumerate(opened.values(), request.first_result):
-                    cell = self._watch(key, self._heap.put_mapped(key, tensor, label))
-                    answer.layouts.append(cell.layout)
-                answer.names = list(opened)
+                answer.names, answer.layouts = yield from self._open(request)
             case ins.Catalogue():
                 answer.datasets = yield from self._on_disk(self._gate.catalogue)
                 answer.usage = Usage(objects, self._heap.size_bytes, 1)
                 answer.other_sessions = self._other_sessions
-            case ins.Delete():
-                yield from self._on_disk(lambda: self._gate.delete(request.name, self.received_at))
             case ins.Share():
                 answer.names = [(yield from self._share(request))]
             case ins.Adopt():
@@ -87,15 +84,16 @@ class Requests:
 
     def tick(self, now: float) -> None:
         """Take back datasets whose grants are gone, and the charge for expired shares."""
+        self.datasets.tick()
         for key, cell in list(self._protected.items()):
             if cell.layout is None:
                 del self._protected[key]
             elif denial := self._gate.revoked(cell.label):
                 self._heap.poison(cell, Failure.of(type(denial), str(denial)))
         while self._shares and self._shares[0][0] <= now:
-            self._heap.other_bytes -= heapq.heappop(self._shares)[1]
+            self._heap.shared_bytes -= heapq.heappop(self._shares)[1]
 
-    def _watch(self, key: int, cell: Cell) -> Cell:
+    def _protect(self, key: int, cell: Cell) -> Cell:
         if cell.label.sources:
             self._protected[key] = cell
         return cell
@@ -110,6 +108,9 @@ class Requests:
             outcome: T = future.result()
         except OSError as error:
             raise errors.OperationFailed(f"the disk failed: {error.strerror}") from None
+        finally:
+            # Its error's traceback holds this frame, and the cycle would keep the operands.
+            del future
         return outcome
 
     def _views(self, fields: list[ins.Field]) -> list[tuple[torch.Tensor, Label, int, Layout]]:
@@ -119,7 +120,29 @@ class Requests:
             for cell, field in zip(cells, fields, strict=True)
         ]
 
-    def _save(self, save: ins.Save) -> Waiting[None]:
+    def _open(self, request: ins.Open) -> Waiting[tuple[list[str], list[Layout | None]]]:
+        fields, watch = yield from self._on_disk(lambda: self._gate.open(request.name))
+        cells = [
+            self._protect(key, self._heap.put_mapped(key, tensor, label))
+            for key, (tensor, label) in enumerate(fields.values(), request.first_result)
+        ]
+        if watch:
+            self.datasets.add(request.name, watch, cells)
+        return list(fields), [cell.layout for cell in cells]
+
+    def _write(self, write: ins.Save | ins.Delete) -> Waiting[bool]:
+        """False if the client must ask again, with a fresh stamp."""
+        timing = Timing(write.stamp, self.received_at, write.waited_s)
+        try:
+            if isinstance(write, ins.Save):
+                yield from self._save(write, timing)
+            else:
+                yield from self._on_disk(lambda: self._gate.delete(write.name, timing))
+        except StaleStamp:
+            return False
+        return True
+
+    def _save(self, save: ins.Save, timing: Timing) -> Waiting[None]:
         layouts = [field.layout for field in save.fields.values()]
         repeated = (max(each.elements * each.item_bytes - each.span_bytes, 0) for each in layouts)
         if sum(repeated) > self._heap.quota_bytes:
@@ -128,15 +151,13 @@ class Requests:
                 f"{self._heap.quota_bytes} bytes: save them before expanding them"
             )
         fields: Any = dict(zip(save.fields, self._views(list(save.fields.values())), strict=True))
-        interpreter = self._interpreter
+
+        def still_wanted() -> bool:
+            self.datasets.check()
+            return not self._interpreter.is_ended
+
         yield from self._on_disk(
-            lambda: self._gate.save(
-                save.name,
-                fields,
-                save.overwrite,
-                lambda: not interpreter.is_ended,
-                self.received_at,
-            )
+            lambda: self._gate.save(save.name, fields, save.overwrite, still_wanted, timing)
         )
 
     def _share(self, share: ins.Share) -> Waiting[str]:
@@ -148,7 +169,7 @@ class Requests:
         kept = tensors.packed(layout)
         if not label.is_open:
             kept = Layout.contiguous(layout.dtype, layout.shape)
-        charge_bytes = kept.span_bytes + _SHARE_OVERHEAD_BYTES
+        charge_bytes = charge_of(kept.span_bytes)
         self._heap.make_room(charge_bytes)
 
         def write() -> str:
@@ -158,7 +179,8 @@ class Requests:
             return self._host.shares.put(snapshot, tensors.memory(value), expires_at)
 
         token = yield from self._on_disk(write)
-        self._heap.other_bytes += charge_bytes
+        self._heap.shared_bytes += charge_bytes
+        self._heap.give_back_room()
         heapq.heappush(self._shares, (self._host.now() + share.lifetime_s, charge_bytes))
         return token
 
@@ -170,7 +192,7 @@ class Requests:
 
         tensor, layout, label = yield from self._on_disk(read)
         self._heap.make_room(layout.span_bytes)
-        self._watch(
+        self._protect(
             adopt.result, self._heap.put(self._heap.cells, adopt.result, tensor, layout, label)
         )
         return layout

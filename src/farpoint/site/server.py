@@ -102,7 +102,7 @@ class _Server:
         self._door = Door(config, network, _identify, self._spawn)
         self._ledger = ledger.open_entries(config.run_dir)
         self._allocator = Allocator()
-        self._shares = ShareFolder(config.run_dir)
+        self._shares = ShareFolder(config.run_dir, self._ledger)
         self._started: asyncio.Future[str | None] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
 

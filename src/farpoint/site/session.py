@@ -6,7 +6,7 @@ disk or the door, so a session that waits gives up its executor.
 
 from collections import deque
 from collections.abc import Generator, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
@@ -19,6 +19,7 @@ from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
 from farpoint.site.interpreter import Awaited, Interpreter, SessionEnded
 from farpoint.site.labels import UPLOADED, of_upload
+from farpoint.site.opened_datasets import OpenedDatasets
 from farpoint.site.plans import Fused, Item, Plan, Spread, build_plan
 from farpoint.site.replies import Replies
 from farpoint.site.requests import Requests, StoreRequest, Wait, Waiting
@@ -65,7 +66,7 @@ class Session:
         config = host.config
         self.heap = Heap(config.name, host.ledger, config.session_memory_bytes)
         self.arrivals = Arrivals(self.heap, config.name, host.ledger)
-        self.replies = Replies(host, begin)
+        self.replies = Replies(replace(host, report=self._report_unless_damaged), begin)
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
         gate = Gate(
             config.name, begin.researcher, begin.stream, host.grants, host.audit, host.store
@@ -133,8 +134,13 @@ class Session:
         self._plans.clear()
         self._batches.clear()
         self.arrivals.clear()
+        self.requests.datasets = OpenedDatasets()
         if not self._steps.gi_running:  # type: ignore[attr-defined]
             self._steps.close()
+
+    def _report_unless_damaged(self, report: orders.Report) -> None:
+        self.requests.datasets.check()
+        self._host.report(report)
 
     def _has_batches(self) -> bool:
         return bool(self._batches)

@@ -24,10 +24,15 @@ class Shares:
         self._folder = folder
 
     def put(self, snapshot: Snapshot, value: memoryview, expires_at: float) -> str:
-        token = self._folder.new_token(expires_at)
+        token = self._folder.new_token(expires_at, value.nbytes)
         value_path, about_path = self._folder.paths(token)
-        value_path.write_bytes(value)
-        about_path.write_bytes(msgspec.msgpack.encode(snapshot))
+        try:
+            with value_path.open("r+b") as file:
+                file.write(value)
+            about_path.write_bytes(msgspec.msgpack.encode(snapshot))
+        except OSError:
+            value_path.unlink(missing_ok=True)
+            raise
         return token
 
     def take(self, token: str, researcher: str, now: float) -> tuple[Snapshot, torch.Tensor]:

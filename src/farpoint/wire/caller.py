@@ -53,6 +53,8 @@ class Caller:
     def __init__(self, network: Network, site: str, owner: Owner, threads: int = 1) -> None:
         self.id = secrets.token_hex(16)
         self.round_trip_s: float | None = None
+        self.stamp = 0.0
+        """The site's clock at its latest beat."""
         self.incarnation: str | None = None
         """The run of the site that accepted the stream."""
         self.predecessor: str | None = None
@@ -200,7 +202,7 @@ class Caller:
                 self.end(frame.failure)
 
     def _beat(self, connection: Connection, beat: frames.Beat, now: float) -> None:
-        self._beaten_at = now
+        self._beaten_at, self.stamp = now, beat.stamp
         self._renewed_at = now + beat.lease_left_s - LEASE_S
         self._is_lagging = (
             beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S

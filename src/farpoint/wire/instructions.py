@@ -155,6 +155,10 @@ class Save(_Instruction, tag=12):
     name: Name
     fields: dict[Name, Field]
     overwrite: bool
+    stamp: float = 0.0
+    """The latest reading of the site's clock that the client had. It orders writes of a name."""
+    waited_s: float = 0.0
+    """Since the first attempt."""
 
 
 class Open(_Instruction, tag=13):
@@ -174,6 +178,8 @@ class Catalogue(_Instruction, tag=14):
 class Delete(_Instruction, tag=15):
     request: Count
     name: Name
+    stamp: float = 0.0
+    waited_s: float = 0.0
 
 
 class Share(_Instruction, tag=16):

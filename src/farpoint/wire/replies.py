@@ -68,6 +68,10 @@ class Answer(_Reply, tag=0):
     datasets: list[DatasetInfo] = []
     usage: Usage | None = None
     other_sessions: Usage | None = None
+    stamp: float = 0.0
+    """For a save or delete: the site's clock."""
+    is_stale: bool = False
+    """The write's stamp was too old, so it changed nothing."""
 
 
 class Failed(_Reply, tag=1):

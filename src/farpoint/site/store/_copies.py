@@ -13,6 +13,7 @@ data is verified or replaced, so listing datasets never waits for a verification
 import contextlib
 import errno
 import hashlib
+import itertools
 import logging
 import os
 import re
@@ -23,12 +24,21 @@ from pathlib import Path
 
 from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
 from farpoint.site.durable import make_directory, opened, sync_directory
-from farpoint.site.store._chunks import Checksum, checksum_of, read_chunks
+from farpoint.site.store._chunks import (
+    Checksummer,
+    Checksums,
+    bypass_cache,
+    checksum_of,
+    read_chunks,
+    segments_in,
+)
 from farpoint.site.store._folder import Folder, Incoming, names_in
 from farpoint.site.store._head import Description, Head, decode, encode, place
+from farpoint.site.store._watch import Condemned
 
 _KEY = re.compile(r"[0-9a-f]{64}")
 _MARK = re.compile(r"([0-9]{20})\.(head|deleted)")
+_READERS_A_COPY = 4
 _log = logging.getLogger(__name__)
 
 
@@ -91,11 +101,11 @@ class Copies:
         self,
         description: Description,
         data: Sequence[Incoming],
-        checksum: str,
+        checksums: Checksums,
         still_wanted: Callable[[], bool],
     ) -> None:
         """Make synced data the current version. Needs both locks."""
-        head = Head(self._next_generation(), description, checksum)
+        head = Head(self._next_generation(), description, checksums)
         mark = f"{head.generation:020}.head"
         with contextlib.ExitStack() as stack:
             try:
@@ -118,11 +128,26 @@ class Copies:
     def data_paths(self, head: Head) -> list[Path]:
         return [directory / _data_name(head.description) for directory in self._directories]
 
-    def verify_and_repair(self, head: Head) -> None:
+    def verify_and_repair(self, head: Head, condemned: Condemned) -> None:
         """Read every copy of the data, and replace each bad one. Needs the data lock."""
-        paths = self.data_paths(head)
-        with ThreadPoolExecutor(len(paths)) as disks:
-            intact = list(disks.map(lambda path: _is_intact(path, head), paths))
+        paths, (_, size_bytes) = self.data_paths(head), place(head.description.fields)
+        # The cache may hold good pages over a rotten disk.
+        suspects = set(filter(condemned.has, paths))
+        damaged: set[Path] = set()
+
+        def verify(segment: int, path: Path) -> None:
+            is_cached = path not in suspects
+            if path not in damaged and not is_intact(path, head, size_bytes, segment, is_cached):
+                damaged.add(path)
+
+        jobs = list(itertools.product(segments_in(size_bytes), paths))
+        with ThreadPoolExecutor(_READERS_A_COPY * len(paths)) as readers:
+            list(readers.map(verify, *zip(*jobs, strict=True)))
+        for path in damaged:
+            condemned.add(path)
+        for path in suspects - damaged:
+            condemned.pardon(path)
+        intact = [path not in damaged for path in paths]
         if not any(intact):
             raise ObjectLost(
                 f"every copy of dataset {head.description.name!r} is damaged or missing: "
@@ -228,23 +253,28 @@ def _raise_unless_damage(error: OSError) -> None:
         raise error
 
 
-def _is_intact(path: Path, head: Head) -> bool:
-    _, size_bytes = place(head.description.fields)
+def is_intact(path: Path, head: Head, size_bytes: int, segment: int, is_cached: bool) -> bool:
+    """Whether one segment of a copy is, as the page cache has it or as the disk has."""
     try:
         with opened(path) as copy:
-            return os.fstat(copy).st_size == size_bytes and checksum_of(copy) == head.data_checksum
+            if not is_cached:
+                bypass_cache(copy)
+            if os.fstat(copy).st_size != size_bytes:
+                return False
+            return checksum_of(copy, segment) == head.checksums.get(segment)
     except OSError as error:
         _raise_unless_damage(error)
         return False
 
 
 def _copy_data(source: Path, folder: Folder, target: Path, head: Head) -> None:
-    checksum = Checksum()
+    summer, (_, size_bytes) = Checksummer(), place(head.description.fields)
     with opened(source) as good, folder.incoming() as file:
-        for offset, chunk in read_chunks(good):
-            if checksum.add(offset, chunk):
-                file.write(offset, chunk)
-        if checksum.text() != head.data_checksum:
+        for segment in head.checksums:
+            for offset, chunk in read_chunks(good, segment):
+                if summer.add(offset, chunk):
+                    file.write(offset, chunk)
+        if summer.checksums() != head.checksums:
             raise ObjectLost(f"the last copy of {head.description.name!r} failed while being read")
-        file.finish(os.fstat(good).st_size)
+        file.finish(size_bytes)
         file.move_to(target)

@@ -6,6 +6,7 @@ import msgspec
 import xxhash
 
 from farpoint.errors import OperationFailed, QuotaExceeded
+from farpoint.site.store._chunks import Checksums
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import FIELDS_MAX, NAME_CHARACTERS_MAX
 
@@ -26,7 +27,7 @@ class Description(msgspec.Struct, frozen=True):
 class Head(msgspec.Struct, frozen=True):
     generation: int
     description: Description
-    data_checksum: str
+    checksums: Checksums
 
 
 def encode(head: Head) -> bytes:

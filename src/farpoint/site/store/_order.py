@@ -1,31 +1,61 @@
-"""Keeps a save or delete that was held up from undoing one that the site received after it.
+"""Keeps a save or delete that was held up from undoing one that came after it.
+
+A write carries a stamp: a reading of the site's clock that its client had heard before sending it.
+It goes ahead only if the name's last write reached the site before that. A client that is still
+waiting then asks again with a fresh stamp. One that has died or given up cannot, however late its
+bytes arrive.
 
 The notes need no syncing: no request outlives the site's run.
 """
 
+import struct
 from pathlib import Path
+from typing import NamedTuple
 
 from farpoint.errors import OperationFailed
 from farpoint.site.store._copies import key_of
 
+_NOTE = struct.Struct("dd")
+_CLOCK_RATE_MIN = 0.999
+"""Of the site's clock against a client's."""
+
+
+class Timing(NamedTuple):
+    """A write was sent between `stamp` and `received_at`, by the site's clock."""
+
+    stamp: float
+    received_at: float
+    waited_s: float = 0.0
+    """From the start of the client's call to this attempt."""
+
+
+class StaleStamp(Exception):
+    """Nothing was changed, and the write may be tried again with a fresh stamp."""
+
 
 class WriteOrder:
-    """Its callers hold the dataset's head lock. A steward's writes have no time, and pass."""
+    """Its callers hold the dataset's head lock. A steward's writes have no timing, and pass."""
 
     def __init__(self, run_dir: Path) -> None:
         self._folder = run_dir / "written"
 
-    def check(self, name: str, received_at: float | None) -> None:
+    def check(self, name: str, timing: Timing | None) -> None:
         path = self._folder / key_of(name)
-        if received_at is not None and path.exists() and float(path.read_text()) > received_at:
+        if timing is None or not path.exists():
+            return
+        last = Timing(*_NOTE.unpack(path.read_bytes()))
+        if last.stamp > timing.received_at - timing.waited_s * _CLOCK_RATE_MIN:
             raise OperationFailed(
                 f"another session saved or deleted {name!r} while this request waited, so it "
                 "changed nothing: repeat it to replace that work, or use a name of its own"
             )
+        if last.received_at > timing.stamp:
+            raise StaleStamp
 
-    def note(self, name: str, received_at: float | None) -> None:
-        if received_at is not None:
+    def note(self, name: str, timing: Timing | None) -> None:
+        if timing is not None:
             self._folder.mkdir(0o700, parents=True, exist_ok=True)
             staged = self._folder / f"{key_of(name)}.new"
-            staged.write_text(repr(received_at))
+            stamp = min(timing.received_at, timing.stamp)
+            staged.write_bytes(_NOTE.pack(stamp, timing.received_at))
             staged.replace(self._folder / key_of(name))

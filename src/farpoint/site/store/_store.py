@@ -15,11 +15,13 @@ import torch
 
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed, SetupError
 from farpoint.site.durable import opened
-from farpoint.site.store._copies import Copies, every_dataset, key_of
+from farpoint.site.store._chunks import segments_in
+from farpoint.site.store._copies import Copies, every_dataset, is_intact, key_of
 from farpoint.site.store._folder import Folder
 from farpoint.site.store._head import Description, Head, check, place
-from farpoint.site.store._order import WriteOrder
+from farpoint.site.store._order import Timing, WriteOrder
 from farpoint.site.store._quota import Quota
+from farpoint.site.store._watch import Condemned, Watch
 from farpoint.site.store._writer import Writer
 from farpoint.wire.layout import ITEM_BYTES, Layout
 from farpoint.wire.tensors import DTYPES, dtype_name
@@ -27,6 +29,7 @@ from farpoint.wire.tensors import DTYPES, dtype_name
 # PyTorch has no read-only tensors. The mapping enforces what the warning asks for.
 warnings.filterwarnings("ignore", "The given buffer is not writable", UserWarning)
 
+_VERIFICATIONS_MAX = 3
 _log = logging.getLogger(__name__)
 
 
@@ -39,6 +42,12 @@ class Stored:
     owner: str | None
     provenance: bytes
     fields: dict[str, torch.Tensor]
+    watch: Watch | None
+    """On the mapped file, if the fields have any bytes."""
+
+
+class _Mapping(mmap.mmap):
+    watch: Watch
 
 
 class Store:
@@ -54,10 +63,9 @@ class Store:
         self._folders = [Folder(path) for path in paths]
         self._quota = Quota(self._folders, researcher_disk_bytes)
         self._verified = run_dir / "verified"
+        self._condemned = Condemned(run_dir)
         self._order = WriteOrder(run_dir)
-        self._mappings: weakref.WeakValueDictionary[tuple[str, int], mmap.mmap] = (
-            weakref.WeakValueDictionary()
-        )
+        self._mappings: weakref.WeakValueDictionary[Path, _Mapping] = weakref.WeakValueDictionary()
 
     @staticmethod
     def unavailable(name: str) -> AccessDenied:
@@ -76,11 +84,11 @@ class Store:
         provenance: bytes = b"",
         overwrite: bool = False,
         still_wanted: Callable[[], bool] = lambda: True,
-        received_at: float | None = None,
+        timing: Timing | None = None,
     ) -> None:
         """Return once every folder has the new version on disk.
 
-        A save or delete with a `received_at` is refused if it would undo one received later.
+        A save or delete with a `timing` is refused if it might undo a later one.
         """
         with self.writer(
             name,
@@ -89,7 +97,7 @@ class Store:
             provenance=provenance,
             overwrite=overwrite,
             still_wanted=still_wanted,
-            received_at=received_at,
+            timing=timing,
         ) as writer:
             for field, tensor in fields.items():
                 writer.write(field, tensor)
@@ -118,7 +126,7 @@ class Store:
         provenance: bytes = b"",
         overwrite: bool = False,
         still_wanted: Callable[[], bool] = lambda: True,
-        received_at: float | None = None,
+        timing: Timing | None = None,
     ) -> Iterator[Writer]:
         """Stream a dataset in. Leaving the block cleanly commits it; an error leaves nothing."""
         fields = {key: Layout.contiguous(each.dtype, each.shape) for key, each in layouts.items()}
@@ -128,34 +136,39 @@ class Store:
         with _disk_errors("save", name), contextlib.ExitStack() as stack:
             with copies.head_lock():
                 self._check_replaceable(copies, description, overwrite)
+                self._order.check(name, timing)
             self._quota.check(description)
             for folder in self._folders:
                 folder.sweep_incoming()
             files = [stack.enter_context(folder.incoming()) for folder in self._folders]
             writer = Writer(fields, files)
             yield writer
-            checksum = writer.finish()
+            checksums = writer.finish()
             with copies.data_lock(), self._quota.admitting(description), copies.head_lock():
                 self._check_replaceable(copies, description, overwrite)
-                self._order.check(name, received_at)
-                self._order.note(name, received_at)
-                copies.commit(description, files, checksum, still_wanted)
+                self._order.check(name, timing)
+                self._order.note(name, timing)
+                copies.commit(description, files, checksums, still_wanted)
 
     def open(self, name: str) -> Stored:
         """Map a dataset. The first call of a run reads every copy; check the grant before it."""
         copies = self._copies(name)
         with _disk_errors("open", name), copies.data_lock():
             head = self._current(copies, name)
-            self._verify_once(copies, head)
             found = head.description
-            fields = self._map(copies.data_paths(head)[0], found)
-        return Stored(name, found.version, found.owner, found.provenance, fields)
+            offsets, size_bytes = place(found.fields)
+            verified = self._verify_once(copies, head)
+            path = copies.data_paths(head)[0]
+            mapping = self._map(path, verified, size_bytes) if size_bytes else None
+        fields = {key: _field(mapping, offsets[key], each) for key, each in found.fields.items()}
+        watch = mapping.watch if mapping else None
+        return Stored(name, found.version, found.owner, found.provenance, fields, watch)
 
     def describe(self, name: str) -> Description:
         with _disk_errors("look up", name):
             return self._current(self._copies(name), name).description
 
-    def delete(self, name: str, *, owner: str | None, received_at: float | None = None) -> None:
+    def delete(self, name: str, *, owner: str | None, timing: Timing | None = None) -> None:
         copies = self._copies(name)
         with _disk_errors("delete", name), copies.data_lock(), copies.head_lock():
             try:
@@ -166,11 +179,15 @@ class Store:
                 # Whose it was is lost too, so only the steward may clear it away.
                 if owner is not None:
                     raise
-            self._order.check(name, received_at)
+            self._order.check(name, timing)
             # Deleting is the cure for a full disk, so it cannot wait for room.
-            with contextlib.suppress(OSError):
-                self._order.note(name, received_at)
-            copies.delete()
+            try:
+                self._order.note(name, timing)
+            except OSError:
+                copies.delete()
+                self._order.note(name, timing)
+            else:
+                copies.delete()
 
     def recover(self) -> None:
         """Sweep what crashes left, and bring the folders' marks into line. Reads no data."""
@@ -183,6 +200,18 @@ class Store:
                     "and permissions, or correct `stores`"
                 ) from error
         self.list()
+
+    def scrub(self, first_key: str = "", first_segment: int = 0) -> Iterator[tuple[str, int]]:
+        """Read the disks themselves, and repair what has rotted.
+
+        It yields a dataset's key and a segment's number after each, holding no lock.
+        """
+        for copies in sorted(every_dataset(self._folders), key=lambda each: each.key):
+            try:
+                if copies.key >= first_key:
+                    yield from self._scrub(copies, first_segment if copies.key == first_key else 0)
+            except (ObjectLost, OSError) as error:
+                _log.error("could not scrub dataset %s: %s", copies.key, error)
 
     def list(self) -> list[Description]:
         """Every dataset, in name order. One that is lost is logged, and fails when opened."""
@@ -218,31 +247,58 @@ class Store:
                 f"dataset {new.name!r} exists already: choose another name, or ask to overwrite it"
             )
 
-    def _verify_once(self, copies: Copies, head: Head) -> None:
-        """Verify unless this run has, and no copy has been touched since."""
-        note = self._verified / copies.key
-        with contextlib.suppress(FileNotFoundError):
-            if note.read_bytes() == _fingerprint(copies.data_paths(head)):
+    def _scrub(self, copies: Copies, first_segment: int) -> Iterator[tuple[str, int]]:
+        with copies.head_lock():
+            head = copies.settle()
+        if head is None:
+            return
+        paths, (_, size_bytes) = copies.data_paths(head), place(head.description.fields)
+        for segment in segments_in(size_bytes)[first_segment:]:
+            if bad := [p for p in paths if not is_intact(p, head, size_bytes, segment, False)]:
+                for path in bad:
+                    self._condemned.add(path)
+                with copies.data_lock():
+                    with copies.head_lock():
+                        is_current = copies.newest() == head
+                    if is_current:
+                        self._verify_once(copies, head)
                 return
-        copies.verify_and_repair(head)
-        # A stopped site has no run folder. A missing note only costs another verification.
-        with contextlib.suppress(OSError):
-            self._verified.mkdir(0o700, exist_ok=True)
-            note.write_bytes(_fingerprint(copies.data_paths(head)))
+            yield copies.key, segment
 
-    def _map(self, path: Path, description: Description) -> dict[str, torch.Tensor]:
+    def _verify_once(self, copies: Copies, head: Head) -> os.stat_result:
+        """Verify unless this run has and no copy was touched since. Gives the first's status."""
+        note, paths = self._verified / copies.key, copies.data_paths(head)
+        before = _statuses(paths)
+        if before[0] and not any(map(self._condemned.has, paths)):
+            with contextlib.suppress(FileNotFoundError):
+                if note.read_bytes() == _fingerprint(paths, before):
+                    return before[0]
+        for _ in range(_VERIFICATIONS_MAX):
+            copies.verify_and_repair(head, self._condemned)
+            after = _statuses(paths)
+            # A copy that changed while it was read, or was repaired, is read again.
+            if after[0] and _fingerprint(paths, after) == _fingerprint(paths, before):
+                # A stopped site has no run folder. A missing note only costs a verification.
+                with contextlib.suppress(OSError):
+                    self._verified.mkdir(0o700, exist_ok=True)
+                    note.write_bytes(_fingerprint(paths, after))
+                return after[0]
+            before = after
+        raise OperationFailed(
+            f"the files of {head.description.name!r} keep changing: the steward must stop "
+            "whatever else writes to the store"
+        )
+
+    def _map(self, path: Path, verified: os.stat_result, size_bytes: int) -> _Mapping:
         """One mapping holds all the fields, because a process may have only so many mappings."""
-        offsets, size_bytes = place(description.fields)
-        with opened(path) as descriptor:
-            identity = (description.version, os.fstat(descriptor).st_ino)
-            mapping = self._mappings.get(identity)
-            if mapping is None and size_bytes:
-                mapping = mmap.mmap(descriptor, size_bytes, access=mmap.ACCESS_READ)
-                self._mappings[identity] = mapping
-        return {
-            field: _field(mapping, offsets[field], layout)
-            for field, layout in description.fields.items()
-        }
+        identity = self._condemned.note_of(path, verified)
+        mapping = self._mappings.get(identity)
+        if mapping is None:
+            with opened(path) as descriptor:
+                mapping = _Mapping(descriptor, size_bytes, access=mmap.ACCESS_READ)
+                mapping.watch = Watch(descriptor, verified, identity)
+            self._mappings[identity] = mapping
+        return mapping
 
 
 def _field(mapping: mmap.mmap | None, offset_bytes: int, layout: Layout) -> torch.Tensor:
@@ -253,9 +309,13 @@ def _field(mapping: mmap.mmap | None, offset_bytes: int, layout: Layout) -> torc
     return flat.view(layout.shape)
 
 
-def _fingerprint(paths: Sequence[Path]) -> bytes:
-    stats = {path.as_posix(): path.stat() for path in paths}
-    return repr([(path, s.st_ino, s.st_size, s.st_ctime_ns) for path, s in stats.items()]).encode()
+def _statuses(paths: Sequence[Path]) -> list[os.stat_result | None]:
+    return [path.stat() if path.exists() else None for path in paths]
+
+
+def _fingerprint(paths: Sequence[Path], statuses: Sequence[os.stat_result | None]) -> bytes:
+    marks = [each and (each.st_ino, each.st_size, each.st_ctime_ns) for each in statuses]
+    return repr((list(map(str, paths)), marks)).encode()
 
 
 @contextlib.contextmanager

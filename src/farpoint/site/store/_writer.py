@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import torch
 
 from farpoint.errors import OperationFailed
-from farpoint.site.store._chunks import CHUNK_BYTES, Checksum
+from farpoint.site.store._chunks import CHUNK_BYTES, Checksummer, Checksums
 from farpoint.site.store._folder import Incoming
 from farpoint.site.store._head import place
 from farpoint.wire.layout import Layout
@@ -20,7 +20,7 @@ class Writer:
         self._files = files
         self._offsets, self._size_bytes = place(fields)
         self._written_bytes = dict.fromkeys(fields, 0)
-        self._checksum = Checksum()
+        self._checksum = Checksummer()
         self._chunk = bytearray()
         self._chunk_offset = 0
 
@@ -44,8 +44,8 @@ class Writer:
         """Append zeros, which take neither time nor disk space."""
         self._claim(field, elements)
 
-    def finish(self) -> str:
-        """Sync the data and return its checksum."""
+    def finish(self) -> Checksums:
+        """Sync the data and return its checksums."""
         for field, layout in self._fields.items():
             if self._written_bytes[field] != layout.span_bytes:
                 raise OperationFailed(f"field {field!r} got fewer values than its shape holds")
@@ -53,7 +53,7 @@ class Writer:
         self._emit()
         for file in self._files:
             file.finish(self._size_bytes)
-        return self._checksum.text()
+        return self._checksum.checksums()
 
     def _claim(self, field: str, elements: int) -> int:
         layout, written = self._fields[field], self._written_bytes[field]

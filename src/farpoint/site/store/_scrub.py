@@ -1,0 +1,68 @@
+"""Reads every copy of every dataset again and again, slowly, to find what has rotted.
+
+Executors come and go, so each runs a scrubber. One at a time has the turn, and writes down how far
+it got for the next.
+"""
+
+import fcntl
+import logging
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from farpoint.errors import FarpointError
+from farpoint.site.durable import opened
+from farpoint.site.store._store import Store
+
+REST_S = 3600.0
+"""Before the first pass of a run, and between passes."""
+_REST_PER_WORK = 9
+_RETRY_S = 60.0
+
+_log = logging.getLogger(__name__)
+
+
+class _Progress(msgspec.Struct):
+    due_at: float
+    key: str = ""
+    segment: int = 0
+
+
+class Scrubber:
+    def __init__(self, store: Store, run_dir: Path) -> None:
+        self._store = store
+        self._path = run_dir / "scrub"
+
+    def run(self) -> NoReturn:
+        while True:
+            try:
+                with opened(self._path.with_suffix(".lock"), os.O_RDWR | os.O_CREAT) as turn:
+                    fcntl.flock(turn, fcntl.LOCK_EX)
+                    for rest_s in self.steps():
+                        time.sleep(rest_s)
+            except (OSError, FarpointError):
+                _log.exception("the store could not be scrubbed")
+                time.sleep(_RETRY_S)
+
+    def steps(self) -> Iterator[float]:
+        """Finish one pass. Each item is a time to rest."""
+        if not self._path.exists():
+            self._note(_Progress(time.monotonic() + REST_S))
+        progress = msgspec.json.decode(self._path.read_bytes(), type=_Progress)
+        yield max(progress.due_at - time.monotonic(), 0)
+        began = time.monotonic()
+        for key, segment in self._store.scrub(progress.key, progress.segment):
+            self._note(_Progress(progress.due_at, key, segment + 1))
+            yield (time.monotonic() - began) * _REST_PER_WORK
+            began = time.monotonic()
+        self._note(_Progress(time.monotonic() + REST_S))
+        _log.info("store scrubbed")
+
+    def _note(self, progress: _Progress) -> None:
+        staged = self._path.with_suffix(".new")
+        staged.write_bytes(msgspec.json.encode(progress))
+        staged.replace(self._path)

@@ -1,0 +1,103 @@
+"""Saves and deletes of one name from several sessions, some of them held up on the way."""
+
+import pytest
+
+import farpoint as fp
+from farpoint.client import issue
+from tests.simulation.client import Died
+from tests.simulation.scenes import next_kernel_takes, ones
+
+WRITES = {
+    "save": lambda site, x: site.save("w", {"x": x}, overwrite=True),
+    "delete": lambda site, x: site.delete("w"),
+}
+
+
+def save(client, number):
+    client.site("a").save("w", {"x": ones(client) * number}, overwrite=True)
+
+
+def saved(client):
+    return client.site("a").dataset("w")["x"][0].item()
+
+
+def interrupt():
+    raise KeyboardInterrupt
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("end", ["killed", "unplugged", "interrupted"])
+def test_a_write_that_a_cut_held_back_cannot_undo_a_successors_save(world, ada, write, end):
+    save(ada, 1)
+    x = ones(ada)
+    world.cut("ada", "a", 2)
+    if end == "interrupted":
+        world.after(0.3, interrupt)
+    else:
+        world.after(0.3, lambda: ada.crash(silently=end == "unplugged"))
+    with pytest.raises((Died, KeyboardInterrupt)):
+        WRITES[write](ada.site("a"), x)
+    successor = world.connect("ada#2")
+    save(successor, 2)
+    world.run(10)
+    assert saved(successor) == 2
+
+
+def test_a_save_that_a_cut_held_back_cannot_undo_a_successors_delete(world, ada):
+    save(ada, 1)
+    x = ones(ada)
+    world.cut("ada", "a", 2)
+    world.after(0.3, ada.crash)
+    with pytest.raises(Died):
+        ada.site("a").save("w", {"x": x}, overwrite=True)
+    successor = world.connect("ada#2")
+    successor.site("a").delete("w")
+    world.run(10)
+    assert successor.site("a").datasets() == {}
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_a_frozen_client_that_wakes_is_told_that_it_was_overtaken(world, ada, write):
+    save(ada, 1)
+    x, successor = ones(ada), world.connect("ada#2")
+    world.cut("ada", "a", 2)
+    world.after(0.3, lambda: world.pause(ada, 5))
+    world.after(0.5, lambda: save(successor, 2))
+    with pytest.raises(fp.OperationFailed, match="another session"):
+        WRITES[write](ada.site("a"), x)
+    assert saved(ada) == 2
+    ada.session.synchronize()
+
+
+def test_a_dead_clients_save_that_lands_first_does_not_refuse_its_successors(world, ada):
+    x, successor = ones(ada), world.connect("ada#2")
+    y = ones(successor) * 2
+    world.cut("ada", "a", 1)
+    world.cut("ada#2", "a", 2)
+    world.after(0.3, ada.crash)
+    with pytest.raises(Died):
+        ada.site("a").save("w", {"x": x})
+    successor.site("a").save("w", {"x": y}, overwrite=True)
+    assert saved(successor) == 2
+
+
+def test_sessions_that_take_turns_are_never_refused(world, ada):
+    other = world.connect("ada#2")
+    for number in range(20):
+        client = (ada, other)[number % 2]
+        if number % 5 == 4:
+            client.site("a").delete("w")
+        else:
+            next_kernel_takes(world.sites["a"], number % 3)
+            save(client, number)
+            assert saved(client) == number
+    ada.session.synchronize()
+    other.session.synchronize()
+
+
+def test_a_sessions_own_writes_take_one_round_trip_each(world, ada, monkeypatch):
+    x, requests, request = ones(ada), [], issue.request
+    monkeypatch.setattr(issue, "request", lambda *given: requests.append(1) or request(*given))
+    for write in ("save", "save", "delete", "save"):
+        WRITES[write](ada.site("a"), x)
+    assert len(requests) == 4
