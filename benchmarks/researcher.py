@@ -1,10 +1,17 @@
 """One researcher: `python -m benchmarks.researcher --help`. Every answer is checked."""
 
+import contextlib
+import functools
 import itertools
+import multiprocessing
 import random
 import statistics
 import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Annotated
 
+import psutil
 import torch
 import typer
 
@@ -100,36 +107,99 @@ def replay(rtt_ms: float = 40, steps: int = 3000, adamw: bool = False, seed: int
         print(timing.against(plain))
 
 
-def large_step(state: torch.Tensor) -> None:
+LINKS = {
+    "tanh": lambda value, state: torch.tanh(value * 1.01) + state,
+    "sigmoid": lambda value, state: torch.sigmoid(value * 1.01) + state,
+    "gelu": lambda value, state: torch.nn.functional.gelu(value * 0.5) + state,
+    "relu": lambda value, state: torch.relu(value * 0.5) + state,
+    "exp": lambda value, state: torch.exp(value.abs().neg()),
+    "arithmetic": lambda value, state: value * 0.5 + state - 0.25,
+    "broadcast": lambda value, state: value * 0.5 + state[0] - state[:, :1],
+}
+LARGE_WARM_UP = 4
+
+
+def large_step(state: torch.Tensor, link: str = "tanh") -> None:
     """1,500 elementwise intermediates of the state's size."""
-    value = state
+    value, advance = state, LINKS[link]
     for _ in range(500):
-        value = torch.tanh(value * 1.01) + state
+        value = advance(value, state)
     state.copy_(value).mul_(0.5)
+
+
+def large_state(dtype: str, seed: int) -> torch.Tensor:
+    kind = getattr(torch, dtype)
+    generator = torch.Generator().manual_seed(seed)
+    return torch.randn(4096 // kind.itemsize, 1024, dtype=kind, generator=generator)
+
+
+def large_plain(pipe, link: str, dtype: str, steps: int, threads: int, seed: int) -> None:
+    """In a fresh process, as a site's executor is, so that both start from the same idle."""
+    torch.set_num_threads(threads)
+    step = functools.partial(large_step, link=link)
+    step(torch.zeros(4, 4, dtype=getattr(torch, dtype)))
+    pipe.send("idle")
+    pipe.recv()
+    state = large_state(dtype, seed)
+    timing = harness.timed(step, [state] * steps, LARGE_WARM_UP)
+    pipe.send(timing)
+    pipe.recv()
+    pipe.send_bytes(state.view(torch.uint8).numpy().tobytes())
+
+
+def anonymous_bytes(processes: list[psutil.Process]) -> int:
+    """Pages of files are left out, since their shares change with every other process."""
+    rollups = (Path(f"/proc/{each.pid}/smaps_rollup").read_text() for each in processes)
+    return 1024 * sum(int(text.partition("Pss_Anon:")[2].split()[0]) for text in rollups)
+
+
+@contextlib.contextmanager
+def growth_of(processes: list[psutil.Process]) -> Iterator[Callable[[], float]]:
+    idle = anonymous_bytes(processes)
+    with harness.peak_of(lambda: anonymous_bytes(processes)) as peak:
+        yield lambda: (peak() - idle) / MB
 
 
 @app.command()
 def large(
-    rtt_ms: float = 40, steps: int = 16, threads: int = 1, plan: bool = True, seed: int = 0
+    rtt_ms: float = 40,
+    steps: int = 16,
+    threads: int = 1,
+    plan: bool = True,
+    link: Annotated[str, typer.Option(help=", ".join(LINKS))] = "tanh",
+    dtype: str = "float32",
+    seed: int = 0,
 ) -> None:
-    """1,500 intermediates of 4 MB a step: speed, and the site's memory."""
-    torch.set_num_threads(threads)
-    start = torch.randn(1024, 1024, generator=torch.Generator().manual_seed(seed))
-    expected = start.clone()
-    plain = harness.timed(large_step, [expected] * steps, 4)
+    """1,500 intermediates of 4 MB a step: speed, and peak memory over idle."""
+    pipe, far_end = multiprocessing.Pipe()
+    arguments = (far_end, link, dtype, steps, threads, seed)
+    child = multiprocessing.get_context("spawn").Process(target=large_plain, args=arguments)
+    child.start()
+    pipe.recv()
+    with growth_of([psutil.Process(child.pid)]) as plain_mb:
+        pipe.send("go")
+        plain = pipe.recv()
+    pipe.send("measured")
+    expected = bytearray(pipe.recv_bytes())
+    child.join()
     with fp.LocalCluster(1, rtt_ms) as cluster, cluster.connect(threads=threads) as session:
         (site,) = session.sites.values()
-        large_step(torch.zeros(4, device=site.device))
+        large_step(torch.zeros(4, 4, dtype=getattr(torch, dtype), device=site.device), link)
         session.synchronize()
-        idle = cluster.resident_bytes(site.name)
-        state = start.to(site.device)
-        step = fp.plan(large_step) if plan else large_step
-        with harness.peak_of(lambda: cluster.resident_bytes(site.name)) as peak:
-            timing = harness.timed(step, [state] * steps, 4, session.synchronize, cluster)
-        harness.check_equal([state], [expected])
+        step = functools.partial(fp.plan(large_step) if plan else large_step, link=link)
+        with growth_of(psutil.Process().children(recursive=True)) as site_mb:
+            state = large_state(dtype, seed).to(site.device)
+            timing = harness.timed(
+                step, [state] * steps, LARGE_WARM_UP, session.synchronize, cluster
+            )
+        harness.check_equal(
+            [state.view(torch.uint8).flatten()], [torch.frombuffer(expected, dtype=torch.uint8)]
+        )
         print(f"round trip {harness.round_trip_ms(site):.1f} ms; bit-equal")
-        live_mb = 4 * start.nbytes / MB
-        print(f"site's peak {(peak() - idle) / MB:.0f} MB over idle; plain holds {live_mb:.0f} MB")
+        print(
+            f"peak over idle: site {site_mb():.1f} MB, plain {plain_mb():.1f} MB; "
+            f"{site_mb() / plain_mb():.2f} x plain"
+        )
         print(timing.against(plain))
 
 
