@@ -2,7 +2,7 @@
 
 import math
 from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from torch import Tensor
 
@@ -13,6 +13,8 @@ from farpoint.site.compiler.recipes import Recipe
 from farpoint.site.compiler.stages import (
     ARENA,
     FIRST_TENSOR,
+    LITERALS,
+    VALUES,
     Held,
     Home,
     KernelStage,
@@ -37,6 +39,8 @@ class Runner:
 
     peak_bytes: int
     """What a run needs beyond its inputs and outputs."""
+    refills: frozenset[int]
+    """The positions of the outputs that it can write over an earlier tensor."""
 
     def __init__(self, block: Block, layouts: tuple[Layout, ...], threads: int) -> None:
         dying = memory.deaths(block)
@@ -47,33 +51,67 @@ class Runner:
         self._block, self._homes = block, homes
         self._literals = array("f")
         self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
-        self._counts = (len(block.inputs), len(block.outputs))
         scalars = (item for step in block.steps for item in step.scalars)
         self._values_min = 1 + max((s.index for s in scalars if isinstance(s, Input)), default=-1)
-        first_output = FIRST_TENSOR + len(block.inputs)
-        self._outputs = slice(first_output, first_output + len(block.outputs))
-        self._blanks = (None,) * (base_count - self._outputs.stop)
-        self._zeros = array("Q", [0] * (base_count - first_output)).tobytes()
+        self._base_count = base_count
         native = (step for step, recipe in zip(block.steps, recipes, strict=True) if recipe)
-        results = (homes[slot] for step in native for slot in step.results)
-        self._native_outputs = [(home.base, home.layout) for home in results if home.base != ARENA]
+        made = {slot for step in native for slot in step.results}
+        self.refills = frozenset(at for at, slot in enumerate(block.outputs) if slot in made)
 
     def run(
         self, inputs: list[Tensor], outputs: list[Tensor | None], values: Values
     ) -> list[Tensor]:
         """One tensor for each of the block's outputs. Those in `outputs` may be overwritten."""
-        if (len(inputs), len(outputs)) != self._counts or len(values) < self._values_min:
-            raise ValueError("the inputs, outputs or values do not match the block")
-        numbers = array("f", values)
-        held: Held = [None, None, None, *inputs, *outputs, *self._blanks]
-        bases = array("Q", [0, tape.address(numbers), tape.address(self._literals)])
-        bases.fromlist(list(map(Tensor.data_ptr, inputs)))
-        bases.frombytes(self._zeros)
-        for base, layout in self._native_outputs:
-            tensor = held[base]
-            if tensor is None:
-                tensor = held[base] = allocate(layout)
-            bases[base] = tensor.data_ptr()
+        results: Held = list(outputs)
+        for at, tensor in self.bind(inputs, outputs, ())(values):
+            results[at] = tensor
+        return results
+
+    def bind(
+        self, inputs: list[Tensor], outputs: list[Tensor | None], changing: Sequence[int]
+    ) -> Callable[[Values], list[tuple[int, Tensor]]]:
+        """A function for many runs, which gives the outputs that are new, with their positions.
+
+        It reads `inputs` again at each run, but only at the positions in `changing`.
+        """
+        block, first_output = self._block, FIRST_TENSOR + len(inputs)
+        if (len(inputs), len(outputs)) != (len(block.inputs), len(block.outputs)):
+            raise ValueError("the inputs or outputs do not match the block")
+        kept = [tensor if at in self.refills else None for at, tensor in enumerate(outputs)]
+        held: Held = [None] * self._base_count
+        held[FIRST_TENSOR : first_output + len(kept)] = [*inputs, *kept]
+        bases = array("Q", [0 if tensor is None else tensor.data_ptr() for tensor in held])
+        bases[LITERALS] = tape.address(self._literals)
+        new = [at for at, tensor in enumerate(kept) if tensor is None]
+        blank = [self._homes[block.outputs[at]] for at in new if at in self.refills]
+        passing = [FIRST_TENSOR + at for at in changing] + [first_output + at for at in new]
+
+        def run(values: Values) -> list[tuple[int, Tensor]]:
+            if len(values) < self._values_min:
+                raise ValueError("the values do not match the block")
+            if values:
+                numbers = array("f", values)
+                bases[VALUES] = tape.address(numbers)
+            try:
+                for at in changing:
+                    tensor = held[FIRST_TENSOR + at] = inputs[at]
+                    bases[FIRST_TENSOR + at] = tensor.data_ptr()
+                for home in blank:
+                    tensor = held[home.base] = allocate(home.layout)
+                    bases[home.base] = tensor.data_ptr()
+                self._run_stages(held, bases, values)
+                return [(at, held[first_output + at]) for at in new]
+            except BaseException:
+                for base in range(first_output + len(kept), len(held)):
+                    held[base] = None
+                raise
+            finally:
+                for base in passing:
+                    held[base] = None
+
+        return run
+
+    def _run_stages(self, held: Held, bases: "array[int]", values: Values) -> None:
         with arena.lock:
             bases[ARENA] = arena.reserve(self._arena_bytes)
             try:
@@ -84,7 +122,6 @@ class Runner:
             except StepFailed as failed:
                 failed.live = self._live_at(failed.index, held)
                 raise
-        return held[self._outputs]
 
     def _live_at(self, index: int, held: Held) -> dict[int, Tensor]:
         steps = self._block.steps
