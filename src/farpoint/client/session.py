@@ -19,7 +19,7 @@ from farpoint.client.loop import ThreadLoop
 from farpoint.client.pointer import Pointer, location_of, point_at
 from farpoint.client.site import Site, checked_name
 from farpoint.client.storage import Place, Storage
-from farpoint.client.stream import Waiter
+from farpoint.client.stream import Stream, Waiter
 from farpoint.config import load_profile
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits
@@ -145,7 +145,7 @@ def connect(profile: str | os.PathLike[str], threads: int = 1) -> Session:
     loaded = load_profile(Path(profile))
     session = Session(ThreadLoop(loaded), loaded.sites, threads)
     with _connecting:
-        _collector = _collector or Collector(_has_pointers)
+        _collector = _collector or Collector(_open_streams).start()
     return session
 
 
@@ -178,9 +178,9 @@ def _seed_all(seed: int) -> None:
                 site.manual_seed(seed)
 
 
-def _has_pointers() -> bool:
+def _open_streams() -> list[Stream]:
     couriers = [session._courier for session in list(_open_sessions.values())]
-    return any(stream.live for courier in couriers for stream in list(courier.streams.values()))
+    return [stream for courier in couriers for stream in list(courier.streams.values())]
 
 
 def _close_all() -> None:

@@ -12,7 +12,7 @@ STALL_GRACE_S = 1.0
 OVERDUE_S = 1.25
 """A free that has waited this long in the stream goes round it."""
 COLLECT_S = 2.0
-"""How often a client looks for pointers in reference cycles."""
+"""A pointer dropped in a reference cycle brings a collection within this time."""
 
 assert LEASE_S + STALL_GRACE_S + 2 * TICK_S < 30, "a dead client's objects go within 30 s"
 assert COLLECT_S + OVERDUE_S + 4 * TICK_S < 5, "dropped pointers go within 5 s"

@@ -1,0 +1,177 @@
+"""A collection runs only when a storage cannot be found, and always when one is garbage."""
+
+import ctypes
+import gc
+import random
+import sys
+import threading
+import types
+import weakref
+
+import pytest
+import torch
+
+import farpoint as fp
+from farpoint.client import collector
+from tests.plans.twins import dataset, draw_rows, network, trainer
+
+pytestmark = pytest.mark.skipif(not collector._search, reason="the native module is not built")
+GLOBAL = []
+
+
+@pytest.fixture
+def device(session):
+    return session.sites["site-00"].device
+
+
+@pytest.fixture
+def rounds(session, monkeypatch):
+    """Runs rounds of a collector of its own, and counts their collections. No other runs."""
+    own = collector.Collector(lambda: list(session._courier.streams.values()))
+    run_round = own.run_round
+    monkeypatch.setattr(collector.Collector, "run_round", lambda self: None)
+
+    def run(count):
+        before = own.collections
+        for _ in range(count):
+            session.synchronize()
+            run_round()
+        return own.collections - before
+
+    gc.disable()
+    yield run
+    gc.enable()
+
+
+class Holder:
+    def __init__(self, value):
+        self.value, self.me = value, self
+
+
+def suspended(value):
+    yield value
+
+
+def test_pointers_in_use_bring_no_collection(device, rounds, monkeypatch):
+    def new():
+        return torch.ones(2, device=device)
+
+    monkeypatch.setattr(sys.modules[__name__], "GLOBAL", [new()])
+    monkeypatch.setattr(torch.nn, "kept_by_a_library", new(), raising=False)
+    monkeypatch.setattr(Holder, "shared", new(), raising=False)
+    held = [Holder(new()), suspended(new()), (lambda x: lambda: x)(new()), [[0]] * 5000 + [new()]]
+    entered, release = threading.Event(), threading.Event()
+
+    def hold_in_a_thread():
+        own = new()
+        entered.set()
+        release.wait()
+        return own
+
+    thread = threading.Thread(target=hold_in_a_thread)
+    thread.start()
+    entered.wait()
+    try:
+        for _ in range(4):
+            held.append(new())
+            assert rounds(2) == 0
+    finally:
+        release.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("wrap", [fp.plan, lambda step: step])
+def test_training_brings_no_collection(device, rounds, wrap):
+    model = network(device)
+    step = wrap(trainer(model, torch.optim.AdamW(model.parameters()), *dataset(device)))
+    losses = [step(draw_rows()) for _ in range(6)]
+    gc.collect()
+    for count in (1, 1, 1, 3, 3):
+        losses.append(step(draw_rows()))
+        assert rounds(count) == 0
+
+
+def test_a_cycle_goes_in_two_rounds_whenever_it_is_dropped(cluster, session, device, rounds):
+    for age in (0, 1, 2, 3, 4) * 3:
+        holder = Holder(torch.ones(2, device=device))
+        rounds(age)
+        gone = weakref.ref(holder)
+        del holder
+        assert rounds(2) == 1
+        assert gone() is None
+
+
+def test_the_gradient_of_a_dropped_model_is_not_found(device, rounds):
+    weight = torch.ones(2, device=device, requires_grad=True)
+    (weight * 2).sum().backward()
+    holder, alias = Holder(weight), weight.detach()
+    del weight
+    assert rounds(4) == 0
+    del holder
+    assert rounds(2) == 1
+    assert alias.tolist() == [1, 1]
+
+
+def test_an_id_that_another_session_has_proves_nothing(cluster, device, rounds):
+    holder = Holder(torch.ones(2, device=device))
+    with cluster.connect() as other:
+        kept = [torch.ones(2, device=other.sites["site-00"].device) for _ in range(20)]
+        holder.value = kept, holder.value
+        assert rounds(4) == 0
+        del holder
+        assert rounds(2) == 1
+
+
+def test_a_pointer_that_only_c_code_holds_costs_a_collection_every_other_round(device, rounds):
+    pointer = torch.ones(2, device=device)
+    address = id(pointer)
+    ctypes.pythonapi.Py_IncRef(ctypes.c_void_p(address))
+    del pointer
+    assert rounds(6) == 3
+    ctypes.pythonapi.Py_DecRef(ctypes.c_void_p(address))
+    assert rounds(4) == 0
+
+
+def test_the_search_leaves_no_trace(device, rounds):
+    base = torch.ones(4, device=device, requires_grad=True) * 2
+    view, variables = base[1:], locals()
+    base.add_(1)
+    later = Holder(None)
+    counts = [sys.getrefcount(each) for each in (base, view, later)]
+    rounds(4)
+    assert [sys.getrefcount(each) for each in (base, view, later)] == counts
+    assert "later" not in variables
+    assert not gc.isenabled()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_garbage_outlives_two_rounds_of_a_changing_graph(device, rounds, seed):
+    chance, root, known = random.Random(seed), types.SimpleNamespace(edges=[]), []
+
+    def reachable():
+        found, pending = {}, [root]
+        while pending:
+            if id(node := pending.pop()) not in found:
+                found[id(node)] = node
+                pending += node.edges
+        return list(found.values())
+
+    def change():
+        nodes = reachable()
+        for node in chance.choices(nodes, k=3):
+            new = Holder(torch.ones(1, device=device))
+            new.edges = [chance.choice(nodes)]
+            node.edges.append(new)
+            known.append(weakref.ref(new))
+        if (edges := chance.choice(nodes).edges) and chance.random() < 0.4:
+            edges.pop(chance.randrange(len(edges)))
+        alive = set(map(id, reachable()))
+        return [each for each in known if each() and id(each()) not in alive]
+
+    dropped, earlier = 0, []
+    for _ in range(30):
+        garbage = change()
+        rounds(1)
+        assert not any(each() for each in earlier)
+        dropped, earlier = dropped + len(garbage), garbage
+    assert dropped
