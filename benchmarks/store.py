@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -91,7 +90,7 @@ def _time_dataset(session: "fp.Session", values: torch.Tensor) -> dict[str, floa
 
 @app.command()
 def crowd(saves: int = 2000) -> None:
-    """Milliseconds for each call as a site fills with somebody else's saves, half of them deleted."""
+    """Milliseconds for each call as a site fills with another's saves, half of them deleted."""
     with fp.LocalCluster(1, 0) as cluster, cluster.connect("other") as other:
         theirs, made = other.sites[SITE], 0
         value = torch.ones(750, device=theirs.device)
@@ -141,7 +140,11 @@ def _inputs(folder: Path) -> Iterator[tuple[str, Path, int]]:
     yield "safetensors, 2 GB", folder / "a.safetensors", array.nbytes
     scans: list[tuple[str, Callable[[Path], None], int]] = [
         ("60 nii", lambda at: _write_nifti(at, 60, (240, 240, 155), ".nii"), 60 * 240**2 * 155),
-        ("60 nii.gz", lambda at: _write_nifti(at, 60, (240, 240, 155), ".nii.gz"), 60 * 240**2 * 155),
+        (
+            "60 nii.gz",
+            lambda at: _write_nifti(at, 60, (240, 240, 155), ".nii.gz"),
+            60 * 240**2 * 155,
+        ),
         ("5,000 nii.gz", lambda at: _write_nifti(at, 5000, (28, 28, 28), ".nii.gz"), 5000 * 28**3),
         ("12 x 150 DICOM", lambda at: _write_dicom(at, 12, 150, 512), 12 * 150 * 512**2),
         ("250 x 20 DICOM", lambda at: _write_dicom(at, 250, 20, 64), 250 * 20 * 64**2),
@@ -172,7 +175,9 @@ def imports(only: str = "") -> None:
                 took_s = median_s(lambda p=path: farpoint("import", "timed", p), 1)
                 farpoint("delete", "timed", "--yes")
                 rate, floor_s = size_bytes / took_s / MB, bare_s(folder, size_bytes)
-                print(f"{title:<21} {took_s:.2f} s, {rate:.0f} MB/s; the disk takes {floor_s:.2f} s")
+                print(
+                    f"{title:<21} {took_s:.2f} s, {rate:.0f} MB/s; the disk takes {floor_s:.2f} s"
+                )
             shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 

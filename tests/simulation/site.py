@@ -47,6 +47,9 @@ class _NoSteward:
     def find(self, *_, **__):
         return None
 
+    def datasets(self, researcher):
+        return []
+
     def record(self, *_, **__):
         pass
 

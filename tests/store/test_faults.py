@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+import torch
 
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed
 from farpoint.site.store import Store
@@ -43,6 +44,7 @@ ACTS = {
 def fresh_store(root, old):
     folders = [root / "a", root / "b"]
     store = Store(folders, root / "run")
+    store.recover()
     if old:
         store.save("d", version(old), owner="ada")
     return store, folders
@@ -61,6 +63,7 @@ def test_a_crash_at_any_point_leaves_old_or_new_and_what_was_read_stays(tmp_path
         store, folders = fresh_store(tmp_path / str(step), old)
         code = exit_code(start_process(crash, store, step))
         outcomes.append(state(store))
+        assert len(store.list_for("ada", [])) == bool(outcomes[-1])
         store.recover()
         assert len(files(*folders)) == (4 if outcomes[-1] else 2 if old else 0)
         for survivor in folders:
@@ -98,6 +101,21 @@ def test_a_full_disk_at_any_point_gives_an_error_and_keeps_the_old_version(tmp_p
         if next(calls) <= step:
             break
     assert refusals > 15
+
+
+@pytest.mark.parametrize("step", range(0, 24, 5))
+def test_a_disk_that_fills_under_a_large_save_keeps_the_old_version(
+    store, folders, monkeypatch, step
+):
+    def full():
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    store.save("d", version(1), owner="ada")
+    before = files(*folders)
+    before_change(monkeypatch, step, full, ["pwrite"])
+    with pytest.raises(OperationFailed, match="No space left"):
+        store.save("d", {"x": torch.ones(2_700_001)}, owner="ada", overwrite=True)
+    assert (files(*folders), read_version(store)) == (before, 1)
 
 
 def test_deleting_needs_no_free_block(store, monkeypatch):

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 import torch
 
-from farpoint.errors import QuotaExceeded
-from farpoint.site.store import Store
+from farpoint.errors import LeaseExpired, QuotaExceeded
+from farpoint.site.store import Store, _copies
 from tests.store.helpers import exit_code, files, start_process
 
 MB = 10**6
@@ -16,9 +16,36 @@ def megabytes(count, value=1):
     return {"x": torch.full((int(count * MB),), value, dtype=torch.uint8)}
 
 
-@pytest.fixture
-def store(folders, tmp_path):
-    return Store(folders, tmp_path / "run", researcher_disk_bytes=5 * MB)
+@pytest.fixture(params=["indexed", "not indexed"])
+def store(folders, tmp_path, request):
+    store = Store(folders, tmp_path / "run", researcher_disk_bytes=5 * MB)
+    if request.param == "indexed":
+        store.recover()
+    return store
+
+
+def test_saves_of_an_earlier_run_count_and_failed_ones_do_not(store, folders, tmp_path):
+    store.save("a", megabytes(2), owner="ada")
+    restarted = Store(folders, tmp_path / "next run", researcher_disk_bytes=5 * MB)
+    restarted.recover()
+    with pytest.raises(QuotaExceeded):
+        restarted.save("b", megabytes(3), owner="ada")
+    for name in "cde":
+        with pytest.raises(LeaseExpired):
+            restarted.save(name, megabytes(2), owner="ada", still_wanted=lambda: False)
+    restarted.save("b", megabytes(2), owner="ada")
+    restarted.save("c", megabytes(2), owner="bob")
+    assert [each.name for each in restarted.list_for("ada", ["absent"])] == ["a", "b"]
+
+
+def test_a_save_reads_no_other_datasets_head(folders, tmp_path, monkeypatch):
+    store = Store(folders, tmp_path / "run")
+    store.recover()
+    for number in range(5):
+        store.save(str(number), megabytes(0), owner="ada")
+    monkeypatch.setattr(_copies, "decode", lambda content: pytest.fail("read a head"))
+    store.save("new", megabytes(0), owner="ada")
+    assert store.list_for("bob", []) == []
 
 
 def test_a_save_over_the_quota_is_refused_and_changes_nothing(store, folders):

@@ -1,4 +1,5 @@
 import gc
+import re
 import shutil
 import threading
 from pathlib import Path
@@ -63,7 +64,9 @@ def test_the_most_fields_fit_and_one_more_is_refused(store):
 def test_a_name_is_never_a_path(store, folders, tmp_path, name):
     store.save(name, {name: torch.ones(1)}, owner="ada")
     assert [each.name for each in store.list()] == [name]
-    assert files(tmp_path) == files(*folders)
+    [entry] = files(tmp_path / "run")
+    assert re.fullmatch(r"run/owners/[0-9a-f]{64}/[0-9a-f-]+", str(entry.relative_to(tmp_path)))
+    assert files(tmp_path) == files(*folders, tmp_path / "run")
 
 
 @pytest.mark.parametrize("name", ["", "x" * 257, "a\nb", "a\x00", "\udc80"])

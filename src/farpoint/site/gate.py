@@ -76,7 +76,9 @@ class Gate:
     def open(self, name: str) -> tuple[dict[str, tuple[Tensor, Label]], Watch | None]:
         try:
             # Opening may read the whole dataset, so a stranger is turned away before that.
-            self._labels(self._store.describe(name))
+            found = self._store.describe(name)
+            if found.owner != self._researcher and not self._grant_on(found):
+                raise Store.unavailable(name)
             stored = self._store.open(name)
             labels = self._labels(stored)
         except AccessDenied as error:
@@ -95,8 +97,9 @@ class Gate:
         timing: Timing | None = None,
     ) -> None:
         """Each field is a view, then its storage's label, its byte offset and its layout."""
+        of_copy = functools.cache(encoding.of_copy)
         labels = {
-            field: encoding.of_copy(label, offset, layout, "save")
+            field: of_copy(label, offset, layout, "save")
             for field, (_, label, offset, layout) in fields.items()
         }
         tensors = {field: tensor for field, (tensor, *_) in fields.items()}
@@ -122,7 +125,7 @@ class Gate:
     def catalogue(self) -> list[DatasetInfo]:
         """The researcher's own saves, and the imports on which they have a grant."""
         found = []
-        for item in self._store.list():
+        for item in self._store.list_for(self._researcher, self._grants.datasets(self._researcher)):
             if item.owner == self._researcher:
                 found.append(DatasetInfo(item.name, item.fields, item.owner))
             elif grant := self._grant_on(item):
@@ -144,7 +147,7 @@ class Gate:
             self._record("adopt", sources, 0)
         return self._on_own_terms(label)
 
-    def _labels(self, dataset: Description | Stored) -> dict[str, Label]:
+    def _labels(self, dataset: Stored) -> dict[str, Label]:
         if dataset.owner == self._researcher:
             saved = encoding.decode(dataset.provenance)
             return {field: self._on_own_terms(saved[field]) for field in dataset.fields}
@@ -152,15 +155,14 @@ class Gate:
         if grant is None:
             raise Store.unavailable(dataset.name)
         source = Source(dataset.name, grant.min_records, dataset.version)
-        layouts = (
-            dataset.fields if isinstance(dataset, Description) else Store.layouts(dataset.fields)
-        )
         return {
-            field: of_field(source, field, item.shape[0], item.span_bytes // item.shape[0])
-            for field, item in layouts.items()
+            field: of_field(source, field, item.shape[0], item.nbytes // item.shape[0])
+            for field, item in dataset.fields.items()
         }
 
     def _on_own_terms(self, label: Label) -> Label:
+        if not label.form.sources:
+            return label
         sources = frozenset(
             Source(item.dataset, self._covering(item, fresh=False).min_records, item.version)
             for item in _terms(label.form).sources

@@ -95,6 +95,12 @@ class Grants:
             self._releasing_until = -math.inf if stopped else now + STALE_SECONDS_MAX
         return bool(stopped)
 
+    def datasets(self, researcher: str) -> list[str]:
+        """Those on which the researcher has a grant, even an expired one."""
+        with self._database.reading() as connection:
+            statement = "SELECT dataset FROM grants WHERE researcher = ?"
+            return [dataset for (dataset,) in connection.execute(statement, (researcher,))]
+
     def list(self) -> list[Grant]:
         """Every grant, expired ones too."""
         with self._database.reading() as connection:

@@ -16,7 +16,8 @@ import xxhash
 
 CHUNK_BYTES = 1 << 20
 SEGMENT_BYTES = 128 * CHUNK_BYTES
-_ZEROS = bytes(CHUNK_BYTES)
+_ZERO_BYTES = bytes(CHUNK_BYTES)
+ZEROS = memoryview(_ZERO_BYTES)
 
 Chunk = bytes | bytearray | memoryview
 Checksums = dict[int, str]
@@ -29,7 +30,7 @@ class Checksummer:
 
     def add(self, offset: int, chunk: Chunk) -> bool:
         """Take in the chunk at `offset`, and say whether it holds anything but zeros."""
-        if _ZEROS.startswith(chunk):
+        if _ZERO_BYTES.startswith(chunk):
             return False
         segment = self._hashes.setdefault(offset // SEGMENT_BYTES, xxhash.xxh3_128())
         segment.update(offset.to_bytes(8, "little"))
@@ -40,6 +41,11 @@ class Checksummer:
         return {number: segment.hexdigest() for number, segment in self._hashes.items()}
 
 
+def new_buffer() -> memoryview:
+    """Room for a chunk. It starts on a page boundary, as I/O that bypasses the cache must."""
+    return memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
+
+
 def segments_in(size_bytes: int) -> range:
     """An empty file has one too, so that something checks that it exists."""
     return range(max(-(-size_bytes // SEGMENT_BYTES), 1))
@@ -48,8 +54,7 @@ def segments_in(size_bytes: int) -> range:
 def read_chunks(descriptor: int, segment: int) -> Iterator[tuple[int, memoryview]]:
     """The offset and content of each chunk that is not wholly a hole, valid until the next."""
     offset, end = segment * SEGMENT_BYTES, (segment + 1) * SEGMENT_BYTES
-    # A mapping starts on a page boundary, as reads that bypass the cache must.
-    buffer = memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
+    buffer = new_buffer()
     while True:
         try:
             offset = os.lseek(descriptor, offset, os.SEEK_DATA)
@@ -72,6 +77,6 @@ def checksum_of(descriptor: int, segment: int) -> str | None:
 
 
 def bypass_cache(descriptor: int) -> None:
-    """Read the disk itself from now on, where the file system can."""
+    """Use the disk itself from now on, where the file system can."""
     with contextlib.suppress(OSError):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)

@@ -25,6 +25,7 @@ from pathlib import Path
 from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
 from farpoint.site.durable import make_directory, opened, sync_directory
 from farpoint.site.store._chunks import (
+    CHUNK_BYTES,
     Checksummer,
     Checksums,
     bypass_cache,
@@ -68,21 +69,12 @@ class Copies:
 
     def newest(self) -> Head | None:
         """The current head, or None if there is no such dataset. Needs the head lock."""
-        mark = self._newest_mark()
-        if mark is None or mark.endswith(".deleted"):
-            return None
-        for directory in self._directories:
-            if head := self._read_head(directory / mark):
-                return head
-        raise ObjectLost(
-            "every copy of the dataset's description is damaged: "
-            "ask the steward to restore it from a backup or to delete it"
-        )
+        return self._head_of(self._newest_mark())
 
     def settle(self) -> Head | None:
         """Like `newest`, after bringing every folder's marks up to date."""
-        head = self.newest()
         mark = self._newest_mark()
+        head = self._head_of(mark)
         if mark is None:
             self._remove_all_but(set())
         elif head is None:
@@ -91,7 +83,7 @@ class Copies:
             for folder, directory in zip(self._folders, self._directories, strict=True):
                 if self._read_head(directory / mark) != head:
                     _log.warning("repairing %s", directory / mark)
-                    with _staged(folder, head) as staged:
+                    with _staged(folder, encode(head)) as staged:
                         staged.move_to(directory / mark)
                     sync_directory(directory)
             self._remove_all_but({mark, _data_name(head.description)})
@@ -106,10 +98,10 @@ class Copies:
     ) -> None:
         """Make synced data the current version. Needs both locks."""
         head = Head(self._next_generation(), description, checksums)
-        mark = f"{head.generation:020}.head"
+        mark, content = f"{head.generation:020}.head", encode(head)
         with contextlib.ExitStack() as stack:
             try:
-                heads = [stack.enter_context(_staged(folder, head)) for folder in self._folders]
+                heads = [stack.enter_context(_staged(folder, content)) for folder in self._folders]
                 self._move_all(data, _data_name(description))
                 if not still_wanted():
                     raise LeaseExpired("the session ended before the save was committed")
@@ -119,7 +111,7 @@ class Copies:
                 raise
         # The save is durable. The next look at this dataset removes whatever this could not.
         with contextlib.suppress(OSError):
-            self._remove_all_but({mark, _data_name(description)})
+            self._remove_all_but({mark, _data_name(description)}, is_synced=True)
 
     def delete(self) -> None:
         """Needs both locks."""
@@ -131,18 +123,22 @@ class Copies:
     def verify_and_repair(self, head: Head, condemned: Condemned) -> None:
         """Read every copy of the data, and replace each bad one. Needs the data lock."""
         paths, (_, size_bytes) = self.data_paths(head), place(head.description.fields)
-        # The cache may hold good pages over a rotten disk.
         suspects = set(filter(condemned.has, paths))
         damaged: set[Path] = set()
 
         def verify(segment: int, path: Path) -> None:
-            is_cached = path not in suspects
+            # Sessions map the first copy, so only its pages are worth the room in the cache. But
+            # the cache may hold good pages over a disk that was found rotten.
+            is_cached = path == paths[0] and path not in suspects
             if path not in damaged and not is_intact(path, head, size_bytes, segment, is_cached):
                 damaged.add(path)
 
         jobs = list(itertools.product(segments_in(size_bytes), paths))
-        with ThreadPoolExecutor(_READERS_A_COPY * len(paths)) as readers:
-            list(readers.map(verify, *zip(*jobs, strict=True)))
+        if size_bytes <= CHUNK_BYTES:
+            list(itertools.starmap(verify, jobs))
+        else:
+            with ThreadPoolExecutor(_READERS_A_COPY * len(paths)) as readers:
+                list(readers.map(verify, *zip(*jobs, strict=True)))
         for path in damaged:
             condemned.add(path)
         for path in suspects - damaged:
@@ -160,6 +156,17 @@ class Copies:
                 _copy_data(paths[intact.index(True)], folder, path, head)
         # A writer that was killed between its renames and its syncs left them undone.
         self._sync()
+
+    def _head_of(self, mark: str | None) -> Head | None:
+        if mark is None or mark.endswith(".deleted"):
+            return None
+        for directory in self._directories:
+            if head := self._read_head(directory / mark):
+                return head
+        raise ObjectLost(
+            "every copy of the dataset's description is damaged: "
+            "ask the steward to restore it from a backup or to delete it"
+        )
 
     def _newest_mark(self) -> str | None:
         names = (name for directory in self._directories for name in names_in(directory))
@@ -207,14 +214,14 @@ class Copies:
                 (directory / data_name).unlink(missing_ok=True)
                 directory.rmdir()
 
-    def _remove_all_but(self, kept: set[str]) -> None:
+    def _remove_all_but(self, kept: set[str], is_synced: bool = False) -> None:
         stale = [
             directory / name
             for directory in self._directories
             for name in names_in(directory)
             if name not in kept and (_MARK.fullmatch(name) or name.endswith(".data"))
         ]
-        if stale and kept:
+        if stale and kept and not is_synced:
             self._sync()
         for path in stale:
             path.unlink(missing_ok=True)
@@ -239,8 +246,7 @@ def _data_name(description: Description) -> str:
 
 
 @contextlib.contextmanager
-def _staged(folder: Folder, head: Head) -> Iterator[Incoming]:
-    content = encode(head)
+def _staged(folder: Folder, content: bytes) -> Iterator[Incoming]:
     with folder.incoming() as file:
         file.write(0, content)
         file.finish(len(content))

@@ -19,7 +19,7 @@ from pathlib import Path
 
 from farpoint.errors import SetupError
 from farpoint.site.durable import make_directory, opened
-from farpoint.site.store._chunks import Chunk
+from farpoint.site.store._chunks import Chunk, bypass_cache
 
 FORMAT = "format-1"
 _INCOMING_LOCK = 0
@@ -32,6 +32,10 @@ class Incoming:
         self._path = path
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
         fcntl.flock(self._descriptor, fcntl.LOCK_EX)
+
+    def bypass_cache(self) -> None:
+        """From now on, write only whole chunks from `new_buffer`."""
+        bypass_cache(self._descriptor)
 
     def write(self, offset: int, content: Chunk) -> None:
         view, done = memoryview(content), 0
@@ -64,12 +68,13 @@ class Folder:
         self.root = path / FORMAT
         self.datasets = self.root / "datasets"
         self._incoming = self.root / "incoming"
+        self._lock_path = self.root / "lock"
 
     @contextlib.contextmanager
     def lock(self, number: int) -> Iterator[None]:
         """Exclude other threads and processes. A holder's death releases the lock."""
         make_directory(self.root)
-        with opened(self.root / "lock", os.O_RDWR | os.O_CREAT) as descriptor:
+        with opened(self._lock_path, os.O_RDWR | os.O_CREAT) as descriptor:
             # Linux's struct flock: type, whence, start, length, pid.
             request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, number, 1, 0)
             fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, request)

@@ -1,5 +1,6 @@
 """The head: the small, checksummed file that describes one version of a dataset."""
 
+import functools
 from collections.abc import Mapping
 
 import msgspec
@@ -30,17 +31,28 @@ class Head(msgspec.Struct, frozen=True):
     checksums: Checksums
 
 
+@functools.lru_cache(maxsize=1024)
+def contiguous(dtype: str, shape: tuple[int, ...]) -> Layout:
+    """One object for all the fields of a shape, so that their sizes are worked out once."""
+    return Layout.contiguous(dtype, shape)
+
+
 def encode(head: Head) -> bytes:
     body = msgspec.json.encode(head)
     return xxhash.xxh3_128_hexdigest(body).encode() + b"\n" + body
 
 
+# One request reads the same head several times, and it may have thousands of fields.
+@functools.lru_cache(maxsize=2)
 def decode(content: bytes) -> Head | None:
     """The head, or None if it is damaged."""
     checksum, _, body = content.partition(b"\n")
     if checksum != xxhash.xxh3_128_hexdigest(body).encode():
         return None
-    return msgspec.json.decode(body, type=Head)
+    head = msgspec.json.decode(body, type=Head)
+    fields = head.description.fields
+    fields.update({field: contiguous(each.dtype, each.shape) for field, each in fields.items()})
+    return head
 
 
 def place(fields: Mapping[str, Layout]) -> tuple[dict[str, int], int]:

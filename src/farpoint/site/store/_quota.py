@@ -4,30 +4,31 @@ import contextlib
 import shutil
 from collections.abc import Iterator, Sequence
 
-import msgspec
-
 from farpoint.errors import ObjectLost, QuotaExceeded
-from farpoint.site.store._copies import Copies, every_dataset, key_of
+from farpoint.site.store._copies import Copies, key_of
 from farpoint.site.store._folder import Folder
-from farpoint.site.store._head import Description, place
+from farpoint.site.store._head import Description
+from farpoint.site.store._index import Index, charge_bytes
 
 _DEFAULT_SHARE_OF_DISK = 0.1
-_FILES_OVERHEAD_BYTES = 12 * 1024
-"""A block each for a dataset's directory, and the ends of its head and its data."""
 
 
 class Quota:
-    def __init__(self, folders: Sequence[Folder], limit_bytes: int | None) -> None:
+    def __init__(self, folders: Sequence[Folder], index: Index, limit_bytes: int | None) -> None:
         self._folders = folders
+        self._index = index
         self._limit_bytes = limit_bytes
 
     def check(self, new: Description) -> None:
         """Refuse a save that does not fit. The version that it replaces does not count."""
         if new.owner is None:
             return
+        limit_bytes, new_bytes = self._limit_bytes or self._default_bytes(), charge_bytes(new)
+        entries = self._index.entries(new.owner)
+        if entries is not None and sum(size for _, size in entries) + new_bytes <= limit_bytes:
+            return
         others = [each for each in self._saves_of(new.owner) if each.name != new.name]
-        used_bytes, new_bytes = sum(map(_charge_bytes, others)), _charge_bytes(new)
-        limit_bytes = self._limit_bytes or self._default_bytes()
+        used_bytes = sum(map(charge_bytes, others))
         if used_bytes + new_bytes > limit_bytes:
             raise QuotaExceeded(
                 f"saving {new.name!r} takes {new_bytes} bytes of disk, and your other saves at "
@@ -44,7 +45,7 @@ class Quota:
 
     def _saves_of(self, owner: str) -> Iterator[Description]:
         # No head locks: only a commit hides a head, and the owner lock keeps out those that count.
-        for copies in every_dataset(self._folders):
+        for copies in self._index.candidates(self._folders, owner):
             with contextlib.suppress(ObjectLost):
                 if (head := copies.newest()) and head.description.owner == owner:
                     yield head.description
@@ -52,8 +53,3 @@ class Quota:
     def _default_bytes(self) -> int:
         smallest_bytes = min(shutil.disk_usage(folder.root).total for folder in self._folders)
         return int(smallest_bytes * _DEFAULT_SHARE_OF_DISK)
-
-
-def _charge_bytes(description: Description) -> int:
-    _, data_bytes = place(description.fields)
-    return data_bytes + len(msgspec.json.encode(description)) + _FILES_OVERHEAD_BYTES

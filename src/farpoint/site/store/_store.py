@@ -1,33 +1,32 @@
 """The store's public operations: who may do what, and mapping data into memory."""
 
+import builtins
 import contextlib
 import dataclasses
 import logging
 import mmap
 import os
 import secrets
-import warnings
 import weakref
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-
-import torch
+from typing import TYPE_CHECKING
 
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed, SetupError
 from farpoint.site.durable import opened
 from farpoint.site.store._chunks import segments_in
 from farpoint.site.store._copies import Copies, every_dataset, is_intact, key_of
 from farpoint.site.store._folder import Folder
-from farpoint.site.store._head import Description, Head, check, place
+from farpoint.site.store._head import Description, Head, check, contiguous, place
+from farpoint.site.store._index import Index
 from farpoint.site.store._order import Timing, WriteOrder
 from farpoint.site.store._quota import Quota
 from farpoint.site.store._watch import Condemned, Watch
 from farpoint.site.store._writer import Writer
-from farpoint.wire.layout import ITEM_BYTES, Layout
-from farpoint.wire.tensors import DTYPES, dtype_name
+from farpoint.wire.layout import Layout
 
-# PyTorch has no read-only tensors. The mapping enforces what the warning asks for.
-warnings.filterwarnings("ignore", "The given buffer is not writable", UserWarning)
+if TYPE_CHECKING:
+    import torch
 
 _VERIFICATIONS_MAX = 3
 _log = logging.getLogger(__name__)
@@ -41,7 +40,7 @@ class Stored:
     version: str
     owner: str | None
     provenance: bytes
-    fields: dict[str, torch.Tensor]
+    fields: dict[str, "torch.Tensor"]
     watch: Watch | None
     """On the mapped file, if the fields have any bytes."""
 
@@ -61,7 +60,8 @@ class Store:
         if not paths or len(paths) != len(folders):
             raise SetupError("a store needs at least one folder, and each folder only once")
         self._folders = [Folder(path) for path in paths]
-        self._quota = Quota(self._folders, researcher_disk_bytes)
+        self._index = Index(run_dir)
+        self._quota = Quota(self._folders, self._index, researcher_disk_bytes)
         self._verified = run_dir / "verified"
         self._condemned = Condemned(run_dir)
         self._order = WriteOrder(run_dir)
@@ -78,7 +78,7 @@ class Store:
     def save(
         self,
         name: str,
-        fields: Mapping[str, torch.Tensor],
+        fields: Mapping[str, "torch.Tensor"],
         *,
         owner: str | None,
         provenance: bytes = b"",
@@ -103,18 +103,11 @@ class Store:
                 writer.write(field, tensor)
 
     @staticmethod
-    def layouts(fields: Mapping[str, torch.Tensor]) -> dict[str, Layout]:
+    def layouts(fields: Mapping[str, "torch.Tensor"]) -> dict[str, Layout]:
         """The layouts in which these tensors would be stored."""
-        for field, tensor in fields.items():
-            is_plain = isinstance(tensor, torch.Tensor) and tensor.layout == torch.strided
-            if not (is_plain and tensor.is_cpu and dtype_name(tensor.dtype) in ITEM_BYTES):
-                raise OperationFailed(
-                    f"field {field!r} must be a dense CPU tensor of one of {', '.join(ITEM_BYTES)}"
-                )
-        return {
-            field: Layout.contiguous(dtype_name(tensor.dtype), tuple(tensor.shape))
-            for field, tensor in fields.items()
-        }
+        from farpoint.site.store import _tensors
+
+        return _tensors.layouts(fields)
 
     @contextlib.contextmanager
     def writer(
@@ -129,7 +122,7 @@ class Store:
         timing: Timing | None = None,
     ) -> Iterator[Writer]:
         """Stream a dataset in. Leaving the block cleanly commits it; an error leaves nothing."""
-        fields = {key: Layout.contiguous(each.dtype, each.shape) for key, each in layouts.items()}
+        fields = {key: contiguous(each.dtype, each.shape) for key, each in layouts.items()}
         description = Description(name, secrets.token_hex(16), owner, provenance, fields)
         check(description)
         copies = self._copies(name)
@@ -141,17 +134,22 @@ class Store:
             for folder in self._folders:
                 folder.sweep_incoming()
             files = [stack.enter_context(folder.incoming()) for folder in self._folders]
-            writer = Writer(fields, files)
+            writer = stack.enter_context(contextlib.closing(Writer(fields, files)))
             yield writer
             checksums = writer.finish()
             with copies.data_lock(), self._quota.admitting(description), copies.head_lock():
-                self._check_replaceable(copies, description, overwrite)
+                old = self._check_replaceable(copies, description, overwrite)
                 self._order.check(name, timing)
                 self._order.note(name, timing)
+                self._index.add(description)
                 copies.commit(description, files, checksums, still_wanted)
+                if old:
+                    self._index.remove(old.description)
 
     def open(self, name: str) -> Stored:
         """Map a dataset. The first call of a run reads every copy; check the grant before it."""
+        from farpoint.site.store import _tensors
+
         copies = self._copies(name)
         with _disk_errors("open", name), copies.data_lock():
             head = self._current(copies, name)
@@ -160,7 +158,9 @@ class Store:
             verified = self._verify_once(copies, head)
             path = copies.data_paths(head)[0]
             mapping = self._map(path, verified, size_bytes) if size_bytes else None
-        fields = {key: _field(mapping, offsets[key], each) for key, each in found.fields.items()}
+        fields = {
+            key: _tensors.mapped(mapping, offsets[key], each) for key, each in found.fields.items()
+        }
         watch = mapping.watch if mapping else None
         return Stored(name, found.version, found.owner, found.provenance, fields, watch)
 
@@ -179,6 +179,7 @@ class Store:
                 # Whose it was is lost too, so only the steward may clear it away.
                 if owner is not None:
                     raise
+                head = None
             self._order.check(name, timing)
             # Deleting is the cure for a full disk, so it cannot wait for room.
             try:
@@ -188,6 +189,8 @@ class Store:
                 self._order.note(name, timing)
             else:
                 copies.delete()
+            if head:
+                self._index.remove(head.description)
 
     def recover(self) -> None:
         """Sweep what crashes left, and bring the folders' marks into line. Reads no data."""
@@ -199,7 +202,12 @@ class Store:
                     f"cannot use the store {folder.root.parent} ({error.strerror}): mend its disk "
                     "and permissions, or correct `stores`"
                 ) from error
-        self.list()
+        found = self.list()
+        # No session has begun, so nothing else adds to the index. Without it, all is read.
+        with contextlib.suppress(OSError):
+            for description in found:
+                self._index.add(description)
+            self._index.mark_complete()
 
     def scrub(self, first_key: str = "", first_segment: int = 0) -> Iterator[tuple[str, int]]:
         """Read the disks themselves, and repair what has rotted.
@@ -215,17 +223,30 @@ class Store:
 
     def list(self) -> list[Description]:
         """Every dataset, in name order. One that is lost is logged, and fails when opened."""
-        found = []
         with _disk_errors("list", "the store"):
-            for copies in every_dataset(self._folders):
-                try:
-                    with copies.head_lock():
-                        head = copies.settle()
-                except ObjectLost:
-                    _log.error("every copy of the head of dataset %s is damaged", copies.key)
-                    continue
-                if head:
-                    found.append(head.description)
+            return self._describe_all(every_dataset(self._folders))
+
+    def list_for(self, owner: str, names: Iterable[str]) -> Sequence[Description]:
+        """Like `list`, for an owner's saves and those of `names` that exist."""
+        with _disk_errors("list", "the store"):
+            named = {copies.key: copies for copies in map(self._copies, names)}
+            # A listing could miss both entries of a dataset that is being replaced.
+            with self._copies(owner).owner_lock():
+                owned = {each.key: each for each in self._index.candidates(self._folders, owner)}
+            found = self._describe_all((owned | named).values())
+        return [each for each in found if each.owner == owner or key_of(each.name) in named]
+
+    def _describe_all(self, datasets: Iterable[Copies]) -> builtins.list[Description]:
+        found = []
+        for copies in datasets:
+            try:
+                with copies.head_lock():
+                    head = copies.settle()
+            except ObjectLost:
+                _log.error("every copy of the head of dataset %s is damaged", copies.key)
+                continue
+            if head:
+                found.append(head.description)
         return sorted(found, key=lambda description: description.name)
 
     def _copies(self, name: str) -> Copies:
@@ -238,7 +259,7 @@ class Store:
             raise self.unavailable(name)
         return head
 
-    def _check_replaceable(self, copies: Copies, new: Description, overwrite: bool) -> None:
+    def _check_replaceable(self, copies: Copies, new: Description, overwrite: bool) -> Head | None:
         head = copies.newest()
         if head and head.description.owner != new.owner:
             raise AccessDenied(f"the name {new.name!r} is taken by someone else: choose another")
@@ -246,12 +267,15 @@ class Store:
             raise OperationFailed(
                 f"dataset {new.name!r} exists already: choose another name, or ask to overwrite it"
             )
+        return head
 
     def _scrub(self, copies: Copies, first_segment: int) -> Iterator[tuple[str, int]]:
         with copies.head_lock():
             head = copies.settle()
-        if head is None:
-            return
+            if head is None:
+                return
+            # The steward may have restored it from a backup since the start.
+            self._index.add(head.description)
         paths, (_, size_bytes) = copies.data_paths(head), place(head.description.fields)
         for segment in segments_in(size_bytes)[first_segment:]:
             if bad := [p for p in paths if not is_intact(p, head, size_bytes, segment, False)]:
@@ -299,14 +323,6 @@ class Store:
                 mapping.watch = Watch(descriptor, verified, identity)
             self._mappings[identity] = mapping
         return mapping
-
-
-def _field(mapping: mmap.mmap | None, offset_bytes: int, layout: Layout) -> torch.Tensor:
-    dtype = DTYPES[layout.dtype]
-    if layout.elements == 0:
-        return torch.empty(layout.shape, dtype=dtype, device="cpu")
-    flat = torch.frombuffer(mapping, dtype=dtype, count=layout.elements, offset=offset_bytes)
-    return flat.view(layout.shape)
 
 
 def _statuses(paths: Sequence[Path]) -> list[os.stat_result | None]:

@@ -1,44 +1,94 @@
 """Writes one version's data to every folder, in bounded memory."""
 
-from collections.abc import Iterator, Mapping, Sequence
-
-import torch
+from collections import deque
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TYPE_CHECKING
 
 from farpoint.errors import OperationFailed
-from farpoint.site.store._chunks import CHUNK_BYTES, Checksummer, Checksums
+from farpoint.site.store._chunks import CHUNK_BYTES, ZEROS, Checksummer, Checksums, new_buffer
 from farpoint.site.store._folder import Incoming
 from farpoint.site.store._head import place
 from farpoint.wire.layout import Layout
-from farpoint.wire.tensors import DTYPES, memory
+
+if TYPE_CHECKING:
+    import torch
+
+_CHUNKS_IN_FLIGHT = 6
+_STREAMED_BYTES_MIN = 4 * CHUNK_BYTES
+
+
+class _Disks:
+    """A large file goes to all disks at once and past the page cache, while the next chunks fill.
+
+    Through the cache, it would push out the scans that sessions are reading.
+    """
+
+    def __init__(self, files: Sequence[Incoming], size_bytes: int) -> None:
+        self._files = files
+        self._threads: list[ThreadPoolExecutor] = []
+        self._in_flight: deque[tuple[memoryview, list[Future[None]]]] = deque()
+        if size_bytes >= _STREAMED_BYTES_MIN:
+            for file in files:
+                file.bypass_cache()
+                self._threads.append(ThreadPoolExecutor(1, "store"))
+
+    def write(self, offset: int, buffer: memoryview, size_bytes: int) -> memoryview:
+        """Take a buffer, and give one that is free."""
+        if not self._threads:
+            for file in self._files:
+                file.write(offset, buffer[:size_bytes])
+            return buffer
+        # Whole, since such writes must be aligned. The file is cut to its size at the end.
+        buffer[size_bytes:] = ZEROS[size_bytes:]
+        pairs = zip(self._threads, self._files, strict=True)
+        writes = [thread.submit(file.write, offset, buffer) for thread, file in pairs]
+        self._in_flight.append((buffer, writes))
+        return self._wait() if len(self._in_flight) >= _CHUNKS_IN_FLIGHT else new_buffer()
+
+    def finish(self, size_bytes: int) -> None:
+        while self._in_flight:
+            self._wait()
+        for file in self._files:
+            file.finish(size_bytes)
+
+    def close(self) -> None:
+        for thread in self._threads:
+            thread.shutdown(cancel_futures=True)
+
+    def _wait(self) -> memoryview:
+        buffer, writes = self._in_flight[0]
+        for write in writes:
+            write.result()
+        # Only now, so that a caller who goes on after an error meets it again.
+        self._in_flight.popleft()
+        return buffer
 
 
 class Writer:
     """Takes the fields in their declared order, each as any number of pieces in row-major order."""
 
     def __init__(self, fields: Mapping[str, Layout], files: Sequence[Incoming]) -> None:
-        self._fields = fields
-        self._files = files
-        self._offsets, self._size_bytes = place(fields)
-        self._written_bytes = dict.fromkeys(fields, 0)
-        self._checksum = Checksummer()
-        self._chunk = bytearray()
-        self._chunk_offset = 0
+        from farpoint.site.store import _tensors
 
-    def write(self, field: str, values: torch.Tensor) -> None:
+        self._tensors = _tensors
+        self._fields = fields
+        self._offsets, self._size_bytes = place(fields)
+        self._disks = _Disks(files, self._size_bytes)
+        self._written_bytes = dict.fromkeys(fields, 0)
+        self._checksummer = Checksummer()
+        self._chunk = new_buffer()
+        self._chunk_offset = self._filled_bytes = 0
+
+    def write(self, field: str, values: "torch.Tensor") -> None:
         """Append elements to a field: a record, several, or part of one."""
-        layout = self._fields[field]
-        if values.dtype != DTYPES[layout.dtype]:
-            raise OperationFailed(f"field {field!r} holds {layout.dtype}, not {values.dtype}")
-        if values.numel() == 0:
-            return
-        self._skip_to(self._claim(field, values.numel()))
-        for piece in _pieces(values.detach()):
-            content = memory(piece.resolve_conj().resolve_neg().contiguous())
-            room = CHUNK_BYTES - len(self._chunk)
-            self._chunk += content[:room]
-            if len(content) >= room:
-                self._emit()
-                self._chunk += content[room:]
+        dtype = self._fields[field].dtype
+        if values.dtype != self._tensors.DTYPES[dtype]:
+            raise OperationFailed(f"field {field!r} holds {dtype}, not {values.dtype}")
+        if elements := values.numel():
+            self._skip_to(self._claim(field, elements))
+            for piece in self._tensors.pieces(values):
+                self._append(piece)
 
     def write_zeros(self, field: str, elements: int) -> None:
         """Append zeros, which take neither time nor disk space."""
@@ -51,9 +101,12 @@ class Writer:
                 raise OperationFailed(f"field {field!r} got fewer values than its shape holds")
         self._skip_to(self._size_bytes)
         self._emit()
-        for file in self._files:
-            file.finish(self._size_bytes)
-        return self._checksum.checksums()
+        self._disks.finish(self._size_bytes)
+        return self._checksummer.checksums()
+
+    def close(self) -> None:
+        """Returns once no thread is using the files."""
+        self._disks.close()
 
     def _claim(self, field: str, elements: int) -> int:
         layout, written = self._fields[field], self._written_bytes[field]
@@ -63,27 +116,23 @@ class Writer:
         return self._offsets[field] + written
 
     def _skip_to(self, offset: int) -> None:
-        if offset < self._chunk_offset + len(self._chunk):
+        if offset < self._chunk_offset + self._filled_bytes:
             raise OperationFailed("fields must be written in their declared order")
         if offset >= self._chunk_offset + CHUNK_BYTES:
-            self._chunk += bytes(CHUNK_BYTES - len(self._chunk))
-            self._emit()
+            self._append(ZEROS[self._filled_bytes :])
             self._chunk_offset = offset - offset % CHUNK_BYTES
-        self._chunk += bytes(offset - self._chunk_offset - len(self._chunk))
+        self._append(ZEROS[: offset - self._chunk_offset - self._filled_bytes])
+
+    def _append(self, content: memoryview) -> None:
+        while content:
+            start = self._filled_bytes
+            end = self._filled_bytes = min(start + len(content), CHUNK_BYTES)
+            self._chunk[start:end], content = content[: end - start], content[end - start :]
+            if end == CHUNK_BYTES:
+                self._emit()
 
     def _emit(self) -> None:
-        if self._checksum.add(self._chunk_offset, self._chunk):
-            for file in self._files:
-                file.write(self._chunk_offset, self._chunk)
-        self._chunk_offset += CHUNK_BYTES
-        self._chunk = bytearray()
-
-
-def _pieces(values: torch.Tensor) -> Iterator[torch.Tensor]:
-    """Views of at most a chunk each, in row-major order, whatever the strides."""
-    if values.nbytes <= CHUNK_BYTES:
-        yield values
-        return
-    rows = CHUNK_BYTES // values[0].nbytes
-    for start in range(0, len(values), max(rows, 1)):
-        yield from _pieces(values[start : start + rows] if rows else values[start])
+        offset, size_bytes = self._chunk_offset, self._filled_bytes
+        if self._checksummer.add(offset, self._chunk[:size_bytes]):
+            self._chunk = self._disks.write(offset, self._chunk, size_bytes)
+        self._chunk_offset, self._filled_bytes = offset + CHUNK_BYTES, 0

@@ -1,0 +1,64 @@
+"""Which datasets each researcher may own, so that their saves and lists need not read everyone's.
+
+The heads are the truth, and this is rebuilt from them at each start. An entry is made before its
+commit and removed after its replacement, so a crash can leave one too many but never one too few.
+Callers that change it hold the dataset's head lock.
+"""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from farpoint.site.store._copies import Copies, every_dataset, key_of
+from farpoint.site.store._folder import Folder, names_in
+from farpoint.site.store._head import Description, place
+
+_FILES_OVERHEAD_BYTES = 12 * 1024
+"""A block each for a dataset's directory, and the ends of its head and its data."""
+
+
+class Index:
+    def __init__(self, run_dir: Path) -> None:
+        self._folder = run_dir / "owners"
+        self._complete = self._folder / "complete"
+
+    def add(self, description: Description) -> None:
+        if description.owner is not None:
+            entry = self._entry(description)
+            entry.parent.mkdir(0o700, parents=True, exist_ok=True)
+            entry.touch(0o600)
+
+    def remove(self, old: Description) -> None:
+        if old.owner is not None:
+            with contextlib.suppress(OSError):
+                self._entry(old).unlink()
+
+    def mark_complete(self) -> None:
+        self._folder.mkdir(0o700, parents=True, exist_ok=True)
+        self._complete.touch(0o600)
+
+    def entries(self, owner: str) -> list[tuple[str, int]] | None:
+        """The key and charge of each. None if no start has filled the index."""
+        if not self._complete.exists():
+            return None
+        names = (name.split("-") for name in names_in(self._folder / key_of(owner)))
+        return [(key, int(charge)) for key, charge, _ in names]
+
+    def candidates(self, folders: Sequence[Folder], owner: str) -> list[Copies]:
+        """All of the owner's datasets, and perhaps others."""
+        entries = self.entries(owner)
+        if entries is None:
+            return every_dataset(folders)
+        return [Copies(folders, key) for key in dict(entries)]
+
+    def _entry(self, description: Description) -> Path:
+        name = f"{key_of(description.name)}-{charge_bytes(description)}-{description.version}"
+        return self._folder / key_of(description.owner or "") / name
+
+
+def charge_bytes(description: Description) -> int:
+    """What a dataset takes of each folder."""
+    _, data_bytes = place(description.fields)
+    return data_bytes + len(msgspec.json.encode(description)) + _FILES_OVERHEAD_BYTES

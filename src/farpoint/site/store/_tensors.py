@@ -1,0 +1,53 @@
+"""Between tensors and the store's bytes.
+
+It is imported on first use, so that a steward who lists, grants or deletes never waits for PyTorch.
+"""
+
+import mmap
+import warnings
+from collections.abc import Iterator, Mapping
+
+import torch
+
+from farpoint.errors import OperationFailed
+from farpoint.site.store._chunks import CHUNK_BYTES
+from farpoint.site.store._head import contiguous
+from farpoint.wire.layout import Layout
+from farpoint.wire.tensors import DTYPES, memory
+
+__all__ = ["DTYPES", "layouts", "mapped", "pieces"]
+
+_NAMES = {dtype: name for name, dtype in DTYPES.items()}
+
+# PyTorch has no read-only tensors. The mapping enforces what the warning asks for.
+warnings.filterwarnings("ignore", "The given buffer is not writable", UserWarning)
+
+
+def layouts(fields: Mapping[str, torch.Tensor]) -> dict[str, Layout]:
+    for field, tensor in fields.items():
+        is_plain = isinstance(tensor, torch.Tensor) and tensor.layout == torch.strided
+        if not (is_plain and tensor.is_cpu and tensor.dtype in _NAMES):
+            raise OperationFailed(
+                f"field {field!r} must be a dense CPU tensor of one of {', '.join(DTYPES)}"
+            )
+    return {key: contiguous(_NAMES[each.dtype], tuple(each.shape)) for key, each in fields.items()}
+
+
+def pieces(values: torch.Tensor) -> Iterator[memoryview]:
+    """The bytes in row-major order. What must be copied for that is copied a chunk at a time."""
+    if values.is_contiguous() and not (values.is_conj() or values.is_neg()):
+        yield memory(values)
+    elif values.nbytes <= CHUNK_BYTES:
+        yield memory(values.detach().resolve_conj().resolve_neg().contiguous())
+    else:
+        rows = CHUNK_BYTES // values[0].nbytes
+        for start in range(0, len(values), max(rows, 1)):
+            yield from pieces(values[start : start + rows] if rows else values[start])
+
+
+def mapped(mapping: mmap.mmap | None, offset_bytes: int, layout: Layout) -> torch.Tensor:
+    dtype = DTYPES[layout.dtype]
+    if layout.elements == 0:
+        return torch.empty(layout.shape, dtype=dtype, device="cpu")
+    flat = torch.frombuffer(mapping, dtype=dtype, count=layout.elements, offset=offset_bytes)
+    return flat if len(layout.shape) == 1 else flat.view(layout.shape)
