@@ -51,7 +51,7 @@ def report(session, title, function, after=lambda: None):
     world, gradients = scope.world, scope.gradients
     with pytorch.plain_access():
         print("    world guard ", microseconds(world.is_current))
-        print("    grad guard  ", microseconds(lambda: gradients.is_current(world)))
+        print("    grad guard  ", microseconds(gradients.is_current))
     print("    grad census ", microseconds(gradients.is_unshared))
     for binding in scope.bindings.values():
         for shadow in binding.shadows:

@@ -18,7 +18,7 @@ import torch
 from torch import nn
 
 import farpoint as fp
-from farpoint.client.plans import PlanWarning, pytorch
+from farpoint.client.plans import PlanWarning, tripwires
 from tests.plans.twins import compare, dataset, network
 
 SCALE = 1.0
@@ -104,12 +104,10 @@ CHANGES = [
 
 
 @pytest.mark.parametrize("name", CHANGES)
-@pytest.mark.parametrize("has_version_tags", [True, False])
-def test_race_24_a_change_after_many_replays_is_noticed(
-    device, monkeypatch, name, has_version_tags
-):
-    if not has_version_tags:
-        monkeypatch.setattr(pytorch, "dict_version", None)
+@pytest.mark.parametrize("has_tripwires", [True, False])
+def test_race_24_a_change_after_many_replays_is_noticed(device, monkeypatch, name, has_tripwires):
+    if not has_tripwires:
+        monkeypatch.setattr(tripwires, "layouts", tripwires.Layouts)
 
     def program(plan):
         function, change = changes_between_calls(device, monkeypatch)[name]

@@ -4,7 +4,8 @@ import operator
 import sys
 from collections.abc import Hashable, Iterable
 
-from farpoint.client.plans import pytorch
+from farpoint.client.plans import pytorch, tripwires
+from farpoint.client.plans.tripwires import Shortcut
 from farpoint.client.plans.world import StorageKey, World, location_of, storage_key
 from farpoint.client.pointer import Pointer
 from farpoint.client.storage import Storage
@@ -27,12 +28,25 @@ class Gradients:
         self._own: list[Pointer] = []
         self._own_parts: list[object] = []
         self._least_references = 0
+        self._leaves = world.leaves
+        layouts = tripwires.layouts()
+        self._same_gradients = Shortcut((world.leaves, layouts.gradient))
+        self._same_locations = Shortcut((self.pointers, layouts.attributes))
+        self._same_references = Shortcut()
 
-    def is_current(self, world: World) -> bool:
-        """The locations must be the same objects, or the count of references would fall."""
-        return all(map(operator.is_, map(grad_of, world.leaves), self.of_leaves)) and all(
-            map(operator.is_, map(location_of, self.pointers), self._locations)
+    def is_current(self) -> bool:
+        return self._same_gradients.holds(self._are_gradients_same) and self._same_locations.holds(
+            self._are_locations_same
         )
+
+    def _are_gradients_same(self) -> bool:
+        return all(map(operator.is_, map(grad_of, self._leaves), self.of_leaves))
+
+    def _are_locations_same(self) -> bool:
+        """They must be the same objects, or the count of references would fall."""
+        # A tripwire sees only attributes that are in a dictionary, and `vars` puts them there.
+        list(map(vars, self.pointers))
+        return all(map(operator.is_, map(location_of, self.pointers), self._locations))
 
     def has_moved(self) -> bool:
         return list(map(location_of, self.pointers)) != self._locations
@@ -44,9 +58,16 @@ class Gradients:
         self._own = own
         self._own_parts = [*own, *map(location_of, own), *[one._location[0] for one in own]]
         self._least_references = self._count_references()
+        layouts = tripwires.layouts()
+        self._same_references = Shortcut(
+            (self._own_parts, layouts.references), (own, layouts.tensor_references)
+        )
 
     def is_unshared(self) -> bool:
         """If so, nobody can tell new values in these storages from new gradients."""
+        return self._same_references.holds(self._has_least_references)
+
+    def _has_least_references(self) -> bool:
         return self._count_references() == self._least_references
 
     def _count_references(self) -> int:

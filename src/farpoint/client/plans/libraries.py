@@ -129,7 +129,7 @@ class Survey:
             is_guarded = has_data or function or value is MISSING or callable(value)
             if is_guarded and (id(owner), name) not in self._taken:
                 self._taken[id(owner), name] = owner
-                self._world.watch_call(repr(name), functools.partial(members.get, name, MISSING))
+                self._world.watch_entry(members, name)
                 self._enter(value, 0 if has_data else _DEPTH_MAX)
         return found
 

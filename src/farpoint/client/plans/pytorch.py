@@ -2,7 +2,6 @@
 
 import functools
 import operator
-import sys
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
@@ -20,12 +19,9 @@ from farpoint.wire import switches
 
 increment_versions: Callable[[Any], None] = torch._C._increment_version
 use_count: Callable[[torch.Tensor], int] = vars(torch._C.TensorBase)["_use_count"]
+base_of = operator.attrgetter("_base")
 plain_access: Any = torch._C.DisableTorchFunction
 """Within it, reading a pointer's `grad` skips the search for an override, which it never has."""
-dict_version: Callable[[dict[Any, Any]], int] | None = (
-    vars(torch._C._dynamo)["guards"].dict_version if sys.version_info < (3, 12) else None
-)
-"""A number that changes at each write to a dictionary (PEP 509, withdrawn in Python 3.12)."""
 redispatch: Any = getattr(torch.overrides, "redispatch_function", None)
 """Calls a function with the current mode still active inside it. Not in every release."""
 

@@ -207,7 +207,7 @@ class _Walk:
         if is_leaf and pointer.requires_grad:
             self._pending += [getattr(pointer, name) for name in TENSOR_HOOKS]
         if vars(pointer).keys() <= pytorch.POINTER_ATTRIBUTES:
-            world.watch_size(vars(pointer))
+            world.watch_bare_pointer(pointer)
         else:
             self._namespaces.append(_Namespace(pointer))
 
@@ -265,7 +265,7 @@ class _Walk:
         if name in sys.modules:
             self._pending.append(sys.modules[name])
         elif name:
-            self._world.watch_call(f"what {name} is", partial(sys.modules.get, name))
+            self._world.watch_entry(sys.modules, name)
 
     def _take_environment(self) -> None:
         names = (self._names, self._outside.names, self._survey.names)
@@ -309,9 +309,7 @@ class _Walk:
     def _watch_class_and_dictionary(self, value: Any, kind: type) -> None:
         """Not for an argument, which these probes would keep alive. Its scope does that."""
         if kind.__flags__ & _HEAP_TYPE and id(value) not in self._arguments:
-            self._world.watch_call("an object's class", partial(type, value))
-            if opaque.attributes_of(value) is not None:
-                self._world.watch_call("an object's __dict__", partial(vars, value))
+            self._world.watch_shell(value, opaque.attributes_of(value) is not None)
 
     def _enter_instance(self, value: Any, kind: type) -> None:
         self._watch_class_and_dictionary(value, kind)

@@ -68,7 +68,7 @@ class Scopes:
         with pytorch.plain_access():
             scope = self._scope(key, roots)
             gradients, scope.gradients = scope.gradients, None
-            if gradients is None or not gradients.is_current(scope.world):
+            if gradients is None or not gradients.is_current():
                 gradients = Gradients(scope.world)
         return scope, gradients
 

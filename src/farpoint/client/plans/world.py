@@ -1,21 +1,25 @@
 """A snapshot of the Python state that a function can reach, and a quick test that it still holds.
 
-Values are compared by identity, in C loops. A replaced value, even by an equal one, only costs
-a new snapshot: variants are found by the snapshot's fingerprint, and name pointers by position.
+Values are compared by identity, in C loops, and most only once a tripwire has shown a write.
+A replaced value, even by an equal one, only costs a new snapshot: variants are found by the
+snapshot's fingerprint, and name pointers by position.
 """
 
+import functools
+import gc
 import operator
 from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
-from itertools import chain, compress
+from itertools import chain
 from types import MappingProxyType, WrapperDescriptorType
 from typing import Any
 
 import torch
 
-from farpoint.client.plans import pytorch
+from farpoint.client.plans import pytorch, tripwires
 from farpoint.client.plans.exact import Fingerprint, Fingerprints, frozen
+from farpoint.client.plans.tripwires import Shortcut, Tripwires
 from farpoint.client.pointer import Location, Pointer
 from farpoint.client.storage import Storage
 
@@ -143,9 +147,12 @@ class World:
     """Something reachable that no guard can cover."""
     looks_at_types: bool = False
 
-    _versioned: list[Watch] = field(default_factory=list)
-    _dictionaries: list[dict[Any, Any]] = field(default_factory=list)
-    _versions: list[int] = field(default_factory=list)
+    _tables: dict[int, tuple[dict[Any, Any], list[Watch]]] = field(default_factory=dict)
+    """By `id`: the dictionaries whose watches are read only once they have been written."""
+    _table_watches: list[list[Watch]] = field(default_factory=list)
+    _table_wires: Tripwires | None = None
+    _unread: set[int] | None = field(default_factory=set)
+    """Tables that were written and may differ. None if Ctrl-C has lost some."""
     _views: list[Any] = field(default_factory=list)
     _empties: list[Any] = field(default_factory=list)
     _sized: list[Any] = field(default_factory=list)
@@ -157,6 +164,11 @@ class World:
     _sizes: list[int] = field(default_factory=list)
     _flags: list[bool] = field(default_factory=list)
     _contents: list[Hashable] = field(default_factory=list)
+    _objects: list[Any] = field(default_factory=list)
+    _shells: list[Any] = field(default_factory=list)
+    _bare: list[dict[str, Any]] = field(default_factory=list)
+    _bare_sizes: list[int] = field(default_factory=list)
+    _shortcuts: tuple[Shortcut, ...] = ()
 
     def watch_whole(self, container: Any) -> list[Any]:
         is_dict = isinstance(container, MAPPINGS)
@@ -165,21 +177,24 @@ class World:
         keys = list(views[0] if is_dict else range(len(values)))
         self.watches.append(Watch(container, keys, values, len(values), is_whole=True))
         self.containers.add(id(container))
-        if not values:
-            self._empties.append(container if type(container) is dict else views[0])
-        elif not self._follow_version(container):
+        if self._wire(container):
+            return values
+        if values:
             self._sized.append(views[0])
             self._views += views
+        else:
+            self._empties.append(container if type(container) is dict else views[0])
         return values
 
     def watch_hook_table(self, table: dict[Any, Any]) -> None:
         """For an empty one. The hook counter tells when it may have been filled."""
         self.watches.append(Watch(table, [], [], 0, is_whole=True))
 
-    def watch_size(self, mapping: dict[Any, Any]) -> None:
-        """For a dictionary that only grows, and whose present entries are followed otherwise."""
-        self.watches.append(Watch(mapping, [], [], len(mapping), all_keys=tuple(mapping)))
-        self._sized.append(mapping)
+    def watch_bare_pointer(self, pointer: Pointer) -> None:
+        """For one that has no attributes of the user's yet."""
+        attributes = vars(pointer)
+        self.watches.append(Watch(attributes, [], [], len(attributes), all_keys=tuple(attributes)))
+        self._bare.append(attributes)
 
     def watch_items(self, mapping: dict[Any, Any], keys: list[Any]) -> list[Any]:
         values = [mapping[key] for key in keys]
@@ -187,7 +202,7 @@ class World:
         is_new = id(mapping) not in self.containers
         self.containers.add(id(mapping))
         # Globals change at every turn of a loop, and each function that is reached watches them.
-        if "__builtins__" in mapping or not self._follow_version(mapping):
+        if "__builtins__" in mapping or not self._wire(mapping):
             self._items[0].extend([mapping] * len(keys))
             self._items[1].extend(keys)
             if is_new:
@@ -195,13 +210,20 @@ class World:
                 self._views.append(mapping)
         return values
 
-    def _follow_version(self, container: Any) -> bool:
-        """Check the last watch only when its dictionary has been written, if that can be seen."""
-        if pytorch.dict_version is None or type(container) is not dict:
+    def watch_entry(self, mapping: Any, name: str) -> None:
+        """It may be absent. The mapping's other entries may come and go."""
+        read = functools.partial(mapping.get, name, MISSING)
+        self.watches.append(Reading(read, [repr(name)], [read()], None))
+        if not self._wire(mapping):
+            self._calls.append(read)
+
+    def _wire(self, container: Any) -> bool:
+        """Read the last watch only when its dictionary has been written, if that can be seen."""
+        if type(container) is MappingProxyType:
+            (container,) = gc.get_referents(container)
+        if type(container) is not dict or not tripwires.layouts().entries:
             return False
-        self._versioned.append(self.watches[-1])
-        self._dictionaries.append(container)
-        self._versions.append(pytorch.dict_version(container))
+        self._tables.setdefault(id(container), (container, []))[1].append(self.watches[-1])
         return True
 
     def watch_attributes(self, target: Any, names: list[str]) -> list[Any]:
@@ -220,6 +242,16 @@ class World:
         self._calls.append(read)
         return watch.values[0]
 
+    def watch_shell(self, target: Any, has_dictionary: bool) -> None:
+        """An object's class and its `__dict__`, which can both be assigned."""
+        is_usual = has_dictionary and tripwires.has_usual_shell(type(target))
+        for part in (type, vars) if has_dictionary else (type,):
+            self.watch_call("an object's class or __dict__", functools.partial(part, target))
+            if is_usual:
+                self._calls.pop()
+        if is_usual:
+            self._objects.append(target)
+
     def probe_attribute(self, target: Any, name: str) -> None:
         """A change makes the snapshot stale, but is no effect of the function."""
         self._attributes[0].append(target)
@@ -229,41 +261,74 @@ class World:
         self.fingerprint = self.fingerprints.of(tokens)
         self.probe_attribute(*pytorch.HOOK_COUNTER)
         self._expected = list(self._probe())
-        self._sizes = list(map(len, self._sized))
+        self._sizes, self._bare_sizes = list(map(len, self._sized)), list(map(len, self._bare))
+        self._shells = self._read_shells()
         self.locations = list(map(location_of, self.pointers))
         self._flags = list(map(_requires_grad, self.leaves))
         self._contents = list(map(frozen, self.arrays))
+        layouts = tripwires.layouts()
+        if self._tables and layouts.entries:
+            tables, watches = zip(*self._tables.values(), strict=True)
+            self._table_wires = Tripwires(list(tables), layouts.entries)
+            self._table_watches = list(watches)
+        bases = [base for base in map(pytorch.base_of, self.leaves) if base is not None]
+        self._shortcuts = (
+            Shortcut((self._objects, layouts.shell)),
+            Shortcut((self.pointers, layouts.attributes)),
+            Shortcut((self.leaves + bases, layouts.autograd)),
+        )
 
     def is_current(self) -> bool:
+        shells, attributes, flags = self._shortcuts
         try:
             return (
                 list(map(len, self._sized)) == self._sizes
                 and not any(self._empties)
-                and self._are_dictionaries_same()
+                and self._are_tables_same()
                 and are_same(list(self._probe()), self._expected)
-                and list(map(location_of, self.pointers)) == self.locations
-                and not self.has_altered_tensors()
-                and all(_attribute(*absent) is MISSING for absent in self._absent)
+                and shells.holds(self._are_shells_same)
+                and attributes.holds(self._are_pointers_same)
+                and flags.holds(self._are_flags_same)
+                and (not self.arrays or self._are_arrays_same())
+                and (not self._absent or all(_attribute(*one) is MISSING for one in self._absent))
             )
         except (KeyError, AttributeError, ValueError):
             return False
 
     def has_altered_tensors(self) -> bool:
         """Whether a pointer was frozen or thawed, or an array written."""
+        return not (self._are_flags_same() and self._are_arrays_same())
+
+    def _are_flags_same(self) -> bool:
+        return list(map(_requires_grad, self.leaves)) == self._flags
+
+    def _are_arrays_same(self) -> bool:
+        return list(map(frozen, self.arrays)) == self._contents
+
+    def _are_pointers_same(self) -> bool:
         return (
-            list(map(_requires_grad, self.leaves)) != self._flags
-            or list(map(frozen, self.arrays)) != self._contents
+            list(map(location_of, self.pointers)) == self.locations
+            and list(map(len, self._bare)) == self._bare_sizes
         )
 
-    def _are_dictionaries_same(self) -> bool:
-        if pytorch.dict_version is None:
+    def _read_shells(self) -> list[Any]:
+        return [*map(type, self._objects), *map(vars, self._objects)]
+
+    def _are_shells_same(self) -> bool:
+        return are_same(self._read_shells(), self._shells)
+
+    def _are_tables_same(self) -> bool:
+        if self._table_wires is None:
             return True
-        versions = list(map(pytorch.dict_version, self._dictionaries))
-        if versions != self._versions:
-            written = compress(self._versioned, map(operator.ne, versions, self._versions))
-            if not all(map(Watch.is_same, written)):
+        unread, self._unread = self._unread, None
+        if unread is None:
+            return False
+        unread.update(self._table_wires.tripped())
+        self._unread = unread
+        for index in unread:
+            if not all(watch.is_same() for watch in self._table_watches[index]):
                 return False
-            self._versions = versions
+        unread.clear()
         return True
 
     def _probe(self) -> Iterator[Any]:

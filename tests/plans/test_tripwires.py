@@ -1,0 +1,85 @@
+"""A guard that is skipped while its memory is unwritten must still see every route to a change."""
+
+import sys
+
+import pytest
+import torch
+from torch import nn
+
+from farpoint.client.plans import tripwires
+from tests.plans.twins import compare, dataset, network
+
+pytestmark = pytest.mark.skipif(not tripwires._read, reason="the native module is not built")
+
+
+def test_every_layout_is_found():
+    missing = {name for name, words in tripwires.layouts()._asdict().items() if words is None}
+    assert missing == ({"entries", "attributes"} if sys.version_info >= (3, 13) else set())
+
+
+def test_a_test_is_skipped_only_while_it_would_pass():
+    items, runs = [[], []], []
+    shortcut = tripwires.Shortcut((items, tripwires.layouts().references))
+
+    def holds(answer):
+        return shortcut.holds(lambda: runs.append(answer) or answer)
+
+    assert [holds(False), holds(True), holds(False)] == [False, True, True]
+    runs.append(items[1])
+    assert [holds(False), holds(False), holds(True), holds(False)] == [False, False, True, True]
+    assert runs == [False, True, [], False, False, True]
+
+
+def _by_the_engine(model, scans):
+    model(scans).sum().backward()
+
+
+CHANGES = {
+    "gradient added by the engine": _by_the_engine,
+    "gradient dropped": lambda model, _: setattr(model[0].bias, "grad", None),
+    "gradient's data": lambda model, x: setattr(model[0].bias.grad, "data", x[:, 0][:8] * 3),
+    "frozen by an unbound method": lambda model, _: torch.Tensor.requires_grad_(
+        model[0].bias, False
+    ),
+    "swapped": lambda model, x: torch.utils.swap_tensors(model[0].bias, nn.Parameter(x[:8, 0] * 3)),
+    "location written to the dictionary": lambda model, _: vars(model[0].bias).update(
+        _location=(model[0].bias * 2)._location
+    ),
+    "attribute written past __setattr__": lambda model, _: object.__setattr__(
+        model[1], "negative_slope", 0.5
+    ),
+}
+
+
+@pytest.mark.parametrize("clears", [True, False])
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_by_a_side_door_is_noticed(device, name, clears):
+    def program(plan):
+        model, (scans, _) = network(device, nn.LeakyReLU(0.1)), dataset(device)
+
+        @plan
+        def step():
+            if clears:
+                model.zero_grad()
+            model(scans).sum().backward()
+
+        for _ in range(8):
+            step()
+        CHANGES[name](model, scans)
+        for _ in range(4):
+            step()
+        return [parameter.grad for parameter in model.parameters()]
+
+    assert compare(program).replays >= 6
+
+
+def test_a_view_that_is_thawed_through_its_base(device):
+    def program(plan):
+        base = torch.ones(4, device=device)
+        view = base[1:]
+        step = plan(lambda: (view * 2).requires_grad)
+        results = [step() for _ in range(6)]
+        base.requires_grad_()
+        return results, step()
+
+    assert compare(program, is_replayed=False).replays == 4
