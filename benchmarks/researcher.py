@@ -117,6 +117,7 @@ LINKS = {
     "broadcast": lambda value, state: value * 0.5 + state[0] - state[:, :1],
 }
 LARGE_WARM_UP = 4
+TRIMMED_AFTER_S = 3
 
 
 def large_step(state: torch.Tensor, link: str = "tanh") -> None:
@@ -138,9 +139,9 @@ def large_plain(pipe, link: str, dtype: str, steps: int, threads: int, seed: int
     torch.set_num_threads(threads)
     step = functools.partial(large_step, link=link)
     step(torch.zeros(4, 4, dtype=getattr(torch, dtype)))
+    state = large_state(dtype, seed)
     pipe.send("idle")
     pipe.recv()
-    state = large_state(dtype, seed)
     timing = harness.timed(step, [state] * steps, LARGE_WARM_UP)
     pipe.send(timing)
     pipe.recv()
@@ -187,8 +188,13 @@ def large(
         large_step(torch.zeros(4, 4, dtype=getattr(torch, dtype), device=site.device), link)
         session.synchronize()
         step = functools.partial(fp.plan(large_step) if plan else large_step, link=link)
-        with growth_of(psutil.Process().children(recursive=True)) as site_mb:
+        processes = psutil.Process().children(recursive=True)
+        with growth_of(processes) as upload_mb:
             state = large_state(dtype, seed).to(site.device)
+            session.synchronize()
+            # Until the upload's buffers have gone back, the steps could hide in them.
+            time.sleep(TRIMMED_AFTER_S)
+        with growth_of(processes) as site_mb:
             timing = harness.timed(
                 step, [state] * steps, LARGE_WARM_UP, session.synchronize, cluster
             )
@@ -198,7 +204,7 @@ def large(
         print(f"round trip {harness.round_trip_ms(site):.1f} ms; bit-equal")
         print(
             f"peak over idle: site {site_mb():.1f} MB, plain {plain_mb():.1f} MB; "
-            f"{site_mb() / plain_mb():.2f} x plain"
+            f"{site_mb() / plain_mb():.2f} x plain (uploading the state took {upload_mb():.1f} MB)"
         )
         print(timing.against(plain))
 

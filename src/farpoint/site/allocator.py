@@ -33,6 +33,11 @@ class Allocator:
             # Only the main arena is trimmed in full.
             if not has_kernel_threads:
                 _libc.mallopt(_M_ARENA_MAX, 1)
+            else:
+                # Imported here, so that the door never loads PyTorch.
+                from farpoint.site.kernel_internals import adopt_tensor_memory
+
+                adopt_tensor_memory(_HEAP_BLOCK_BYTES_MAX)
 
     def tick(self, needed_bytes: int) -> None:
         """`needed_bytes` is the most that sessions held since the last tick."""

@@ -1,6 +1,7 @@
 """The private parts of PyTorch that running kernels needs."""
 
 import ctypes
+import importlib
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -15,27 +16,50 @@ Function = Callable[..., Any]
 _BINDING_MODULES = (torch._C._VariableFunctions, torch._C._nn, torch._C.TensorBase)
 
 
+def library(name: str) -> ctypes.CDLL:
+    return ctypes.CDLL(str(next((Path(torch.__file__).parent / "lib").glob(f"{name}.*"))))
+
+
 class _ZeroedAllocations:
     """While any thread is inside, PyTorch's CPU allocator zeroes all that it hands out."""
 
     def __init__(self) -> None:
-        library = ctypes.CDLL(str(next((Path(torch.__file__).parent / "lib").glob("libc10.*"))))
-        self._flag = ctypes.c_bool.in_dll(library, "FLAGS_caffe2_cpu_allocator_do_zero_fill")
+        self.flag = ctypes.c_bool.in_dll(
+            library("libc10"), "FLAGS_caffe2_cpu_allocator_do_zero_fill"
+        )
         self._lock = threading.Lock()
         self._inside = 0
 
     def __enter__(self) -> None:
         with self._lock:
             self._inside += 1
-            self._flag.value = True
+            self.flag.value = True
 
     def __exit__(self, *exception: object) -> None:
         with self._lock:
             self._inside -= 1
-            self._flag.value = self._inside > 0
+            self.flag.value = self._inside > 0
 
 
 zeroed_allocations = _ZeroedAllocations()
+
+
+def adopt_tensor_memory(mapped_bytes_min: int) -> bool:
+    """Route PyTorch's allocations through `_tensor_memory.c`, if that is possible here.
+
+    Call it on the thread that runs kernels, before any has run.
+    """
+    try:
+        native = importlib.import_module("farpoint.site._tensor_memory")
+    except ImportError:  # It is optional: there may have been no C compiler at installation.
+        return False
+    handles = (library(name)._handle for name in ("libc10", "libtorch_cpu"))
+    addresses = native.install(*handles, mapped_bytes_min)
+    zeroes, was_called = map(ctypes.c_bool.from_address, addresses)
+    torch.empty(1)
+    if was_called:
+        zeroed_allocations.flag = zeroes
+    return bool(was_called)
 
 
 def wraps_numbers(packet: str) -> bool:

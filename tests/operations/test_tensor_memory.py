@@ -1,0 +1,49 @@
+"""An executor's allocator, each time in a fresh process, since it cannot be taken out again."""
+
+import importlib.util
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+pytestmark = pytest.mark.skipif(
+    not importlib.util.find_spec("farpoint.site._tensor_memory"), reason="it is not built"
+)
+
+START = """
+import torch
+from farpoint.site.allocator import Allocator
+from farpoint.site.kernel_internals import zeroed_allocations
+Allocator(has_kernel_threads=True)
+"""
+
+
+def check(script):
+    command = [sys.executable, "-c", START + textwrap.dedent(script)]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+
+
+def test_new_memory_is_zeroed_to_its_last_byte_on_any_number_of_threads():
+    check("""
+        for threads in (1, 3):
+            torch.set_num_threads(threads)
+            for size in (1, 100, 65_537, 1_000_003, 40_000_001):
+                for _ in range(3):
+                    torch.full((size,), 7, dtype=torch.uint8)
+                    with zeroed_allocations:
+                        new = torch.empty(size, dtype=torch.uint8)
+                    assert new.data_ptr() % 64 == 0 and not new.any()
+                    new.fill_(7)
+    """)
+
+
+def test_a_tensor_takes_the_hole_that_one_of_its_size_left():
+    check("""
+        tensors = [torch.empty(1 << 20) for _ in range(20)]
+        holes = {tensor.data_ptr() for tensor in tensors[1:-1:2]}
+        del tensors[1:-1:2]
+        tensors += [torch.empty(1 << 20) for _ in holes]
+        assert len(holes & {tensor.data_ptr() for tensor in tensors}) >= len(holes) - 1
+    """)
