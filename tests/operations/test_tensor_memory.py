@@ -15,7 +15,7 @@ START = """
 import torch
 from farpoint.site.allocator import Allocator
 from farpoint.site.kernel_internals import zeroed_allocations
-Allocator(has_kernel_threads=True)
+allocator = Allocator(has_kernel_threads=True)
 """
 
 
@@ -45,5 +45,44 @@ def test_a_tensor_takes_the_hole_that_one_of_its_size_left():
         holes = {tensor.data_ptr() for tensor in tensors[1:-1:2]}
         del tensors[1:-1:2]
         tensors += [torch.empty(1 << 20) for _ in holes]
-        assert len(holes & {tensor.data_ptr() for tensor in tensors}) >= len(holes) - 1
+        assert holes <= {tensor.data_ptr() for tensor in tensors}
+    """)
+
+
+def test_blocks_never_overlap_and_all_memory_goes_back():
+    check("""
+        import random, threading, psutil
+        before, damaged = psutil.Process().memory_info(), []
+
+        def churn(seed):
+            chance, live = random.Random(seed), []
+            for turn in range(1500):
+                size = chance.choice((1 << 18, 1 << 20, chance.randrange(200_000, 3_000_000)))
+                live.append((torch.full((size,), turn % 256, dtype=torch.uint8), turn % 256))
+                while len(live) > chance.randrange(40):
+                    tensor, value = live.pop(chance.randrange(len(live)))
+                    if tensor.data_ptr() % 64 or set(map(int, tensor.aminmax())) != {value}:
+                        damaged.append(turn)
+                if turn % 100 == 0:
+                    allocator.trim()
+
+        torch.set_num_threads(1)
+        threads = [threading.Thread(target=churn, args=(seed,)) for seed in range(3)]
+        for action in (threading.Thread.start, threading.Thread.join):
+            list(map(action, threads))
+        assert not damaged
+        torch.ones(50_000_000)
+        allocator.trim()
+        assert psutil.Process().memory_info().rss - before.rss < 20_000_000
+    """)
+
+
+def test_the_limit_on_growth_still_gives_an_error():
+    check("""
+        import psutil, pytest, resource
+        limit = psutil.Process().memory_info().data + 300_000_000
+        resource.setrlimit(resource.RLIMIT_DATA, (limit, limit))
+        with pytest.raises(RuntimeError, match="allocate memory"):
+            [torch.empty(10_000_000) for _ in range(20)]
+        assert torch.empty(10_000_000).numel()
     """)

@@ -3,6 +3,7 @@
 import ctypes
 import resource
 from collections import deque
+from collections.abc import Callable
 
 import psutil
 
@@ -27,6 +28,7 @@ class Allocator:
         self._recent_bytes: deque[int] = deque(maxlen=_RECENT_TICKS)
         self._untrimmed_bytes = 0
         self._trimmed_at = 0.0
+        self._trim_tensors: Callable[[], None] = lambda: None
         if hasattr(_libc, "malloc_trim"):
             _libc.mallopt(_M_MMAP_THRESHOLD, _HEAP_BLOCK_BYTES_MAX)
             _libc.mallopt(_M_TRIM_THRESHOLD, GIB)
@@ -37,7 +39,7 @@ class Allocator:
                 # Imported here, so that the door never loads PyTorch.
                 from farpoint.site.kernel_internals import adopt_tensor_memory
 
-                adopt_tensor_memory(_HEAP_BLOCK_BYTES_MAX)
+                self._trim_tensors = adopt_tensor_memory()
 
     def tick(self, needed_bytes: int) -> None:
         """`needed_bytes` is the most that sessions held since the last tick."""
@@ -55,6 +57,7 @@ class Allocator:
             self.trim()
 
     def trim(self) -> None:
+        self._trim_tensors()
         if hasattr(_libc, "malloc_trim"):
             _libc.malloc_trim(0)
 

@@ -44,22 +44,21 @@ class _ZeroedAllocations:
 zeroed_allocations = _ZeroedAllocations()
 
 
-def adopt_tensor_memory(mapped_bytes_min: int) -> bool:
-    """Route PyTorch's allocations through `_tensor_memory.c`, if that is possible here.
+def adopt_tensor_memory() -> Callable[[], None]:
+    """Route PyTorch's allocations through `_tensor_memory.c` if possible, and give its `trim`.
 
     Call it on the thread that runs kernels, before any has run.
     """
     try:
         native = importlib.import_module("farpoint.site._tensor_memory")
     except ImportError:  # It is optional: there may have been no C compiler at installation.
-        return False
-    handles = (library(name)._handle for name in ("libc10", "libtorch_cpu"))
-    addresses = native.install(*handles, mapped_bytes_min)
-    zeroes, was_called = map(ctypes.c_bool.from_address, addresses)
+        return lambda: None
+    native.install(library("libc10")._handle, library("libtorch_cpu")._handle)
     torch.empty(1)
-    if was_called:
-        zeroed_allocations.flag = zeroes
-    return bool(was_called)
+    if address := native.begin():
+        zeroed_allocations.flag = ctypes.c_bool.from_address(address)
+    trim: Callable[[], None] = native.trim
+    return trim
 
 
 def wraps_numbers(packet: str) -> bool:
