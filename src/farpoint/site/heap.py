@@ -1,5 +1,8 @@
 """A session's objects at a site, and the memory that they are charged."""
 
+from typing import Any
+
+import msgspec
 import torch
 
 from farpoint import errors
@@ -14,46 +17,44 @@ _RESERVE_BYTES = 8 * MIB
 """A session takes the site's memory in steps of this size, or less at a small site."""
 _RESERVE_STEPS_MIN = 4096
 _VIEWS_MAX = 8
-_NOTHING = torch.empty(0)
+NOTHING = torch.empty(0)
 
 
-class Cell:
+class Cell(msgspec.Struct, eq=False, gc=False):
     """One storage. It is ready if it has a layout, poisoned if it has a failure, else awaited.
 
-    `tensor` has that layout, starts at the start of the storage, and spans all of it.
+    `tensor` has that layout, starts at the start of the storage, and spans all of it. Once a cell
+    is ready, only the heap may change it.
     """
 
-    __slots__ = (
-        "charged_bytes",
-        "failure",
-        "label",
-        "layout",
-        "size_bytes",
-        "tensor",
-        "ticket",
-        "views",
-        "writable",
-    )
-
-    def __init__(self) -> None:
-        self.tensor = _NOTHING
-        self.layout: Layout | None = None
-        self.label: Label = OPEN
-        self.failure: Failure | None = None
-        self.size_bytes = self.charged_bytes = 0
-        self.writable = True
-        self.ticket: int | None = None
-        self.views: dict[Layout, torch.Tensor] | None = None
+    tensor: torch.Tensor = NOTHING
+    layout: Layout | None = None
+    label: Label = OPEN
+    size_bytes: int = 0
+    charged_bytes: int = 0
+    failure: Failure | None = None
+    writable: bool = True
+    ticket: int | None = None
+    views: dict[Layout, torch.Tensor] | None = None
+    is_held: bool = False
+    """Something in the heap's `prepared` may rely on its id naming it."""
+    is_bound: bool = False
+    """Something there may also rely on its tensor, its layout and its label."""
 
     def view(self, layout: Layout, offset: object) -> torch.Tensor:
+        own = self.layout
         if offset == 0:
-            if layout is self.layout:
+            if layout is own:
                 return self.tensor
             if self.views and (known := self.views.get(layout)) is not None:
                 return known
-        if not isinstance(offset, int) or not fits(layout, offset, self.size_bytes):
+        if type(offset) is not int or not fits(layout, offset, self.size_bytes):
             raise errors.OperationFailed("a view lies outside its storage")
-        view = tensors.view(self.tensor, layout, offset if layout.elements else 0)
+        start = offset if layout.elements else 0
+        if own and own.dtype == layout.dtype and not (own.is_signed or layout.is_signed):
+            view = self.tensor.as_strided(layout.shape, layout.stride, start // layout.item_bytes)
+        else:
+            view = tensors.view(self.tensor, layout, start)
         if offset == 0:
             if self.views is None or len(self.views) >= _VIEWS_MAX:
                 self.views = {}
@@ -83,9 +84,17 @@ class Heap:
         """Unexpired shares. They may outlive the session, so the site's ledger has them apart."""
         self.quota_bytes = quota_bytes
         self.reserved_bytes = 0
+        self.prepared: dict[object, Any] = {}
+        """What replays have looked up. It is emptied whenever any of it could be out of date."""
+        self.relabellings = 0
+        """How often a bound cell has got another label."""
         self._asked_bytes = 0
         self._site_name = site_name
         self._ledger = ledger
+
+    def has_room(self, size_bytes: int) -> bool:
+        """Whether that much is reserved already."""
+        return self.size_bytes + self.other_bytes + size_bytes <= self.reserved_bytes
 
     def make_room(self, size_bytes: int) -> None:
         """Raises unless the session may allocate this much more."""
@@ -130,10 +139,25 @@ class Heap:
     def put(
         self, frame: Frame, key: int, tensor: torch.Tensor, layout: Layout, label: Label
     ) -> Cell:
-        cell = self.blank(frame, key, layout.span_bytes)
-        cell.tensor, cell.layout, cell.label = tensor, layout, label
-        cell.size_bytes = cell.charged_bytes
+        size_bytes = layout.span_bytes
+        if key not in frame:
+            cell = frame[key] = Cell(tensor, layout, label, size_bytes, size_bytes)
+            self.size_bytes += size_bytes
+            return cell
+        cell = self.blank(frame, key, size_bytes)
+        cell.tensor, cell.layout, cell.label, cell.size_bytes = tensor, layout, label, size_bytes
         return cell
+
+    def relabel(self, cell: Cell, label: Label) -> None:
+        if cell.label is not label:
+            cell.label = label
+            self.relabellings += cell.is_bound
+
+    def move(self, cell: Cell, tensor: torch.Tensor) -> None:
+        """Gives a ready cell another tensor with the same value."""
+        if cell.is_bound:
+            self.prepared.clear()
+        cell.tensor, cell.views = tensor, None
 
     def put_mapped(self, key: int, tensor: torch.Tensor, label: Label) -> Cell:
         """A dataset's field, which all sessions share: read-only, and charged to none."""
@@ -148,19 +172,28 @@ class Heap:
         cell.failure = failure
 
     def empty(self, cell: Cell) -> None:
+        if cell.is_bound:
+            self.prepared.clear()
         self.size_bytes -= cell.charged_bytes
-        Cell.__init__(cell)
+        cell.tensor, cell.label, cell.writable, cell.is_bound = NOTHING, OPEN, True, False
+        cell.layout = cell.failure = cell.ticket = cell.views = None
+        cell.size_bytes = cell.charged_bytes = 0
 
     def free(self, frame: Frame, key: int) -> None:
         """Freeing twice, or what was never made, does nothing."""
         cell = frame.pop(key, None)
-        if cell is not None:
-            self.size_bytes -= cell.charged_bytes
-            cell.charged_bytes = 0
-            cell.tensor, cell.layout, cell.views, cell.ticket = _NOTHING, None, None, None
+        if cell is None:
+            return
+        if cell.is_held:
+            self.prepared.clear()
+        self.size_bytes -= cell.charged_bytes
+        cell.charged_bytes = 0
+        cell.tensor = NOTHING
+        cell.layout = cell.views = cell.ticket = None
 
     def clear(self) -> None:
         for key in list(self.cells):
             self.free(self.cells, key)
+        self.prepared.clear()
         self.size_bytes = self.other_bytes = 0
         self.give_back_room()

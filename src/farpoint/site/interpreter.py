@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 import torch
 
 from farpoint import errors
+from farpoint.site.binding import Binding
 from farpoint.site.block import Block
 from farpoint.site.compiler import StepFailed
 from farpoint.site.definitions import Defined, Refused, Runnable
@@ -29,8 +30,6 @@ _MESSAGE_CHARACTERS_MAX = 2000
 
 _layout = operator.attrgetter("layout")
 _label = operator.attrgetter("label")
-_tensor = operator.attrgetter("tensor")
-_writable = operator.attrgetter("writable")
 
 
 class Awaited(Exception):
@@ -155,71 +154,59 @@ class Interpreter:
 
     def block(self, frame: Frame, fused: Fused, values: Sequence[int | float]) -> Sequence[Item]:
         """Run as much of a block as can run as one call. Gives what is left to do one by one."""
-        block, heap = fused.block, self._heap
-        cells = list(map(frame.__getitem__, block.inputs))
-        if list(map(_layout, cells)) != fused.input_layouts and not self._prepare(frame, fused):
-            return fused.one_by_one
-        written = list(map(frame.__getitem__, block.written))
-        if fused.compiled is None or not all(map(_writable, written)):
-            return fused.one_by_one
-        if fused.random and self.generator.failure:
-            return fused.one_by_one
-        runner, rule = fused.compiled.runner, fused.compiled.rule
-        old = list(map(frame.get, block.outputs))
-        reused = [
-            cell.tensor if cell is not None and cell.layout is layout and cell.writable else None
-            for cell, layout in zip(old, fused.output_layouts, strict=True)
-        ]
-        new_sizes = (
-            size for size, kept in zip(fused.output_sizes, reused, strict=True) if kept is None
-        )
+        heap = self._heap
+        binding: Binding | None = heap.prepared.get(fused)
+        if binding is None or binding.frame is not frame or not binding.gather():
+            binding = self._bind(frame, fused, binding)
+            if binding is None:
+                return fused.one_by_one
         try:
-            heap.make_room(runner.peak_bytes + sum(new_sizes))
-        except errors.QuotaExceeded:
-            return fused.one_by_one
-        labels = list(map(_label, cells))
-        if fused.random:
-            self.generator.install()
-        inputs = list(map(_tensor, cells))
-        try:
-            new_labels = rule.apply(labels, values, inputs)
+            if fused.random:
+                self._draw()
+            heap.make_room(binding.runner.peak_bytes + binding.new_bytes)
+            answer = binding.rule.apply(binding.labels, values, binding.tensors)
         except Exception:
+            binding.let_go()
             return fused.one_by_one
         try:
-            results = self.unlocked(runner.run, inputs, reused, values)
+            binding.settle(answer, self.unlocked(binding.run, values))
         except StepFailed as failed:
-            return self._break_off(frame, fused, failed, (labels, values, inputs))
+            return self._break_off(frame, fused, failed, (binding.labels, values, binding.tensors))
         except Exception as error:
             # The runner itself ran out of memory, at a point that is not known.
-            failure = self.failure_of(error, "a plan", labels)
-            self._poison(frame, block.written + block.outputs, fused.random, failure)
-            return fused.freed_inputs
-        for cell, label in zip(written, new_labels, strict=False):
-            cell.label = label
-        for slot, kept, tensor, layout, label in zip(
-            block.outputs,
-            old,
-            results,
-            fused.output_layouts,
-            new_labels[len(written) :],
-            strict=True,
-        ):
-            if kept is not None and kept.tensor is tensor:
-                kept.label = label
-            else:
-                heap.put(frame, slot, tensor, layout, label)
-        return fused.freed_inputs
+            failure = self.failure_of(error, "a plan", binding.labels)
+            self._poison(frame, fused.block.written + fused.block.outputs, fused.random, failure)
+        finally:
+            binding.let_go()
+        for slot in fused.freed_inputs:
+            heap.free(frame, slot)
+        return ()
 
-    def _prepare(self, frame: Frame, fused: Fused) -> bool:
+    def _bind(self, frame: Frame, fused: Fused, earlier: Binding | None) -> Binding | None:
+        """A gathered binding, or None if the block must go one by one."""
         try:
+            if earlier and earlier.frame is frame:
+                # Mostly an arrival is late, and the binding will do again once that is in.
+                self.ready(frame, earlier.passed_slots)
             cells = self.ready(frame, fused.block.inputs)
         except (Poisoned, errors.ObjectLost):
-            return False
+            return None
         layouts = list(map(_layout, cells))
-        fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), self._threads)
-        fused.input_layouts = layouts
-        # A dataset's handle is poisoned if its grant was revoked meanwhile.
-        return list(map(_layout, cells)) == layouts
+        if layouts != fused.input_layouts:
+            fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), self._threads)
+            fused.input_layouts = layouts
+            # A dataset's handle is poisoned if its grant was revoked meanwhile.
+            if list(map(_layout, cells)) != layouts:
+                return None
+        if fused.compiled is None or not all(frame[slot].writable for slot in fused.written):
+            return None
+        binding = self._heap.prepared[fused] = Binding(self._heap, frame, fused, fused.compiled)
+        return binding if binding.gather() else None
+
+    def _draw(self) -> None:
+        if self.generator.failure:
+            raise Poisoned(self.generator.failure)
+        self.generator.install()
 
     def _break_off(
         self,
@@ -231,10 +218,10 @@ class Interpreter:
         """Leaves the frame as the calls up to a failed one would have, and gives the rest."""
         block, live, call = fused.block, failed.live, fused.calls[failed.index]
         finished = Block(block.steps[: failed.index], block.inputs, block.written, tuple(live))
-        rule = BlockRule(finished, [frame[slot].size_bytes for slot in block.inputs])
+        rule = BlockRule(finished, [tensors.layout_of(tensor).span_bytes for tensor in facts[2]])
         labels = iter(rule.apply(*facts))
         for slot in block.written:
-            frame[slot].label = next(labels)
+            self._heap.relabel(frame[slot], next(labels))
         layouts = finished.result_layouts()
         for (slot, tensor), label in zip(live.items(), labels, strict=True):
             self._heap.put(frame, slot, tensor, layouts[slot], label)
@@ -253,38 +240,43 @@ class Interpreter:
         cells: list[Cell],
         release_shapes: Callable[[Label], None] | None,
     ) -> None:
+        """Plain loops, since for two or three operands `map` and `zip` cost more than they save."""
         kernel, heap, offsets, scalars = defined.kernel, self._heap, call.offsets, call.scalars
-        layouts = kernel.results
+        wanted, layouts, keys = kernel.operands, kernel.results, call.results
         if (
-            not len(cells) == len(offsets) == len(kernel.operands)
-            or tuple(map(type, scalars)) != kernel.scalar_kinds
+            not len(cells) == len(offsets) == len(wanted)
+            or (tuple(map(type, scalars)) if scalars else ()) != kernel.scalar_kinds
             or (layouts is None) != (release_shapes is not None)
-            or (layouts is not None and len(layouts) != len(call.results))
+            or (bool(kernel.written) if layouts is None else len(layouts) != len(keys))
         ):
             raise errors.OperationFailed("the call does not match its signature")
-        operands = list(map(Cell.view, cells, kernel.operands, offsets))
-        for index in kernel.written:
-            if not cells[index].writable:
+        operands, labels, sizes = [], [], []
+        for at, cell in enumerate(cells):
+            if cell.layout is wanted[at] and offsets[at] == 0:
+                operands.append(cell.tensor)
+            else:
+                operands.append(cell.view(wanted[at], offsets[at]))
+            labels.append(cell.label)
+            sizes.append(cell.size_bytes)
+        for at in kernel.written:
+            if not cells[at].writable:
                 raise errors.AccessDenied("a dataset is read-only: clone the tensor first")
         if defined.random:
-            if self.generator.failure:
-                raise Poisoned(self.generator.failure)
-            self.generator.install()
+            self._draw()
         heap.make_room(kernel.result_bytes)
-        labels = list(map(_label, cells))
-        facts: Any = (labels, offsets, [cell.size_bytes for cell in cells], scalars, operands)
-        new_labels = iter(() if release_shapes else defined.rule.apply(*facts))
-        if release_shapes:
-            release_shapes(defined.rule.shape_label(*facts))
-        results: Any = self.unlocked(kernel.run, operands, scalars)
-        for index in kernel.written:
-            cells[index].label = next(new_labels)
+        facts: Any = (labels, offsets, sizes, scalars, operands)
         if layouts is None:
-            label = defined.rule.measured_label(results, *facts)
-            self._put_measured(frame, call.results, results, label)
+            assert release_shapes
+            release_shapes(defined.rule.shape_label(*facts))
+            results: Any = self.unlocked(kernel.run, operands, scalars)
+            self._put_measured(frame, keys, results, defined.rule.measured_label(results, *facts))
         else:
-            for key, tensor, layout in zip(call.results, results, layouts, strict=True):
-                heap.put(frame, key, tensor, layout, next(new_labels))
+            answer = defined.rule.apply(*facts)
+            results = self.unlocked(kernel.run, operands, scalars)
+            for at, index in enumerate(kernel.written):
+                heap.relabel(cells[index], answer[at])
+            for at, key in enumerate(keys):
+                heap.put(frame, key, results[at], layouts[at], answer[at - len(keys)])
         if kernel.operation.draws_depend_on_values and not all(each.is_open for each in labels):
             self.generator.failure = Failure.of(
                 errors.ReleaseRefused,

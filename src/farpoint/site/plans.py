@@ -2,18 +2,18 @@
 
 import functools
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from farpoint.errors import ProtocolError
 from farpoint.site.block import Block, Step
 from farpoint.site.compiler import Runner, compile_block
 from farpoint.site.definitions import Defined, Runnable
-from farpoint.site.heap import Cell, Frame, fits
+from farpoint.site.heap import NOTHING, Cell, Frame, Heap, fits
 from farpoint.site.labels import BlockRule
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
-from farpoint.wire.limits import MIB, PLAN_INSTRUCTIONS_MAX
-from farpoint.wire.tensors import interned, packed
+from farpoint.wire.limits import KIB, MIB, PLAN_INSTRUCTIONS_MAX
+from farpoint.wire.tensors import allocate, interned, memory, packed
 
 _BLOCK_STEPS_MIN = 2
 _BLOCK_STEPS_MAX = 4096
@@ -23,6 +23,7 @@ _SMALL_STEPS, _SMALL_BYTES = 16, MIB
 """Work this small is not worth a block of its own, and results this small may be made early."""
 _SPREAD_SENDS_MAX = 16
 """Credit is checked between pieces, so a session may pass it by this many of them."""
+_KEPT_UPLOADS_MAX, _KEPT_BYTES_MAX = 8, 4 * KIB
 _COMPILED_MAX = 512
 _INSTRUCTION_BYTES = 512
 
@@ -41,9 +42,11 @@ class Fused:
     calls: list[ins.Call]
     definitions: Mapping[int, Defined]
     one_by_one: list["Item"]
+    held_count: int
+    """The plan's. Lower slots name the same cells at most replays."""
+    written: frozenset[int]
     freed_inputs: list[int]
     output_layouts: list[Layout]
-    output_sizes: list[int]
     random: bool
     input_layouts: list[Layout | None] | None = None
     compiled: Compiled | None = None
@@ -60,46 +63,62 @@ class Spread:
 Item = ins.Instruction | Fused | Spread
 
 
+class Landing:
+    """Where one of a replay's uploads goes. A small one keeps its tensor for the next replay."""
+
+    def __init__(self, slot: int, layout: Layout, may_keep: bool) -> None:
+        self.slot, self.layout = slot, layout
+        is_kept = may_keep and layout == packed(layout) and layout.span_bytes <= _KEPT_BYTES_MAX
+        self.tensor = allocate(layout) if is_kept else NOTHING
+        self.memory = memory(self.tensor) if is_kept else None
+
+
 @dataclass(slots=True, eq=False)
 class Plan:
     held_count: int
     passed_count: int
-    uploads: list[Layout]
+    uploads: list[Landing]
     definitions: dict[int, Defined]
     program: list[Item]
-    value_kinds: dict[int, type]
+    values_min: int
+    value_indices: list[int]
+    value_kinds: list[type]
     size_bytes: int
     held: tuple[int, ...] = ()
     held_set: frozenset[int] = frozenset()
-    held_cells: Sequence[Cell | None] = ()
-    held_frame: Frame = field(default_factory=dict)
 
-    def bind(self, replay: ins.Replay) -> None:
-        """Check a replay. Two slots with one storage would let a write dodge the labels."""
-        if replay.held is not None:
+    def frame(self, replay: ins.Replay, heap: Heap) -> Frame:
+        """The cells for the bound slots. An id that is new gets an empty one, to be an output.
+
+        The next replay gets the same frame, so this one must leave only the held slots in it.
+        """
+        if replay.held is not None and replay.held != self.held:
             self.held, self.held_set = replay.held, frozenset(replay.held)
+            heap.prepared.pop(self, None)
+        self._check(replay)
+        cells = heap.cells
+        frame: Frame | None = heap.prepared.get(self)
+        if frame is None:
+            frame = heap.prepared[self] = {}
+            for slot, key in enumerate(self.held):
+                cell = frame[slot] = cells.get(key) or cells.setdefault(key, Cell())
+                cell.is_held = True
+        for slot, key in enumerate(replay.passed, self.held_count):
+            frame[slot] = cells.get(key) or cells.setdefault(key, Cell())
+        return frame
+
+    def _check(self, replay: ins.Replay) -> None:
+        """Two slots with one storage would let a write dodge the labels."""
         passed, values = replay.passed, replay.values
         if not (
             len(self.held) == len(self.held_set) == self.held_count
             and len(passed) == len(set(passed)) == self.passed_count
             and self.held_set.isdisjoint(passed)
             and len(replay.uploads) == len(self.uploads)
-            and all(
-                index < len(values) and type(values[index]) is kind
-                for index, kind in self.value_kinds.items()
-            )
+            and len(values) >= self.values_min
+            and [type(values[index]) for index in self.value_indices] == self.value_kinds
         ):
             raise ProtocolError("a replay does not match its plan")
-
-    def frame(self, passed: Sequence[int], cells: Frame) -> Frame:
-        """The cells for the bound slots. An id that is new gets an empty one, to be an output."""
-        if list(map(cells.get, self.held)) != self.held_cells:
-            held_cells = [cells.get(key) or cells.setdefault(key, Cell()) for key in self.held]
-            self.held_cells, self.held_frame = held_cells, dict(enumerate(held_cells))
-        frame = self.held_frame.copy()
-        for slot, key in enumerate(passed, self.held_count):
-            frame[slot] = cells.get(key) or cells.setdefault(key, Cell())
-        return frame
 
 
 def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
@@ -125,16 +144,24 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         if len(run) < _BLOCK_STEPS_MIN:
             program += one_by_one
         else:
-            program.append(_fuse(one_by_one, definitions))
+            program.append(_fuse(one_by_one, definitions, register.held))
     uploaded_bytes = sum(len(item.data) for item in body if isinstance(item, ins.Upload))
+    uploads = [
+        Landing(bound + index, interned(layout), index < _KEPT_UPLOADS_MAX)
+        for index, layout in enumerate(register.uploads)
+    ]
+    uploaded_bytes += sum(landing.tensor.nbytes for landing in uploads)
+    kinds = _value_kinds(body, definitions)
     return Plan(
         held_count=register.held,
         passed_count=register.passed,
-        uploads=[interned(layout) for layout in register.uploads],
+        uploads=uploads,
         definitions=definitions,
         program=_spread(program),
-        value_kinds=_value_kinds(body, definitions),
-        size_bytes=_INSTRUCTION_BYTES * (len(body) + 1) + uploaded_bytes,
+        values_min=max(kinds, default=-1) + 1,
+        value_indices=list(kinds),
+        value_kinds=list(kinds.values()),
+        size_bytes=_INSTRUCTION_BYTES * (len(body) + len(uploads) + 1) + uploaded_bytes,
     )
 
 
@@ -308,7 +335,7 @@ def _runnable(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> 
     return defined
 
 
-def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined]) -> Fused:
+def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count: int) -> Fused:
     calls = [item for item in one_by_one if isinstance(item, ins.Call)]
     freed = {item for item in one_by_one if isinstance(item, int)}
     steps = []
@@ -331,9 +358,10 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined]) -> Fused:
         calls=calls,
         definitions=definitions,
         one_by_one=one_by_one,
+        held_count=held_count,
+        written=frozenset(written),
         freed_inputs=[slot for slot in freed if slot not in made],
         output_layouts=list(outputs.values()),
-        output_sizes=[layout.span_bytes for layout in outputs.values()],
         random=any(step.kernel.operation.random for step in steps),
     )
 

@@ -20,7 +20,7 @@ from farpoint.site.host import Host
 from farpoint.site.interpreter import Awaited, Interpreter, SessionEnded
 from farpoint.site.labels import UPLOADED, of_upload
 from farpoint.site.opened_datasets import OpenedDatasets
-from farpoint.site.plans import Fused, Item, Plan, Spread, build_plan
+from farpoint.site.plans import Fused, Item, Landing, Plan, Spread, build_plan
 from farpoint.site.replies import Replies
 from farpoint.site.requests import Requests, StoreRequest, Wait, Waiting
 from farpoint.wire import frames, limits, tensors
@@ -153,8 +153,9 @@ class Session:
 
     def _free(self, key: int) -> None:
         self.heap.free(self.heap.cells, key)
-        if self._plans and (plan := self._plans.pop(key, None)):
-            self.heap.other_bytes -= plan.size_bytes
+        if key in self._plans:
+            self.heap.other_bytes -= self._plans.pop(key).size_bytes
+            self.heap.prepared.clear()
 
     def _run_stream(self) -> Generator[Wait, None, None]:
         while True:
@@ -184,6 +185,11 @@ class Session:
                 try:
                     if type(item) is ins.Call:
                         self._call(item, scope)
+                    elif type(item) is Fused:
+                        if left := self._interpreter.block(scope.frame, item, scope.values or ()):
+                            yield from self._execute(left, scope)
+                    elif type(item) is ins.Replay:
+                        yield from self._replay(item)
                     else:
                         yield from self._other(item, scope)
                     break
@@ -206,11 +212,6 @@ class Session:
     def _other(self, item: Item, scope: _Scope) -> Waiting[None]:
         """An instruction that raises `Awaited` has changed nothing, and is tried again."""
         match item:
-            case Fused():
-                left = self._interpreter.block(scope.frame, item, scope.values or ())
-                yield from self._execute(left, scope)
-            case ins.Replay():
-                yield from self._replay(item)
             case Spread():
                 yield from self._send(item.sends, scope)
             case ins.Send():
@@ -237,7 +238,7 @@ class Session:
                 failure = self._call(item.call, scope, is_measured=True)
                 layouts = [scope.frame.get(key, Cell()).layout for key in item.call.results]
                 self.replies.add(Answer(item.request, failure, layouts=layouts))
-            case int() | ins.Call():
+            case int() | ins.Call() | Fused() | ins.Replay():
                 raise AssertionError("the caller runs these")
             case _:
                 yield from self._answer(item)
@@ -342,17 +343,27 @@ class Session:
         plan = self._plans.get(replay.plan)
         if plan is None:
             raise errors.ProtocolError("a replay names a plan that is not registered")
-        plan.bind(replay)
-        frame = self._replay_frame = plan.frame(replay.passed, self.heap.cells)
-        uploads = range(len(frame), len(frame) + len(plan.uploads))
-        for slot, layout, data in zip(uploads, plan.uploads, replay.uploads, strict=True):
-            self._upload(frame, ins.Upload(slot, layout, data))
+        frame = self._replay_frame = plan.frame(replay, self.heap)
+        for at, landing in enumerate(plan.uploads):
+            self._land(frame, landing, replay.uploads[at])
         yield from self._execute(
             plan.program, _Scope(frame, plan.definitions, replay.values, replay.first_ticket)
         )
-        for slot in uploads:
-            self.heap.free(frame, slot)
+        while len(frame) > plan.held_count:
+            slot = next(reversed(frame))
+            if slot < plan.held_count + plan.passed_count:
+                del frame[slot]
+            else:
+                self.heap.free(frame, slot)
         self._replay_frame = {}
+
+    def _land(self, frame: Frame, landing: Landing, data: bytes) -> None:
+        layout, memory = landing.layout, landing.memory
+        if memory is None or len(data) != len(memory) or not self.heap.has_room(len(data)):
+            self._upload(frame, ins.Upload(landing.slot, layout, data))
+        else:
+            memory[:] = data
+            self.heap.put(frame, landing.slot, landing.tensor, layout, of_upload(layout, data))
 
     def _drop_replay_frame(self) -> None:
         for slot in list(self._replay_frame):

@@ -74,6 +74,10 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, dict
         return ITEM_BYTES[self.dtype]
 
     @cached_property
+    def is_signed(self) -> bool:
+        return self.conjugated or self.negated
+
+    @cached_property
     def elements(self) -> int:
         return math.prod(self.shape)
 

@@ -126,7 +126,13 @@ class Label(msgspec.Struct, frozen=True, eq=False, gc=False):
         return not self.form.sources
 
 
-OPEN = Label(interned(Form(Kind.OPEN)))
+@functools.lru_cache(maxsize=FORMS_CACHED_MAX)
+def bare(form: Form) -> Label:
+    """One object for equal labels with no rows, so that an unchanged label is seen at a glance."""
+    return Label(interned(form))
+
+
+OPEN = bare(Form(Kind.OPEN))
 """Owes nothing to protected values, and is whatever the researcher chose."""
 UPLOADED = OPEN
 ZEROS = interned(Form(Kind.OPEN, zero=True))

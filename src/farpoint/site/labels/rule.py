@@ -226,7 +226,8 @@ class BlockRule:
     ) -> Sequence[Label]:
         """The caller must not change the answer.
 
-        A step whose rule reads values must have only inputs for operands, unwritten until then."""
+        A step whose rule reads values must have only inputs for operands, unwritten until then.
+        The tensors must have the same layouts at every call."""
         key = tuple(map(_form, labels))
         for program in self._memo.get(key, ()):
             result = program(labels, values, tensors)

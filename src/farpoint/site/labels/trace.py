@@ -12,9 +12,9 @@ from types import CodeType
 from typing import Any, NamedTuple, TypeVar
 
 from farpoint.site.labels import rows
-from farpoint.site.labels.label import Form, Label, interned
+from farpoint.site.labels.label import Form, Label, bare, interned
 from farpoint.wire.layout import Layout
-from farpoint.wire.tensors import view
+from farpoint.wire.tensors import layout_of, view
 
 SOURCES_CACHED_MAX = 4096
 
@@ -40,7 +40,7 @@ class Value(NamedTuple):
 
     def label(self) -> Label:
         """As it is in the call that is being traced."""
-        return Label(interned(self.form), self.rows.value if self.rows else None)
+        return Label(interned(self.form), self.rows.value) if self.rows else bare(self.form)
 
 
 class Trace:
@@ -66,7 +66,9 @@ class Trace:
     def view(self, tensors: Sequence[Any], index: int, layout: Layout, offset: int) -> Ref:
         """A view of a block's input, which a program makes only where a rule reads it."""
         key = (index, layout, offset)
-        if key not in self._known:
+        if key not in self._known and (layout, offset) == (layout_of(tensors[index]), 0):
+            self._known[key] = self.tensor(index, tensors[index])
+        elif key not in self._known:
             make = functools.partial(view, layout=layout, offset_bytes=offset)
             code = f"{self._constant(make)}(tensors[{index}])"
             self._known[key] = Ref(code, make(tensors[index]))
@@ -109,7 +111,7 @@ class Trace:
 
     def compile(self, outputs: Sequence[Value]) -> Program:
         """The source holds only names and numbers made here, never a client's text."""
-        fixed = [Label(interned(value.form)) for value in outputs]
+        fixed = [bare(value.form) for value in outputs]
         lines = [*self._lines, f"result = {self._constant(fixed)}"]
         varying = [(index, value.rows) for index, value in enumerate(outputs) if value.rows]
         if varying:
