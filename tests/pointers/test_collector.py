@@ -132,6 +132,20 @@ def test_a_pointer_that_only_c_code_holds_costs_a_collection_every_other_round(d
     assert rounds(4) == 0
 
 
+def test_the_search_frees_nothing_that_it_has_yet_to_visit(device):
+    """The wanted keys are themselves reachable, from the caller's frame."""
+    near = [torch.ones(1, device=device)._location[0] for _ in range(1000)]
+    freed = []
+
+    class Id(int):
+        def __del__(self):
+            freed.append(len(wanted))
+
+    wanted = {(storage.place.stream, Id(storage.id)) for storage in near}
+    collector._search(wanted, (), b"", 1_000_000, collector._TOOLS)
+    assert freed == [0] * 1000
+
+
 def test_the_search_leaves_no_trace(device, rounds):
     base = torch.ones(4, device=device, requires_grad=True) * 2
     view, variables = base[1:], locals()

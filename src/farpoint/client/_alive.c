@@ -262,7 +262,8 @@ static PyObject *search_from_roots(PyObject *module, PyObject *args) {
     /* A collection would run finalizers, and they any code. */
     int was_enabled = PyGC_Disable();
     PyObject *frames = PyObject_CallNoArgs(current_frames);
-    if (frames && (search.kept = PyList_New(0)) && resize(&search.seen, 12) == 0 &&
+    /* The keys can be reached too, from the caller's frame, so none may be freed on the way. */
+    if (frames && (search.kept = PySequence_List(search.wanted)) && resize(&search.seen, 12) == 0 &&
         resize(&search.hints, 12) == 0 && load_hints(&search.hints, hints, hints_bytes) == 0 &&
         run(&search, roots, frames, objects_max > 0 ? (size_t)objects_max : 0) == 0)
         paths = paths_of(&search.near);
