@@ -1,5 +1,6 @@
 import pytest
 
+from farpoint.importers import workers
 from farpoint.importers.dataset import Sources, gather, import_fields
 from tests.steward.helpers import steward_in
 
@@ -19,6 +20,14 @@ def imported(steward):
         return steward.store.open("d").fields
 
     return run
+
+
+@pytest.fixture
+def two_workers(monkeypatch):
+    """They take all jobs but the first."""
+    monkeypatch.setattr(workers, "ALONE_S", 0)
+    monkeypatch.setattr(workers, "WORTH_WORKERS_S", 0)
+    monkeypatch.setattr(workers, "available", lambda: 2)
 
 
 @pytest.fixture

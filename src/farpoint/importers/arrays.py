@@ -10,7 +10,8 @@ import safetensors
 import torch
 
 from farpoint.errors import SetupError
-from farpoint.importers.field import Field, reading
+from farpoint.importers.field import Field
+from farpoint.importers.reading import reading
 from farpoint.wire.tensors import DTYPES
 
 PIECE_BYTES = 16 << 20

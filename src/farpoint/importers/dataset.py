@@ -2,15 +2,18 @@
 
 import dataclasses
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
+
+import torch
 
 from farpoint.errors import SetupError
 from farpoint.importers.arrays import read_npy, read_safetensors
 from farpoint.importers.field import Field, convert
+from farpoint.importers.fitting import fitted
 from farpoint.importers.folders import find_scans
 from farpoint.importers.labels import Labels, read_labels
-from farpoint.importers.scan import Scan, stack
+from farpoint.importers.scan import Scan, record_shape
 from farpoint.site.steward import Steward
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, dtype_name
@@ -91,13 +94,23 @@ def _scan_fields(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[st
         for _, other_path, other_scans in folders:
             _check_partners(scans, other_scans, other_path, size is not None)
     named = [
-        (name, stack(scans, size, sources.pad_values.get(name, 0.0))) for name, _, scans in folders
+        (name, _stack(scans, size, sources.pad_values.get(name, 0.0))) for name, _, scans in folders
     ]
     return named, [scan.name for scan in folders[0][2]]
 
 
+def _stack(scans: Sequence[Scan], size: tuple[int, ...] | None, pad_value: float) -> Field:
+    shape = record_shape(scans, size)
+
+    def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
+        for path, values in fitted(scans, shape, pad_value):
+            yield path, torch.from_numpy(values)
+
+    return Field((len(scans), *shape), torch.float32, pieces)
+
+
 def _check_partners(
-    scans: Sequence[Scan], others: Sequence[Scan], other_folder: Path, fitted: bool
+    scans: Sequence[Scan], others: Sequence[Scan], other_folder: Path, is_fitted: bool
 ) -> None:
     partners = {other.name: other for other in others}
     for scan in scans:
@@ -106,7 +119,7 @@ def _check_partners(
                 f"{scan.path} has no partner named {scan.name!r} in {other_folder}: "
                 "every folder must hold the same names"
             )
-        if fitted and scan.shape[1:] != partners[scan.name].shape[1:]:
+        if is_fitted and scan.shape[1:] != partners[scan.name].shape[1:]:
             raise SetupError(
                 f"{scan.path} and {partners[scan.name].path} differ in shape, so cropping or "
                 "padding would not line them up: resample one onto the other's grid"

@@ -1,6 +1,7 @@
 """DICOM series. Slices are ordered by their position in the patient, never by name or number."""
 
 import dataclasses
+import functools
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,7 @@ import pydicom
 from pydicom.pixels.processing import apply_color_lut, apply_modality_lut
 
 from farpoint.errors import SetupError
-from farpoint.importers.field import reading
+from farpoint.importers.reading import reading
 from farpoint.importers.scan import Array, Scan, towards_ras
 
 # Scanners round positions and direction cosines, but a missing slice doubles a gap.
@@ -61,7 +62,7 @@ def read_series(name: str, path: Path, slices: Sequence[Slice]) -> Scan:
     """A volume, or a flat picture if it is a single image with no position, such as an X-ray."""
     first = slices[0]
     if len(slices) == 1 and not first.cosines:
-        return Scan(name, path, first.shape, lambda: _read_volume(slices)[:, 0])
+        return Scan(name, path, first.shape, functools.partial(_read_picture, first))
     for each in slices:
         if each.series != first.series:
             raise SetupError(
@@ -87,7 +88,8 @@ def read_series(name: str, path: Path, slices: Sequence[Slice]) -> Scan:
     affine[:3, :3] = _LPS_TO_RAS @ np.column_stack([normal, along_column, along_row])
     shape = (first.shape[0], len(ordered), *first.shape[1:])
     with reading(path):
-        return towards_ras(Scan(name, path, shape, lambda: _read_volume(ordered)), affine)
+        scan = Scan(name, path, shape, functools.partial(_read_volume, ordered))
+        return towards_ras(scan, affine)
 
 
 def _check_gaps(ordered: Sequence[Slice], normal: Array) -> None:
@@ -105,10 +107,14 @@ def _check_gaps(ordered: Sequence[Slice], normal: Array) -> None:
             )
 
 
+def _read_picture(only: Slice) -> Array:
+    return _read_volume([only])[:, 0]
+
+
 def _read_volume(ordered: Sequence[Slice]) -> Array:
     """[channels, slices, rows, columns]. Each file is decoded once, however many frames it has."""
     channels, rows, columns = ordered[0].shape
-    volume = np.empty((channels, len(ordered), rows, columns))
+    volume: Array = np.empty((channels, len(ordered), rows, columns), np.float32)
     by_file: dict[Path, list[tuple[int, int]]] = {}
     for index, each in enumerate(ordered):
         by_file.setdefault(each.path, []).append((index, each.frame))
@@ -117,7 +123,12 @@ def _read_volume(ordered: Sequence[Slice]) -> Array:
             dataset = pydicom.dcmread(path)
             frames = dataset.pixel_array.reshape(-1, rows, columns, dataset.SamplesPerPixel)
             for index, frame in places:
-                volume[:, index] = np.moveaxis(_real_values(dataset, frame, frames[frame]), -1, 0)
+                values = np.moveaxis(_real_values(dataset, frame, frames[frame]), -1, 0)
+                volume[:, index] = values
+                # Most scans are whole numbers, for which half the memory will do.
+                if volume.dtype == np.float32 and not np.array_equal(volume[:, index], values):
+                    volume = volume.astype(np.float64)
+                    volume[:, index] = values
     return volume
 
 

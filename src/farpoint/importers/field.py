@@ -1,39 +1,27 @@
 """What every reader produces: a shape known in advance, and the values piece by piece."""
 
-import contextlib
 import dataclasses
-import warnings
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import torch
 
-from farpoint.errors import FarpointError, SetupError
+from farpoint.errors import SetupError
 from farpoint.wire.tensors import dtype_name
+
+_SUMMED = (torch.float32, torch.float64)
 
 
 @dataclasses.dataclass(frozen=True)
 class Field:
-    """`pieces` yields whole records in order, each with the file that they came from."""
+    """`pieces` yields whole records in order, each with the file that they came from.
+
+    A piece is valid until the next.
+    """
 
     shape: tuple[int, ...]
     dtype: torch.dtype
     pieces: Callable[[], Iterator[tuple[Path, torch.Tensor]]]
-
-
-@contextlib.contextmanager
-def reading(path: Path) -> Iterator[None]:
-    """Name the file in any failure. The format libraries raise errors of every type."""
-    try:
-        with warnings.catch_warnings():
-            # Their warnings are about header fields that are never copied, and may quote them.
-            warnings.simplefilter("ignore")
-            yield
-    except FarpointError:
-        raise
-    except Exception as error:
-        cause = error.strerror if isinstance(error, OSError) and error.strerror else error
-        raise SetupError(f"cannot read {path} ({cause}): replace the file or move it out") from None
 
 
 def convert(values: torch.Tensor, dtype: torch.dtype, source: Path) -> torch.Tensor:
@@ -44,7 +32,10 @@ def convert(values: torch.Tensor, dtype: torch.dtype, source: Path) -> torch.Ten
         raise SetupError(f"{source} holds complex values: import them with --dtype complex64")
     converted = values.to(dtype)
     if dtype.is_floating_point or dtype.is_complex:
-        faithful = torch.equal(converted.isfinite(), values.isfinite())
+        # The sum is only a short cut: it is finite only if every value is.
+        faithful = bool(converted.dtype in _SUMMED and converted.sum().isfinite()) or torch.equal(
+            converted.isfinite(), values.isfinite()
+        )
     else:
         # Comparing as float64 catches a wrapped sign, and going back catches lost low bits.
         faithful = torch.equal(converted.double(), values.double()) and torch.equal(

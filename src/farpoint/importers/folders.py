@@ -7,9 +7,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from farpoint.errors import SetupError
+from farpoint.importers import workers
 from farpoint.importers.dicom import Slice, read_series, read_slices
-from farpoint.importers.field import reading
 from farpoint.importers.nifti import is_nifti, read_nifti
+from farpoint.importers.reading import reading
 from farpoint.importers.scan import Scan, scan_name
 
 # Only these are passed over. Skipping every unreadable file could drop a damaged scan unseen.
@@ -18,19 +19,22 @@ _COMPANION = re.compile(
     r"|.*\.(bval|bvec|csv|html?|ini|json|log|md|pdf|tsv|txt|xlsx?|xml)",
     re.IGNORECASE,
 )
+_JOBS_MIN = 100
+_JOB_ENTRIES_MAX = 32
 
 
 def find_scans(folder: Path) -> list[Scan]:
     """The scans in name order, from their headers alone."""
     scans = []
     loose: dict[str, list[Slice]] = {}
-    for entry in _entries(folder):
-        if entry.is_dir():
-            scans.append(_subfolder(entry))
-        elif is_nifti(entry):
-            scans.append(read_nifti(entry))
-        else:
-            for each in read_slices(entry):
+    entries = _entries(folder)
+    a_job = max(min(len(entries) // _JOBS_MIN, _JOB_ENTRIES_MAX), 1)
+    jobs = [entries[start : start + a_job] for start in range(0, len(entries), a_job)]
+    for found in workers.in_order(_read_headers, jobs, workers.available()):
+        for each in found:
+            if isinstance(each, Scan):
+                scans.append(each)
+            else:
                 loose.setdefault(each.series, []).append(each)
     for series, slices in loose.items():
         path = slices[0].path
@@ -46,6 +50,16 @@ def find_scans(folder: Path) -> list[Scan]:
         if before.name == after.name:
             raise SetupError(f"{before.path} and {after.path} have one name: remove or rename one")
     return scans
+
+
+def _read_headers(entries: list[Path]) -> list[Scan | Slice]:
+    found: list[Scan | Slice] = []
+    for entry in entries:
+        if entry.is_dir():
+            found.append(_subfolder(entry))
+        else:
+            found += [read_nifti(entry)] if is_nifti(entry) else read_slices(entry)
+    return found
 
 
 def _subfolder(folder: Path) -> Scan:

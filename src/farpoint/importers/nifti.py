@@ -1,5 +1,6 @@
 """NIfTI files, scaled by their headers. Axes past the third become channels."""
 
+import functools
 import gzip
 import math
 from pathlib import Path
@@ -8,7 +9,7 @@ import nibabel
 import numpy as np
 
 from farpoint.errors import SetupError
-from farpoint.importers.field import reading
+from farpoint.importers.reading import reading
 from farpoint.importers.scan import Array, Scan, scan_name, towards_ras
 
 
@@ -24,16 +25,17 @@ def read_nifti(path: Path) -> Scan:
         if image.get_data_dtype().names:  # type: ignore[no-untyped-call]
             raise SetupError(f"{path} holds packed colours: save them along a fourth axis")
         kind, spatial = type(image), (*image.shape, 1, 1)[:3]
-
-        def read() -> Array:
-            # Read to the end: nibabel stops short of the checksum that closes a gzip file.
-            content = path.read_bytes()
-            content = gzip.decompress(content) if path.suffix.lower() == ".gz" else content
-            values = np.asarray(kind.from_bytes(content).dataobj)
-            return np.moveaxis(values.reshape(*spatial, -1), -1, 0)
-
+        read = functools.partial(_read, path, kind, spatial)
         scan = Scan(scan_name(path.name), path, (math.prod(image.shape[3:]), *spatial), read)
         return towards_ras(scan, _affine(image, path))
+
+
+def _read(path: Path, kind: type[nibabel.nifti1.Nifti1Image], spatial: tuple[int, ...]) -> Array:
+    # Read to the end: nibabel stops short of the checksum that closes a gzip file.
+    content = path.read_bytes()
+    content = gzip.decompress(content) if path.suffix.lower() == ".gz" else content
+    values = np.asarray(kind.from_bytes(content).dataobj)
+    return np.moveaxis(values.reshape(*spatial, -1), -1, 0)
 
 
 def _affine(image: nibabel.nifti1.Nifti1Image, path: Path) -> Array:

@@ -1,18 +1,17 @@
-"""One scan, and how scans become a field: a common orientation, then a common shape."""
+"""One scan, and what scans need to become a field: a common orientation, then a common shape."""
 
 import dataclasses
+import functools
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import torch
 from nibabel import orientations
 from numpy.typing import NDArray
 
 from farpoint.errors import SetupError
-from farpoint.importers.field import Field, reading
 
 Array = NDArray[Any]
 
@@ -21,7 +20,10 @@ _SCAN_SUFFIX = re.compile(r"\.(nii|nii\.gz|dcm|ima)$", re.IGNORECASE)
 
 @dataclasses.dataclass(frozen=True)
 class Scan:
-    """`read` gives an array of `shape`: channels first, then two or three spatial axes."""
+    """`read` gives an array of `shape`: channels first, then two or three spatial axes.
+
+    It may be called in another process, so it is no closure.
+    """
 
     name: str
     path: Path
@@ -44,10 +46,14 @@ def towards_ras(scan: Scan, affine: Array) -> Scan:
     order = [0, *(1 + int(axis) for axis in np.argsort(turns[:, 0]))]
     flipped = tuple(1 + axis for axis in range(3) if turns[axis, 1] < 0)
     shape = tuple(scan.shape[axis] for axis in order)
-    return Scan(scan.name, scan.path, shape, lambda: np.flip(scan.read(), flipped).transpose(order))
+    return Scan(scan.name, scan.path, shape, functools.partial(_turn, scan.read, flipped, order))
 
 
-def stack(scans: Sequence[Scan], size: tuple[int, ...] | None, pad_value: float) -> Field:
+def _turn(read: Callable[[], Array], flipped: tuple[int, ...], order: Sequence[int]) -> Array:
+    return np.flip(read(), flipped).transpose(order)
+
+
+def record_shape(scans: Sequence[Scan], size: tuple[int, ...] | None) -> tuple[int, ...]:
     """One record a scan. With `size`, each is cropped or padded to it about its centre."""
     first = scans[0]
     for scan in scans:
@@ -65,30 +71,7 @@ def stack(scans: Sequence[Scan], size: tuple[int, ...] | None, pad_value: float)
                 f"{scan.path} has {scan.shape[0]} channels or time points, but {first.path} has "
                 f"{first.shape[0]}: import them as separate datasets"
             )
-    shape = (first.shape[0], *(size or first.shape[1:]))
-
-    def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
-        for scan in scans:
-            with reading(scan.path):
-                values = scan.read()
-            if values.shape != scan.shape:
-                raise SetupError(f"{scan.path} does not match its own header: export it again")
-            yield scan.path, torch.from_numpy(_fit(values, shape, pad_value))
-
-    return Field((len(scans), *shape), torch.float32, pieces)
-
-
-def _fit(values: Array, shape: tuple[int, ...], pad_value: float) -> Array:
-    """Where the difference is odd, the far end loses or gains the extra voxel."""
-    fitted = np.full(shape, pad_value, np.result_type(values, np.float64))
-    common = [min(sizes) for sizes in zip(values.shape, shape, strict=True)]
-
-    def centre(array: Array) -> Array:
-        starts = [(size - kept) // 2 for size, kept in zip(array.shape, common, strict=True)]
-        return array[tuple(slice(at, at + kept) for at, kept in zip(starts, common, strict=True))]
-
-    centre(fitted)[...] = centre(values)
-    return fitted
+    return (first.shape[0], *(size or first.shape[1:]))
 
 
 def _text(shape: Sequence[int]) -> str:
