@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from farpoint.cluster import linux
+from farpoint import linux
 
 LOG_TAIL_LINES = 20
 POLL_S = 0.002

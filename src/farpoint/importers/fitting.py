@@ -15,6 +15,7 @@ from farpoint.errors import SetupError
 from farpoint.importers import workers
 from farpoint.importers.reading import reading
 from farpoint.importers.scan import Array, Scan
+from farpoint.linux import memfd_create
 
 _VOXEL_BYTES_MAX = 16
 """Room is set aside for the widest type. Only what is written takes memory."""
@@ -41,7 +42,7 @@ def fitted(
     placed = [(scan, number % places * place_bytes) for number, scan in enumerate(scans)]
     jobs = [placed[start : start + a_job] for start in range(0, len(placed), a_job)]
     # It has no name, so no crash can leave a scan behind in it.
-    with open(os.memfd_create("scans"), "r+b") as file:
+    with open(memfd_create("scans"), "r+b") as file:
         file.truncate(max(places * place_bytes, 1))
         shared = mmap.mmap(file.fileno(), 0)
         read = functools.partial(_read, f"/proc/{os.getpid()}/fd/{file.fileno()}", shape, pad_value)

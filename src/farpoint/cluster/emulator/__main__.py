@@ -8,7 +8,7 @@ from multiprocessing.connection import Connection
 
 import msgspec
 
-from farpoint.cluster import linux
+from farpoint import linux
 from farpoint.cluster.emulator import commands
 from farpoint.cluster.emulator.link import Link
 from farpoint.cluster.emulator.loop import READ, Loop

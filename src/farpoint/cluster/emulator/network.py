@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from farpoint.cluster import linux
+from farpoint import linux
 from farpoint.cluster.emulator import commands
 from farpoint.cluster.emulator.pacing import CLOCK_BYTES_PER_SITE
 from farpoint.cluster.processes import Lifeline, ProcessGroup
