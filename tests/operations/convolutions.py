@@ -2,7 +2,7 @@
 
 python -m tests.operations.convolutions --seconds 60 --threads 1
 
-It fails if one crashes that a site would have run without a trial.
+It fails if one crashes or shows old memory that a site would have run without a trial.
 """
 
 import argparse
@@ -40,6 +40,7 @@ def convolution(shapes, dtype, channels_last=False, **options):
     if not gradient:
         return Call("convolution.default", arguments | {"bias": torch.ones(outputs, dtype=dtype)})
     wanted = {"grad_output": gradient[0], "bias_sizes": [outputs], "output_mask": [True] * 3}
+    wanted["output_mask"][0] = len(images) != 3  # As in a first layer.
     return Call("convolution_backward.default", arguments | wanted)
 
 
@@ -74,13 +75,17 @@ def random_call(chance, dtype, is_even):
 def run_until_a_crash(options, progress, end):
     torch.set_num_threads(options.threads)
     ctypes.c_int.in_dll(ctypes.CDLL(None), "guard_enabled").value = 1
+    # As a number this is NaN, so an element that is left unwritten shows.
+    ctypes.c_ubyte.in_dll(ctypes.CDLL(None), "guard_junk").value = 0xFF
     while time.monotonic() < end:
         progress[0] += 1
         if call := draw(options, progress[0]):
             kernel, tensors, _ = call.prepare()
             if options.risky or not kernel.needs_trial:
                 kernel.needs_trial = False
-                kernel.run(tensors, ())
+                results = kernel.run(tensors, ())
+                if any(item is not None and item.isnan().any() for item in results):
+                    os._exit(1)
                 progress[1] += 1
 
 

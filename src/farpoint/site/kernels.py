@@ -100,6 +100,10 @@ class Kernel:
         self._may_resize = bool(self.written) and (has_out or not operation.elementwise)
         # An empty operand sends many kernels down an early return that writes nothing.
         self._fills = operation.fills_results and all(item.elements for item in self.operands)
+        if operation.packet.startswith("convolution"):
+            # Only the ordinary ones have been tested in their thousands, and only on oneDNN.
+            is_tested = not (self.needs_trial or signature.switches)
+            self._fills = self._fills and is_tested and self.operands[0].dtype == "float32"
         self._source = CallSource(operation, signature, self._bound)
         function = kernel_quirks.function_for(operation, signature)
         self._call = self._source.caller(switches.applying(signature.switches, function))
