@@ -121,7 +121,10 @@ def compare(function, session, values=True):
     ):
         return Verdict(SKIPPED, "not dense")
     try:
-        found = difference(expected, _seeded(function, session.sites["site-00"].device), values)
+        device = session.sites["site-00"].device
+        found = difference(expected, _seeded(function, device), values)
+        # The second run finds its recipes cached, so it takes the native shortcuts.
+        found = found or difference(expected, _seeded(function, device), values)
         session.synchronize()
     except Exception as error:
         _forget_failures(session)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-EXTENSION = "farpoint/site/compiler/_tape.abi3.so"
+EXTENSIONS = ("farpoint/site/compiler/_tape.abi3.so", "farpoint/client/_shortcuts.abi3.so")
 
 
 def built_wheel(tmp_path, compiler):
@@ -34,7 +34,7 @@ def test_the_wheel_holds_every_module_the_types_and_the_command(tmp_path, compil
     assert {str(path.relative_to(source)) for path in source.rglob("*.py")} <= names
     assert "farpoint/py.typed" in names
     has_compiler = shutil.which(compiler) is not None
-    assert (EXTENSION in names) == has_compiler
+    assert all((extension in names) == has_compiler for extension in EXTENSIONS)
     (entry_points,) = (name for name in names if name.endswith("entry_points.txt"))
     assert b"farpoint = farpoint.cli:main" in wheel.read(entry_points)
 

@@ -3,7 +3,8 @@
 The public objects   `session`, `site`, `futures`; `pointer`, its `storage` and the `collector`
 The device           `backend` registers it, and `devices` numbers the sites
 The CPU's bits       `autocast`, `composites` and `derivatives`, with `facades`
-Choosing a handler   `dispatch`, by an overload's `traits`: `views`, `special` or `calls`
+Choosing a handler   `dispatch`, by an overload's `traits`: `views`, `special` or `calls`, with
+                     native `shortcuts`
 Result layouts       `inference`, which caches what a `rehearsal` shows
 Plans                `plans/` records what is issued, and replays it
 Sending              `issue`, the `courier`'s queue, then each site's `stream` on the `loop`

@@ -7,7 +7,7 @@ from typing import Any
 import torch
 
 from farpoint import errors
-from farpoint.client import issue
+from farpoint.client import issue, shortcuts
 from farpoint.client.devices import DEVICE_TYPE, place_of
 from farpoint.client.inference import RECIPES_MAX, Recipe, infer_call, measured
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
@@ -29,14 +29,14 @@ def handler_for(overload: Any) -> Handler:
     """What runs a call as it stands, with no special treatment. It is the client's hot path."""
     traits = traits_of(overload)
     recipes: dict[tuple[Any, ...], Recipe] = {}
-    is_scalar = [name in traits.scalar_parameters for name in traits.parameters]
+    is_scalar = tuple(name in traits.scalar_parameters for name in traits.parameters)
     is_simple = switches.heeds_only_the_processor(operations.lookup(traits.name))
     read_switches = switches.flushes_denormals if is_simple else switches.snapshot
 
     def call(
         _: Any, __: Any, ___: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None
     ) -> Any:
-        key: list[Any] = [(_default_dtype(), read_switches())]
+        key: list[Any] = [_default_dtype(), read_switches()]
         operands: list[Any] = []
         scalars: list[Any] = []
         for value in args:
@@ -44,11 +44,11 @@ def handler_for(overload: Any) -> Handler:
                 operands.append(value)
                 key.append(value._location[1])
             else:
-                key.append(_gather(value, is_scalar[len(key) - 1], operands, scalars))
+                key.append(gather(value, is_scalar[len(key) - 2], operands, scalars))
         place = None
         if kwargs:
             for name, value in kwargs.items():
-                key += name, _gather(value, name in traits.scalar_parameters, operands, scalars)
+                key += name, gather(value, name in traits.scalar_parameters, operands, scalars)
             if (device := kwargs.get("device")) is not None:
                 place = _place_named(traits, device)
         storages, ids = [], []
@@ -86,11 +86,11 @@ def handler_for(overload: Any) -> Handler:
         instruction = ins.Call(recipe.number, ids, offsets, scalars, [storage.id])
         issue.issue(place, instruction, recipe.note, storages)
         layout, shape, stride, dtype = recipe.form
-        pointer = make_wrapper(Pointer, shape, stride, 0, None, dtype, STRIDED, place.device)
+        pointer = make_wrapper(Pointer, shape, stride, None, None, dtype, STRIDED, place.device)
         pointer._location = (storage, layout, 0)
         return pointer
 
-    return call
+    return shortcuts.for_call(call, recipes, is_scalar, traits.scalar_parameters, read_switches)
 
 
 def run(overload: Any, *args: Any, **kwargs: Any) -> Any:
@@ -105,9 +105,7 @@ def run_and_wait(overload: Any, *args: Any, **kwargs: Any) -> Any:
     return _measure(traits, storage.place, call, recipe, [storage])
 
 
-def _gather(
-    value: Any, is_scalar: bool, operands: list[torch.Tensor], scalars: list[Any]
-) -> object:
+def gather(value: Any, is_scalar: bool, operands: list[torch.Tensor], scalars: list[Any]) -> object:
     """Collect an argument's tensors and scalars, and give the rest as part of a key."""
     kind = type(value)
     if kind is Pointer:
@@ -119,7 +117,7 @@ def _gather(
     if kind is int or value is None:
         return value
     if kind is list or kind is tuple:
-        return tuple([_gather(item, is_scalar, operands, scalars) for item in value])
+        return tuple([gather(item, is_scalar, operands, scalars) for item in value])
     if kind is float or kind is bool or kind is complex:
         # As text, since 1 == 1.0 == True and 0.0 == -0.0.
         return (kind, repr(value))

@@ -77,6 +77,8 @@ class Courier:
         self._flush_delay_s = _FLUSH_DELAY_S
         self.threads = threads
         self._ids = itertools.count(1)
+        self.new_id = self._ids.__next__
+        self.enqueue = self.queue.append
         self._unseen: dict[str, Failure] = {}
         self._losses: deque[tuple[str, Failure]] = deque(maxlen=_LOSSES_REMEMBERED)
         self._idle_losses: set[str] = set()
@@ -92,9 +94,6 @@ class Courier:
     @property
     def is_stopped(self) -> bool:
         return self._end is not None
-
-    def new_id(self) -> int:
-        return next(self._ids)
 
     def new_ids(self, count: int) -> int:
         """The first of `count` consecutive ids. No other thread can run inside the C loop."""
@@ -143,7 +142,7 @@ class Courier:
 
     def own(self, holder: object, stream: Stream, object_id: int) -> None:
         """Free the site's object when `holder` dies."""
-        release = Release(holder, self.queue.append)
+        release = Release(holder, self.enqueue)
         release.stream, release.id = stream, object_id
         stream.live[object_id] = release
 
@@ -226,10 +225,10 @@ class Courier:
         queue = self.queue
         for _ in range(len(queue)):
             entry = queue.popleft()
-            if isinstance(entry, Release):
-                entry.stream.free(entry.id)
-            else:
+            if isinstance(entry, tuple):
                 entry[0].add(entry[1], entry[2])
+            else:
+                entry.stream.free(entry.id)
         for stream in self.streams.values():
             stream.flush()
 

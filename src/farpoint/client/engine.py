@@ -4,7 +4,8 @@ The engine asks the device's guard for its type from destructors, where any exce
 process. Those destructors also run while an exception from a hook or an operation is pending, and
 Python refuses to return from a call with one set. So the guard's method is made of built-ins that
 set a pending exception aside, to be raised when the engine stops. A Ctrl-C that lands in the
-engine's own code is held back in the same way.
+engine's own code is held back in the same way. With the native module, the guard does not enter
+Python at all.
 """
 
 import contextlib
@@ -14,16 +15,31 @@ import itertools
 import signal
 import threading
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from types import CodeType, FrameType
 from typing import Any
 
 import torch
 
 from farpoint import errors
+from farpoint.client import shortcuts
 
 _SLOTS = 1024
 """Each call overwrites the next slot. An exception needs its own only while the engine unwinds."""
 
+GUARD_METHODS = {
+    "type": (0, "type"),
+    "exchangeDevice": (1, "device"),
+    "getDevice": (2, "device"),
+    "getStream": (5, "stream"),
+    "exchangeStream": (9, "stream"),
+}
+"""Their places in `c10::impl::DeviceGuardImplInterface`, and what each gives."""
+_GUARD_REGISTRY = "_ZN3c104impl26device_guard_impl_registryE"
+_TABLE_PREFIX = 2
+"""The words of a C++ method table that come before its first method."""
+
+_table = (ctypes.c_void_p * 64)()
 _aside = (ctypes.c_void_p * 3 * _SLOTS)()
 _fetch = ctypes.PYFUNCTYPE(None)(("PyErr_Fetch", ctypes.pythonapi))
 _restore = ctypes.PYFUNCTYPE(None, *[ctypes.c_void_p] * 3)(("PyErr_Restore", ctypes.pythonapi))
@@ -37,6 +53,20 @@ def giving(answer: object) -> Callable[[], object]:
     # At the end of its first round, `cycle` would take a pending exception for its own.
     next(itertools.islice(slots, _SLOTS, None))
     return map({None: answer}.get, itertools.starmap(_fetch, slots)).__next__
+
+
+def answer_natively(device_type: int) -> None:
+    """Give the registered guard a method table whose busiest entries never enter Python."""
+    library = ctypes.CDLL(str(next((Path(torch.__file__).parent / "lib").glob("libc10.*"))))
+    registry = (ctypes.c_void_p * (device_type + 1)).in_dll(library, _GUARD_REGISTRY)
+    table_address = ctypes.c_void_p.from_address(registry[device_type] or 0)
+    assert table_address.value
+    prefix_bytes = _TABLE_PREFIX * ctypes.sizeof(ctypes.c_void_p)
+    ctypes.memmove(_table, table_address.value - prefix_bytes, ctypes.sizeof(_table))
+    answers = shortcuts.native.guard_methods(device_type)
+    for slot, answer in GUARD_METHODS.values():
+        _table[_TABLE_PREFIX + slot] = answers[answer]
+    table_address.value = ctypes.addressof(_table) + prefix_bytes
 
 
 def _raise_what_was_set_aside() -> None:

@@ -32,15 +32,16 @@ class Pointer(torch.Tensor):
 
     __torch_function__ = pytorch.NO_TORCH_FUNCTION
 
-    @classmethod
+    # Static, since PyTorch fetches it twice for each call, and would bind a class method each time.
+    @staticmethod
     def __torch_dispatch__(  # type: ignore[override]
-        cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
+        func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         handler = handlers.get(id(func))
         if handler is None:
             _handled.append(func)
-            handler = handlers[id(func)] = cls.handler_for(func)
-        return handler(cls, func, types, args, kwargs)
+            handler = handlers[id(func)] = Pointer.handler_for(func)
+        return handler(Pointer, func, types, args, kwargs)
 
     @property
     def data(self) -> torch.Tensor:

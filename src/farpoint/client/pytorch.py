@@ -12,7 +12,7 @@ import torch
 from torch.utils import backend_registration
 
 from farpoint import errors
-from farpoint.client import engine
+from farpoint.client import engine, shortcuts
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
 
@@ -30,6 +30,9 @@ TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 no_function_modes: Any = torch._C.DisableTorchFunction
+
+_rules: Any = importlib.import_module("torch._library.simple_registry")
+find_dispatch_rule: Any = _rules.find_torch_dispatch_rule
 
 _C: Any = torch._C
 _CATCHER_KEY = "DeferredInit"
@@ -59,7 +62,8 @@ def form_of(layout: Layout) -> Form | None:
 
 def wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch.device) -> T:
     """A tensor with a shape and a device, and no data."""
-    offset = offset_bytes and offset_bytes // layout.item_bytes
+    # PyTorch reads None faster than 0.
+    offset = offset_bytes // layout.item_bytes if offset_bytes else None
     dtype = DTYPES[layout.dtype]
     tensor: T = make_wrapper(
         kind, layout.shape, layout.stride, offset, None, dtype, torch.strided, device
@@ -259,13 +263,14 @@ def dispatch_directly(kind: type, handlers: dict[int, Any]) -> None:
     PyTorch keeps the first lookup function that it finds. If it has one already, calls go on
     reaching `__torch_dispatch__`.
     """
-    registry: Any = importlib.import_module("torch._library.simple_registry")
-    find = registry.find_torch_dispatch_rule
 
     def find_handler(overload: Any, asking: type) -> Any:
-        return handlers.get(id(overload)) if asking is kind else find(overload, asking)
+        return (
+            handlers.get(id(overload)) if asking is kind else find_dispatch_rule(overload, asking)
+        )
 
-    registry.find_torch_dispatch_rule = find_handler
+    native = shortcuts.native
+    _rules.find_torch_dispatch_rule = native.find_handler if native else find_handler
 
 
 def replace_builtin(name: str, replacement: Callable[..., Any]) -> None:
@@ -281,6 +286,8 @@ def register_backend(name: str, module: object) -> None:
     methods = {"type_": engine.giving(_C._autograd.DeviceType.PrivateUse1)}
     guard = type("Guard", (_C._acc.DeviceGuard,), methods)()
     backend_registration._setup_privateuseone_for_python_backend(name, module, None, guard)
+    if shortcuts.native:
+        engine.answer_natively(int(_C._autograd.DeviceType.PrivateUse1))
     autograd: Any = torch.autograd
     autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)
     _tune_linear_cross_entropy_as_on_the_cpu(name)

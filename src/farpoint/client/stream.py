@@ -10,7 +10,7 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Protocol
 
 from msgspec import Raw
@@ -90,17 +90,22 @@ class Watcher(Protocol):
 
 @dataclass(slots=True)
 class _Batch:
-    instructions: list[ins.Instruction] = field(default_factory=list)
-    work: int = 0
-    size_bytes: int = 0
-    first_position: int = 0
-    sent_at: float = 0.0
-    last_position: int = 0
-    encoded: Raw | None = None
-    """Stands for `instructions` once sent, if it says all that they do. A backlog of small
-    objects would make Python run a full collection every few steps."""
-    is_abridged: bool = False
-    """A replay was sent without its `held`."""
+    first_position: int
+    last_position: int
+    work: int
+    size_bytes: int
+    sent_at: float
+    encoded: Raw
+    """A backlog of small objects would make Python run a full collection every few steps."""
+    held: list[tuple[int, ...] | None]
+    """For each replay in it, since most are sent without theirs."""
+
+    def instructions(self) -> list[ins.Instruction]:
+        instructions, held = _decode_batch(self.encoded), iter(self.held)
+        for instruction in instructions:
+            if type(instruction) is ins.Replay:
+                instruction.held = next(held)
+        return instructions
 
 
 class Stream:
@@ -116,8 +121,7 @@ class Stream:
         self.id = self.caller.id
         self._network = network
         self._watcher = watcher
-        self._next = _Batch()
-        self._outgoing: list[ins.Instruction] = []
+        self._start_batch()
         self._position = 0
         self._unexecuted: deque[_Batch] = deque()
         self._unexecuted_work = self._unexecuted_bytes = 0
@@ -133,7 +137,7 @@ class Stream:
         """A heap of (position of the last use, position of the free, id)."""
         self._executed_position = 0
 
-    def add(self, instruction: ins.Instruction, note: Note) -> None:
+    def add(self, instruction: ins.Instruction | Raw, note: Note) -> None:
         if self.failure:
             if note.waiter:
                 note.waiter.finish(Answer(0, self.failure))
@@ -145,37 +149,38 @@ class Stream:
         if note.waiter:
             assert isinstance(instruction, ins.Request)
             self._requests[instruction.request] = note.waiter
-        batch = self._next
-        batch.instructions.append(instruction)
-        if type(instruction) is ins.Replay:
+        elif type(instruction) is ins.Replay:
+            self._next_held.append(instruction.held)
             if self._held.get(instruction.plan) is instruction.held:
-                instruction, batch.is_abridged = replace(instruction, held=None), True
+                instruction = replace(instruction, held=None)
             else:
                 self._held[instruction.plan] = instruction.held
-        self._outgoing.append(instruction)
-        batch.work += note.work
-        batch.size_bytes += note.size_bytes
-        if batch.size_bytes >= _BATCH_BYTES:
+        self._next.append(instruction)
+        self._next_work += note.work
+        self._next_bytes += note.size_bytes
+        if self._next_bytes >= _BATCH_BYTES:
             self.flush()
 
     def free(self, object_id: int) -> None:
         self.live.pop(object_id, None)
-        self._held.pop(object_id, None)
+        if object_id in self._held:
+            del self._held[object_id]
         if not self.failure:
-            self._append(object_id)
+            self._next.append(object_id)
+            if len(self._next) >= _BATCH_INSTRUCTIONS:
+                self.flush()
 
     def flush(self) -> None:
-        batch = self._next
-        if batch.instructions:
-            batch.first_position, batch.sent_at = self._position + 1, self._network.now()
-            self._position = batch.last_position = self._position + len(batch.instructions)
-            self._unexecuted.append(batch)
-            self._unexecuted_work += batch.work
-            self._unexecuted_bytes += batch.size_bytes
-            outgoing, self._outgoing, self._next = self._outgoing, [], _Batch()
-            encoded = frames.raw(outgoing)
-            if not batch.is_abridged:
-                batch.encoded, batch.instructions = encoded, []
+        if self._next:
+            first, self._position = self._position + 1, self._position + len(self._next)
+            work, size_bytes, encoded = self._next_work, self._next_bytes, frames.raw(self._next)
+            now, held = self._network.now(), self._next_held
+            self._start_batch()
+            self._unexecuted.append(
+                _Batch(first, self._position, work, size_bytes, now, encoded, held)
+            )
+            self._unexecuted_work += work
+            self._unexecuted_bytes += size_bytes
             self.caller.send(frames.encode(ins.Batch(encoded)))
         self._grant_credit()
 
@@ -217,10 +222,10 @@ class Stream:
 
     def ended(self, failure: Failure) -> None:
         failure = replace(failure, origin=self.id)
-        had_work = self._unexecuted_work + self._next.work > 0
+        had_work = self._unexecuted_work + self._next_work > 0
         self._unexecuted.clear()
         self._pieces.clear()
-        self._next, self._outgoing = _Batch(), []
+        self._start_batch()
         # Reported first, so that a thread which skips a failed stream finds its loss on record.
         self._watcher.lost(self, failure, had_work)
         self.failure = failure
@@ -228,21 +233,22 @@ class Stream:
         while self._requests:
             self._requests.popitem()[1].finish(Answer(0, failure))
 
-    def _append(self, instruction: ins.Instruction) -> None:
-        self._next.instructions.append(instruction)
-        self._outgoing.append(instruction)
-        if len(self._outgoing) >= _BATCH_INSTRUCTIONS or self._next.size_bytes >= _BATCH_BYTES:
-            self.flush()
+    def _start_batch(self) -> None:
+        self._next: list[ins.Instruction | Raw] = []
+        self._next_held: list[tuple[int, ...] | None] = []
+        self._next_work = self._next_bytes = 0
 
     def _define(self, definitions: Sequence[Definition]) -> None:
         if len(self.defined) + len(definitions) > limits.DEFINITIONS_MAX:
             self.defined = {}
-            self._append(ins.Forget())
+            self._next.append(ins.Forget())
         for definition in definitions:
             if definition.number not in self.defined:
                 self.defined[definition.number] = definition
-                self._next.size_bytes += len(definition.signature)
-                self._append(ins.Define(definition.number, definition.signature))
+                self._next.append(ins.Define(definition.number, definition.signature))
+                self._next_bytes += len(definition.signature)
+                if self._next_bytes >= _BATCH_BYTES:
+                    self.flush()
 
     def _executed(self, position: int) -> None:
         self._executed_position = position
@@ -293,8 +299,7 @@ class Stream:
                 break
             if batch.first_position <= self._scanned_position:
                 continue
-            sent = batch.instructions if batch.encoded is None else _decode_batch(batch.encoded)
-            for position, instruction in enumerate(sent, batch.first_position):
+            for position, instruction in enumerate(batch.instructions(), batch.first_position):
                 if isinstance(instruction, int):
                     last_use = self._last_use.pop(instruction, 0)
                     heapq.heappush(self._overdue, (last_use, position, instruction))

@@ -4,6 +4,7 @@ from typing import Any
 
 import torch
 
+from farpoint.client import shortcuts
 from farpoint.client.inference import RECIPES_MAX, ViewRecipe, infer_view
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
 from farpoint.client.pytorch import STRIDED, make_wrapper
@@ -26,10 +27,7 @@ def handler_for(traits: Traits) -> Handler:
             with torch.inference_mode(False):
                 return view(None, None, None, args, kwargs)
         storage, layout, offset = pointer._location
-        key = layout
-        if len(args) > 1:
-            for value in args[1:]:
-                key = (key, *value, None) if type(value) is list else (key, value)
+        key = (layout, *[tuple(value) if type(value) is list else value for value in args[1:]])
         if kwargs:
             key = (key, *kwargs.items())
         if is_positional:
@@ -47,13 +45,13 @@ def handler_for(traits: Traits) -> Handler:
             views = [point_at(storage, layout, offset + shift) for layout, shift in recipe.views]
             return recipe.nesting(views)
         layout, shape, stride, dtype = recipe.form
-        start = offset and offset // dtype.itemsize
+        start = offset // dtype.itemsize if offset else None
         device = storage.place.device
         pointer = make_wrapper(Pointer, shape, stride, start, None, dtype, STRIDED, device)
         pointer._location = (storage, layout, offset)
         return pointer
 
-    return view
+    return view if is_positional or is_in_place else shortcuts.for_view(view, recipes)
 
 
 def _infer(traits: Traits, args: tuple[Any, ...], kwargs: dict[str, Any] | None) -> ViewRecipe:
