@@ -34,6 +34,8 @@ _SIZES = frozenset(
     """.split()  # noqa: SIM905
 )
 _CPU = torch.device("cpu")
+_KERNEL_ERRORS = (RuntimeError, IndexError, ValueError, TypeError, OverflowError, MemoryError)
+"""What PyTorch makes of C++ exceptions. Any other, such as a signal handler's, must get through."""
 
 Outcome = tuple[list[torch.Tensor], Any]
 """The operands as the call left them, and what it returned."""
@@ -50,7 +52,7 @@ def rehearse(
         if is_small and _work(operation, given, shapes) <= _WORK_A_BYTE_MAX * REAL_RUN_BYTES_MAX:
             try:
                 return _run_on_constants(operation, given, operands)
-            except Exception as error:
+            except _KERNEL_ERRORS as error:
                 # If only the constants were at fault, the site is the one to judge the values.
                 with contextlib.suppress(Exception):
                     return _run_on_fakes(operation, given, operands)
@@ -65,7 +67,7 @@ def rehearse(
         work = _work(operation, given, shapes + [tuple(output.shape) for output in produced])
         is_quick = work <= _WORK_A_BYTE_MAX * bytes_max
         if operand_bytes + result_bytes <= bytes_max and is_quick:
-            with contextlib.suppress(Exception):
+            with contextlib.suppress(*_KERNEL_ERRORS):
                 return _run_on_constants(operation, given, operands)
         return guess
 
@@ -130,7 +132,7 @@ def _run_on_constants(
     """Zero is always a valid index, and one a valid divisor, pivot or probability."""
     try:
         return _run(operation, given, [_constant(layout, integer=0) for layout in operands])
-    except Exception:
+    except _KERNEL_ERRORS:
         return _run(operation, given, [_constant(layout, integer=1) for layout in operands])
 
 
