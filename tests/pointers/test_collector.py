@@ -86,9 +86,11 @@ def test_training_brings_no_collection(device, rounds, wrap):
     step = wrap(trainer(model, torch.optim.AdamW(model.parameters()), *dataset(device)))
     losses = [step(draw_rows()) for _ in range(6)]
     gc.collect()
-    for count in (1, 1, 1, 3, 3):
+    for _ in range(6):
         losses.append(step(draw_rows()))
-        assert rounds(count) == 0
+        assert rounds(1) == 0
+    # Only PyTorch holds the gradients of an idle model, unless a plan made them.
+    assert rounds(4) == (0 if wrap is fp.plan else 2)
 
 
 def test_a_cycle_goes_in_two_rounds_whenever_it_is_dropped(cluster, session, device, rounds):
@@ -101,15 +103,29 @@ def test_a_cycle_goes_in_two_rounds_whenever_it_is_dropped(cluster, session, dev
         assert gone() is None
 
 
-def test_the_gradient_of_a_dropped_model_is_not_found(device, rounds):
-    weight = torch.ones(2, device=device, requires_grad=True)
-    (weight * 2).sum().backward()
-    holder, alias = Holder(weight), weight.detach()
-    del weight
-    assert rounds(4) == 0
-    del holder
-    assert rounds(2) == 1
-    assert alias.tolist() == [1, 1]
+def test_searching_beside_a_thread_that_trains(session, device):
+    """Reading `grad` here once raised a tensor that `zero_grad` was freeing."""
+    model, is_done = network(device), threading.Event()
+    step = trainer(model, torch.optim.SGD(model.parameters()), *dataset(device))
+    session.synchronize()
+    (stream,), found = session._courier.streams.values(), []
+
+    def search():
+        while not is_done.wait(1e-5):
+            keys = {(stream, number) for number in list(stream.live)}
+            count = len(keys)
+            collector._search(keys, (), b"", 3000, collector._TOOLS)
+            found.append(count - len(keys))
+
+    thread = threading.Thread(target=search)
+    thread.start()
+    try:
+        losses = [step(draw_rows()) for _ in range(100)]
+    finally:
+        is_done.set()
+        thread.join()
+    assert losses[-1].item() > 0
+    assert max(found) >= 6
 
 
 def test_an_id_that_another_session_has_proves_nothing(cluster, device, rounds):

@@ -3,6 +3,9 @@
  * The search holds the interpreter throughout, runs no Python code and takes no references, so
  * the program cannot tell that it happened. In Python it could: `f_locals` keeps a frame's objects
  * alive, and plans read reference counts. A storage that is missed only costs a collection.
+ *
+ * It follows only what Python's collector does. Not `grad`: while another thread clears that, it
+ * lets go of the interpreter, and the field still points at the freed tensor.
  */
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
@@ -44,8 +47,8 @@ typedef struct {
 } Queue;
 
 typedef struct {
-    PyObject *wanted, *key_of, *is_view, *is_leaf, *grad_of, *kept;
-    PyTypeObject *storage, *pointer, *function;
+    PyObject *wanted, *key_of, *kept;
+    PyTypeObject *storage, *function;
     Set seen, hints;
     Queue near, far;
     int32_t parent;
@@ -124,21 +127,6 @@ static int visit_result(Search *search, PyObject *result) {
     return status;
 }
 
-static int holds(PyObject *test, PyObject *object) {
-    PyObject *result = PyObject_CallFunctionObjArgs(test, object, NULL);
-    Py_XDECREF(result);
-    return result ? result == Py_True : -1;
-}
-
-/* PyTorch hides it from the collector. For a view, even `is_leaf` may run operations. */
-static int visit_gradient(Search *search, PyObject *pointer) {
-    int is_view = holds(search->is_view, pointer);
-    if (is_view) return is_view < 0 ? -1 : 0;
-    int is_leaf = holds(search->is_leaf, pointer);
-    if (is_leaf <= 0) return is_leaf;
-    return visit_result(search, PyObject_CallFunctionObjArgs(search->grad_of, pointer, NULL));
-}
-
 static int strike_off(Search *search, int32_t index) {
     Node *nodes = search->near.nodes;
     PyObject *key = PyObject_CallFunctionObjArgs(search->key_of, nodes[index].object, NULL);
@@ -160,7 +148,6 @@ static int expand(Search *search, int32_t index) {
     if (type == search->storage) return strike_off(search, index);
     search->parent = index;
     search->is_in_function = type == search->function;
-    if (type == search->pointer && visit_gradient(search, object) < 0) return -1;
     traverseproc traverse = (traverseproc)PyType_GetSlot(type, Py_tp_traverse);
     return traverse && traverse(object, visit, search) ? -1 : 0;
 }
@@ -253,11 +240,9 @@ static PyObject *search_from_roots(PyObject *module, PyObject *args) {
     PyObject *roots, *current_frames, *paths = NULL;
     const char *hints;
     Py_ssize_t hints_bytes, objects_max;
-    if (!PyArg_ParseTuple(args, "O!O!y#n(OO!O!O!OOOO)", &PySet_Type, &search.wanted, &PyTuple_Type,
+    if (!PyArg_ParseTuple(args, "O!O!y#n(OO!O!O)", &PySet_Type, &search.wanted, &PyTuple_Type,
                           &roots, &hints, &hints_bytes, &objects_max, &current_frames, &PyType_Type,
-                          &search.storage, &PyType_Type, &search.pointer, &PyType_Type,
-                          &search.function, &search.key_of, &search.is_view, &search.is_leaf,
-                          &search.grad_of))
+                          &search.storage, &PyType_Type, &search.function, &search.key_of))
         return NULL;
     /* A collection would run finalizers, and they any code. */
     int was_enabled = PyGC_Disable();

@@ -15,9 +15,6 @@ from collections.abc import Callable, Iterable
 from types import FunctionType
 from typing import Any
 
-import torch
-
-from farpoint.client.pointer import Pointer
 from farpoint.client.storage import Storage
 from farpoint.client.stream import Stream
 from farpoint.wire.limits import COLLECT_S
@@ -28,12 +25,7 @@ _OBJECTS_MAX = 2_000_000
 """A search off the known paths gives up here, which leaves time for the collection."""
 _SKIPS_MAX = 16
 
-_Tensor: Any = torch.Tensor
-_TOOLS = (
-    *(sys._current_frames, Storage, Pointer, FunctionType),
-    operator.attrgetter("place.stream", "id"),
-    *(_Tensor._is_view, _Tensor.is_leaf.__get__, _Tensor.grad.__get__),
-)
+_TOOLS = sys._current_frames, Storage, FunctionType, operator.attrgetter("place.stream", "id")
 
 Key = tuple[Stream, int]
 
