@@ -111,10 +111,11 @@ def test_searching_beside_a_thread_that_trains(session, device):
     (stream,), found = session._courier.streams.values(), []
 
     def search():
+        paths = b""
         while not is_done.wait(1e-5):
             keys = {(stream, number) for number in list(stream.live)}
             count = len(keys)
-            collector._search(keys, (), b"", 3000, collector._TOOLS)
+            paths = collector._search(keys, (), paths, 3000 if found else 10**6, collector._TOOLS)
             found.append(count - len(keys))
 
     thread = threading.Thread(target=search)
