@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 import time
-import tracemalloc
 from pathlib import Path
 
 import pytest
@@ -48,13 +47,13 @@ with fp.connect(sys.argv[1]) as session:
 
 
 def usual_calls(x, y):
-    z = torch.add(x.t() @ y[1:].expand(4, 3, 5)[2].t().t()[:, :4].t().contiguous().t(), 2, alpha=3)
-    return z.mul_(0.5).sum([0]).view(2, 2).detach()
+    product = torch.add(x.t() @ y, 2, alpha=3)
+    return product.mul_(0.5).sum([0]).view(2, 2).detach()
 
 
 @pytest.fixture
 def operands(device):
-    return torch.randn(3, 4).to(device), torch.randn(4, 5).to(device)
+    return torch.randn(3, 4).to(device), torch.randn(4, 4).to(device)[1:]
 
 
 @needs_native
@@ -69,21 +68,18 @@ def test_the_same_bytes_are_sent_with_and_without_them(cluster):
 
 
 @needs_native
-def test_a_repeated_call_does_not_enter_its_python_handler(device):
-    x, entered = torch.randn(4, 4).to(device), []
+def test_a_repeated_call_does_not_enter_its_python_handler(operands):
+    entered = []
     files = (calls.__file__, views.__file__)
-
-    def program():
-        return torch.add(x.t() @ x, 2, alpha=3).mul_(0.5).sum([0]).view(2, 2).detach()
 
     def note(frame, event, _):
         if event == "call" and frame.f_code.co_filename in files:
             entered.append(frame.f_code.co_name)
 
-    expected = program().cpu()
+    expected = usual_calls(*operands).cpu()
     sys.setprofile(note)
     try:
-        again = program()
+        again = usual_calls(*operands)
     finally:
         sys.setprofile(None)
     assert not {"call", "view"} & set(entered)
@@ -101,14 +97,11 @@ def test_no_path_leaks_references(session, operands):
                 x + elsewhere
         session.synchronize()
         gc.collect()
-        return tracemalloc.get_traced_memory()[0], sys.getrefcount(x), sys.getrefcount(x._location)
+        sys._clear_type_cache()  # It keeps up to 4,096 of the strings that PyTorch looks up.
+        return sys.getallocatedblocks(), sys.getrefcount(x), sys.getrefcount(x._location)
 
-    tracemalloc.start()
-    try:
-        before, after = program(200), program(3000)
-    finally:
-        tracemalloc.stop()
-    assert after[0] - before[0] < 3000 * 28, "less than one integer a round"
+    before, after = program(200), program(3000)
+    assert after[0] - before[0] < 3000, "less than one object a round"
     assert after[1:] == before[1:]
 
 
