@@ -10,7 +10,8 @@ from tests.compiler.blocks import Tracer
 aten = torch.ops.aten
 
 SMALL_SHAPES = ((), (1,), (7,), (33,), (5, 4), (4, 5), (32, 32), (32, 4), (17, 64), (1, 32))
-LARGE_SHAPES = ((), (2049,), (70, 96), (96, 70), (300, 256), (76_800,))
+SMALL_SHAPES += ((12, 7), (3, 8, 20))
+LARGE_SHAPES = ((), (2049,), (70, 96), (96, 70), (300, 256), (76_800,), (5, 12, 700), (132, 500))
 ONE_THREAD_ELEMENTS_MAX = 32_768
 SPECIAL = (0.0, -0.0, 1.0, float("inf"), -float("inf"), 1e-40, -1e-45, 3e38)
 SCALARS = (0.1, -0.7, 0.5, 2.5, 0.0, -0.0, 1.0, 1e-8, 1e-42, 0, 1, -1, 3)
@@ -29,7 +30,10 @@ class Program:
         self.shapes = self.random.sample(shapes, 3)
         self.special_share = self.random.choice((0, 0, 0.0002, 0.01, 0.3))
         self.elements = 3 * max(torch.Size(shape).numel() for shape in self.shapes) + 40
-        self.pool = [self.data() for _ in range(4)]
+        usual = self.random.choice((torch.float32,) * 4 + (torch.float64, torch.bfloat16))
+        self.pool = [self.data().to(usual) for _ in range(4)]
+        if usual == torch.float64:
+            self.pool = [tensor / 3 for tensor in self.pool]
         self.pool.append(self.data().nan_to_num().to(self.random.choice(OTHER_DTYPES)))
         self.indices = torch.randint(4, (400,), generator=self.generator)
         self.indices[self.random.randrange(400)] = self.random.choice((0, 0, -1, -100))
@@ -72,6 +76,10 @@ class Program:
         kind = self.random.random()
         if kind < 0.3:
             return self.scalar()
+        if 0.45 < kind < 0.6:
+            whole = self.tensor(shape)
+            part = whole[tuple(slice(self.random.choice((1, None))) for _ in shape)]
+            return self.random.choice((part, part.expand(shape), self.tensor(part.shape)))
         return self.tensor(() if kind < 0.4 else shape[-1:] if kind < 0.45 else shape)
 
     def rows(self, count):
@@ -92,6 +100,7 @@ class Program:
                 lambda: method(pick.choice(BINARY))(self.other(shape)),
                 lambda: method(pick.choice(BINARY[:2]))(self.other(shape), alpha=self.scalar()),
                 lambda: self.other(shape) * x,
+                lambda: self.other(shape) + x,
                 lambda: self.scalar() - x,
                 lambda: method("lerp")(self.tensor(shape), self.scalar()),
                 lambda: method(pick.choice(("addcmul", "addcdiv")))(
@@ -105,12 +114,17 @@ class Program:
 
     def structured(self, x):
         pick, shape = self.random, x.shape
-        width = pick.choice((1, 4, 32))
+        width = pick.choice((1, 4, 32, 32, 20, 52))
         axis = pick.randrange(-1, max(len(shape), 1))
         return pick.choice(
             (
                 lambda: x.mm(self.tensor((shape[1], width))),
                 lambda: torch.addmm(self.tensor((width,)), x, self.tensor((shape[1], width))),
+                lambda: x.bmm(self.tensor((shape[0], shape[2], width))),
+                lambda: x.log_softmax(-1),
+                lambda: aten._log_softmax_backward_data(x, self.tensor(shape), 1, x.dtype),
+                lambda: torch.zeros_like(x),
+                lambda: x.zero_(),
                 lambda: x.sum([0], keepdim=pick.random() < 0.5),
                 lambda: x.mean(),
                 lambda: torch.cat([x, self.tensor(shape)], axis),

@@ -16,9 +16,9 @@ from farpoint.site.block import Block, Step
 from farpoint.site.compiler import (
     StepFailed,
     compile_block,
+    maps,
     memory,
     proof,
-    recipes,
     release_scratch,
     tape,
 )
@@ -65,9 +65,9 @@ def fresh_proofs():
     reason="the recipes describe PyTorch's builds for x86",
 )
 @pytest.mark.parametrize("name", ["reference", "adamw"])
-def test_only_the_softmax_of_the_reference_step_needs_a_kernel(name):
+def test_no_call_of_the_reference_step_needs_a_kernel(name):
     traced, runner = compiled(getattr(workloads, name)())
-    assert runner.native_steps == len(traced.block.steps) - 2
+    assert runner.native_steps == len(traced.block.steps)
 
 
 def test_blocks_run_without_the_native_module(monkeypatch, fresh_proofs):
@@ -77,15 +77,15 @@ def test_blocks_run_without_the_native_module(monkeypatch, fresh_proofs):
 
 def test_blocks_run_without_the_routines_of_pytorch(monkeypatch, fresh_proofs):
     monkeypatch.setattr(tape, "routine", lambda name: 0)
-    monkeypatch.setattr(recipes, "routine", lambda name: 0)
+    monkeypatch.setattr(tape, "HAS_OWN_PRODUCT", False)
     weights = torch.randn(8, 8)
     assert check(lambda: [torch.tanh(weights @ weights)]).native_steps == 0
 
 
 @needs_tape
 def test_a_wrong_recipe_is_not_used(monkeypatch, fresh_proofs):
-    wrong = ("sigmoid_backward", ("grad_output", "output"), None)
-    monkeypatch.setitem(recipes._FORMULAS, "tanh_backward", wrong)
+    wrong = ("sigmoid_backward", ("grad_output", "output"), 0)
+    monkeypatch.setitem(maps._FORMULAS, "tanh_backward", wrong)
     x, y = torch.randn(2, 64)
     assert check(lambda: [torch.ops.aten.tanh_backward(x, y)]).native_steps == 0
 

@@ -3,76 +3,73 @@
  * Nothing here is trusted to match PyTorch: proof.py compares each use with the real kernel.
  * An instruction may also decline, and then Python runs the real kernel in its place. That is how
  * errors are raised, and how a NaN gets its payload, which depends on the order that PyTorch's
- * compiler happened to give to the operands. Build with -ffp-contract=off.
+ * compiler happened to give to the operands.
  */
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
-#include <math.h>
 #include <stdatomic.h>
-#include <stdint.h>
 #include <string.h>
+#include <tgmath.h>
 
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define VECTORISED __attribute__((target_clones("avx512f", "fma", "default")))
-#else
-#define VECTORISED
-#endif
+#include "_tape.h"
 
-enum { TILE_ELEMENTS = 2048, PARALLEL_ELEMENTS_MIN = 32768 };
+enum { PARALLEL_ELEMENTS_MIN = 32768 };
 enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
 
 /* Beyond this a number may have been rounded twice, or be one that PyTorch refuses. */
-#define SCALAR_MAX 0x1p53f
-/* MKL's VML_HA | VML_FTZDAZ_OFF | VML_ERRMODE_IGNORE, as PyTorch passes them. */
-#define VML_MODE 0x140102LL
+#define SCALAR_MAX 0x1p53
 
 /* a, b and c are elements of the operands, and s is a scalar. */
 #define FORMULAS(X)                                                          \
-    X(add, fmaf(b, s, a))                                                    \
-    X(sub, fmaf(b, -s, a))                                                   \
-    X(rsub, fmaf(a, -s, b))                                                  \
+    X(fill, s)                                                               \
+    X(add, fma(b, s, a))                                                     \
+    X(sub, fma(b, -s, a))                                                    \
+    X(rsub, fma(a, -s, b))                                                   \
     X(mul, a * b)                                                            \
     X(div, a / b)                                                            \
     X(neg, -a)                                                               \
-    X(abs, fabsf(a))                                                         \
+    X(abs, fabs(a))                                                          \
     X(relu, a < 0 ? 0 : a)                                                   \
     X(threshold_backward, b <= s ? 0 : a)                                    \
-    X(tanh_backward, a * fmaf(-b, b, 1))                                     \
+    X(tanh_backward, a * fma(-b, b, (Real)1))                                \
     X(sigmoid_backward, a * (1 - b) * b)                                     \
-    X(lerp, fmaf(fabsf(s) < 0.5f ? s : s - 1, b - a, fabsf(s) < 0.5f ? a : b)) \
-    X(addcmul, fmaf(s * b, c, a))                                            \
+    X(lerp, fma(fabs(s) < 0.5f ? s : s - 1, b - a, fabs(s) < 0.5f ? a : b))  \
+    X(addcmul, fma(s * b, c, a))                                             \
     X(addcdiv, a + s * b / c)
+#define OTHERS(X) X(tanh,) X(vml,) X(copy,) X(gather,) X(sum_rows,) X(nll,) X(nll_backward,) \
+    X(log_softmax,) X(log_softmax_backward,) X(gemm,) X(product,)
 
 #define AS_OPCODE(name, formula) OP_##name,
-enum { FORMULAS(AS_OPCODE) OP_vml, OP_copy, OP_gather, OP_sum_rows, OP_nll, OP_nll_backward, OP_gemm };
+enum { FORMULAS(AS_OPCODE) OTHERS(AS_OPCODE) };
 #define AS_NAME(name, formula) #name " "
-static const char OPCODE_NAMES[] = FORMULAS(AS_NAME) "vml copy gather sum_rows nll nll_backward gemm";
+static const char OPCODE_NAMES[] = FORMULAS(AS_NAME) OTHERS(AS_NAME);
+
+/* What a map's b is. These match `Form` in tape.py. */
+enum { FULL, SPREAD, ELEMENT, NUMBER, ROUNDED_NUMBER };
 
 typedef struct {
     int64_t opcode;
     struct { int64_t base, offset; } places[5]; /* The destination comes first. */
     union {
-        struct { int64_t elements, b_is_scalar, routine, chain_length; } map;
+        /* Element i of a spread b lies i / run % period * step elements from its start. */
+        struct { int64_t elements, form, item_bytes, routine, run, period, step, chain_length; } map;
         struct { int64_t rows, row_bytes, to_step, from_step; } copy;
         struct { int64_t rows, row_bytes, source_rows; } gather;
-        struct { int64_t rows, columns; } matrix;
+        struct { int64_t rows, columns, exp, log; } matrix;
         struct { int64_t routine, m, n, k, lda, ldb, transpose_a, transpose_b, beta; } gemm;
+        struct { Product shape; int64_t has_bias; } product;
     };
 } Instruction;
 
-typedef void Vml(int, const float *, float *, long long);
 typedef void Gemm(const char *, const char *, const int *, const int *, const int *, const float *,
                   const float *, const int *, const float *, const int *, const float *, float *,
                   const int *);
-typedef void Parallel(void (*)(void *), void *, unsigned, unsigned);
 
 typedef struct {
     char *const *bases;
     int32_t *progress; /* For each tile of a chain, how many of its instructions are done. */
-    Parallel *parallel;
-    int (*thread_number)(void);
-    unsigned threads;
+    Pool pool;
     int keeps_nan;
 } Machine;
 
@@ -80,46 +77,86 @@ static inline void *place(const Machine *machine, const Instruction *in, int ind
     return machine->bases[in->places[index].base] + in->places[index].offset;
 }
 
+typedef union { float number; uint32_t bits; } Word;
+static inline float from_bfloat16(uint16_t bits) { return (Word){.bits = (uint32_t)bits << 16}.number; }
+static inline uint16_t to_bfloat16(float number) {
+    const uint32_t bits = (Word){number}.bits;
+    return number != number ? 0x7FC0 : (bits + 0x7FFF + (bits >> 16 & 1)) >> 16;
+}
+
 #define LOOP(formula, b_value)                                               \
     _Pragma("GCC ivdep") for (int i = 0; i < count; i++) {                   \
-        const float a = as[i], b = b_value, c = cs[i], result = formula;     \
-        (void)b, (void)c;                                                    \
-        out[i] = result;                                                     \
-        nan |= -(result != result);                                          \
+        const Real a = LOAD(as[i]), b = b_value, c = LOAD(cs[i]), result = formula; \
+        (void)a, (void)b, (void)c;                                           \
+        out[i] = STORE(result);                                              \
+        nan |= -(Flag)(result != result);                                    \
     }
 #define AS_CASE(name, formula)                                               \
     case OP_##name:                                                          \
-        if (in->map.b_is_scalar) LOOP(formula, b0) else LOOP(formula, bs[i]) \
+        if (in->map.form >= ELEMENT) LOOP(formula, b0) else LOOP(formula, LOAD(bs[i])) \
         break;
-
-/* Returns whether a result is NaN. */
-VECTORISED static int map(const Instruction *in, int count, float *out, const float *as,
-                          const float *bs, const float *cs, float s) {
-    const float b0 = *bs;
-    int nan = 0;
-    switch (in->opcode) {
-        FORMULAS(AS_CASE)
-    case OP_vml:
-        ((Vml *)in->map.routine)(count, as, out, VML_MODE);
-        for (int i = 0; i < count; i++) nan |= -(out[i] != out[i]);
+/* Its function returns whether a result is NaN. */
+#define DEFINE_MAP(name, Stored, Computed, Integer)                          \
+    VECTORISED static int name(const Instruction *in, int64_t first, int count, Stored *out, \
+                               const Stored *as, const Stored *bs, const Stored *cs, Computed s) { \
+        typedef Computed Real;                                               \
+        typedef Integer Flag;                                                \
+        _Alignas(64) Stored spread[TILE_ELEMENTS];                           \
+        Real b0 = in->map.form >= NUMBER ? *(const double *)bs : in->map.form == ELEMENT ? LOAD(*bs) : 0; \
+        if (in->map.form == ROUNDED_NUMBER) b0 = LOAD(STORE(b0));            \
+        if (in->map.form == SPREAD) {                                        \
+            const int64_t run = in->map.run, period = in->map.period, step = in->map.step; \
+            int64_t at = first / run % period, left = run - first % run;     \
+            for (int i = 0, length; i < count; i += length, left = run) {    \
+                if (run == 1) left = period - at;                            \
+                length = left < count - i ? left : count - i;                \
+                if (run > 1) for (int j = 0; j < length; j++) spread[i + j] = bs[at * step]; \
+                else for (int j = 0; j < length; j++) spread[i + j] = bs[(at + j) * step]; \
+                at = run > 1 && at + 1 < period ? at + 1 : 0;                \
+            }                                                                \
+            bs = spread;                                                     \
+        }                                                                    \
+        Flag nan = 0;                                                        \
+        switch (in->opcode) {                                                \
+            FORMULAS(AS_CASE)                                                \
+        default:                                                             \
+            if (in->opcode == OP_vml) ((Vml *)in->map.routine)(count, as, out, VML_MODE); \
+            else tanh_as((Vml *)in->map.routine, count, (const float *)as, (float *)out); \
+            for (int i = 0; i < count; i++) nan |= -(Flag)(out[i] != out[i]); \
+        }                                                                    \
+        return nan != 0;                                                     \
     }
-    return nan;
-}
+
+#define LOAD(value) (value)
+#define STORE(value) (value)
+DEFINE_MAP(map_float32, float, float, int32_t)
+DEFINE_MAP(map_float64, double, double, int64_t)
+#undef LOAD
+#undef STORE
+#define LOAD from_bfloat16
+#define STORE to_bfloat16
+DEFINE_MAP(map_bfloat16, uint16_t, float, int32_t)
 
 /* A tile that declines leaves the operands as they were. */
 static int map_tile(const Machine *machine, const Instruction *in, int64_t first, int count) {
-    _Alignas(64) float aside[TILE_ELEMENTS];
-    float *out = (float *)place(machine, in, 0) + first;
-    const float *a = (float *)place(machine, in, 1) + first;
-    const float *b = (float *)place(machine, in, 2) + (in->map.b_is_scalar ? 0 : first);
-    const float *c = (float *)place(machine, in, 3) + first;
-    const float s = *(float *)place(machine, in, 4);
-    if (!(fabsf(s) < SCALAR_MAX) || (in->map.b_is_scalar && !(fabsf(*b) < SCALAR_MAX))) return 0;
+    _Alignas(64) double aside[TILE_ELEMENTS];
+    const int64_t size = in->map.item_bytes, skipped = first * size;
+    void *out = (char *)place(machine, in, 0) + skipped;
+    const void *a = (char *)place(machine, in, 1) + skipped;
+    const void *b = (char *)place(machine, in, 2) + (in->map.form == FULL ? skipped : 0);
+    const void *c = (char *)place(machine, in, 3) + skipped;
+    const double s = *(double *)place(machine, in, 4);
+    if (!(fabs(s) < SCALAR_MAX)) return 0;
+    if (in->map.form >= NUMBER && !(fabs(*(const double *)b) < SCALAR_MAX)) return 0;
     /* There PyTorch's vector loop and its tail give zeros of opposite signs. */
-    if (in->opcode == OP_lerp && s == 1) return 0;
-    const int in_place = out == a || out == b || out == c;
-    if (map(in, count, in_place ? aside : out, a, b, c, s) && !machine->keeps_nan) return 0;
-    if (in_place) memcpy(out, aside, count * sizeof(float));
+    if (in->opcode == OP_lerp && (float)s == 1) return 0;
+    const int in_place = in->opcode != OP_fill && (out == a || out == b || out == c);
+    void *to = in_place ? aside : out;
+    const int nan = size == 4   ? map_float32(in, first, count, to, a, b, c, s)
+                    : size == 8 ? map_float64(in, first, count, to, a, b, c, s)
+                                : map_bfloat16(in, first, count, to, a, b, c, s);
+    if (nan && !machine->keeps_nan) return 0;
+    if (in_place) memcpy(out, aside, count * size);
     return 1;
 }
 
@@ -148,7 +185,7 @@ static void chain_tile(Chain *chain, int64_t tile) {
  * then helps the others. */
 static void chain_worker(void *argument) {
     Chain *chain = argument;
-    const int threads = chain->machine->threads, own = chain->machine->thread_number();
+    const int threads = chain->machine->pool.threads, own = chain->machine->pool.thread_number();
     const int64_t share = (chain->tiles + threads - 1) / threads;
     for (int turn = 0; turn < threads; turn++) {
         const int owner = (own + turn) % threads;
@@ -159,10 +196,10 @@ static void chain_worker(void *argument) {
 
 static int run_chain(const Machine *machine, const Instruction *in) {
     Chain chain = {machine, in, (in->map.elements + TILE_ELEMENTS - 1) / TILE_ELEMENTS};
-    if (machine->threads > 1 && in->map.elements > PARALLEL_ELEMENTS_MIN) {
-        Claims claims[machine->threads];
+    if (machine->pool.threads > 1 && in->map.elements > PARALLEL_ELEMENTS_MIN) {
+        Claims claims[machine->pool.threads];
         chain.claims = memset(claims, 0, sizeof claims);
-        machine->parallel(chain_worker, &chain, machine->threads, 0);
+        machine->pool.parallel(chain_worker, &chain, machine->pool.threads, 0);
     } else {
         for (int64_t tile = 0; tile < chain.tiles; tile++) chain_tile(&chain, tile);
     }
@@ -244,6 +281,58 @@ static int nll_backward(const Instruction *in, float *out, const float *gradient
     return keeps_nan || share == share;
 }
 
+typedef float Eight __attribute__((vector_size(32)));
+
+/* Applies one of SLEEF's routines for AVX2. The values must be followed by room for eight. */
+#if defined(__x86_64__)
+__attribute__((target("avx2")))
+#endif
+static void apply(int64_t routine, float *values, int count) {
+    memset(values + count, 0, sizeof(Eight));
+    for (int i = 0; i < count; i += 8) {
+        Eight eight;
+        memcpy(&eight, values + i, sizeof eight);
+        eight = ((Eight(*)(Eight))routine)(eight);
+        memcpy(values + i, &eight, sizeof eight);
+    }
+}
+
+/* This and the next take one tile's worth of elements at most. */
+static int log_softmax(const Instruction *in, float *out, const float *from, int keeps_nan) {
+    const int rows = in->matrix.rows, columns = in->matrix.columns;
+    float powers[TILE_ELEMENTS + 8], sums[TILE_ELEMENTS + 8];
+    for (int first = 0; first < rows * columns; first += columns) {
+        float most = from[first];
+        for (int i = first + 1; i < first + columns; i++) most = from[i] > most ? from[i] : most;
+        for (int i = first; i < first + columns; i++) powers[i] = out[i] = from[i] - most;
+    }
+    apply(in->matrix.exp, powers, rows * columns);
+    for (int row = 0; row < rows; row++) {
+        sums[row] = 0;
+        for (int i = 0; i < columns; i++) sums[row] += powers[row * columns + i];
+    }
+    apply(in->matrix.log, sums, rows);
+    int nan = 0;
+    for (int row = 0; row < rows; row++)
+        for (int i = row * columns; i < (row + 1) * columns; i++) nan |= isnan(out[i] -= sums[row]);
+    return keeps_nan || !nan;
+}
+
+VECTORISED static int log_softmax_backward(const Instruction *in, float *out, const float *gradient,
+                                           const float *output, int keeps_nan) {
+    const int columns = in->matrix.columns, count = in->matrix.rows * columns;
+    float powers[TILE_ELEMENTS + 8];
+    apply(in->matrix.exp, memcpy(powers, output, count * sizeof(float)), count);
+    int nan = 0;
+    for (int first = 0; first < count; first += columns) {
+        float sum = gradient[first];
+        for (int i = first + 1; i < first + columns; i++) sum += gradient[i];
+        for (int i = first; i < first + columns; i++)
+            nan |= isnan(out[i] = fma(-powers[i], sum, gradient[i]));
+    }
+    return keeps_nan || !nan;
+}
+
 static int gemm(const Instruction *in, float *c, const float *a, const float *b) {
     const int m = in->gemm.m, n = in->gemm.n, k = in->gemm.k, lda = in->gemm.lda, ldb = in->gemm.ldb;
     const float alpha = 1, beta = in->gemm.beta;
@@ -262,6 +351,12 @@ static int execute(const Machine *machine, const Instruction *in) {
     case OP_nll: return nll(in, to, a, b, machine->keeps_nan);
     case OP_nll_backward:
         return nll_backward(in, to, a, b, place(machine, in, 3), machine->keeps_nan);
+    case OP_log_softmax: return log_softmax(in, to, a, machine->keeps_nan);
+    case OP_log_softmax_backward: return log_softmax_backward(in, to, a, b, machine->keeps_nan);
+    case OP_product: {
+        const float *bias = in->product.has_bias ? place(machine, in, 3) : 0;
+        return !multiply(&in->product.shape, to, a, b, bias, &machine->pool) || machine->keeps_nan;
+    }
     default: return gemm(in, to, a, b);
     }
 }
@@ -272,12 +367,12 @@ static PyObject *run(PyObject *module, PyObject *arguments) {
     unsigned long long bases, progress, parallel, thread_number;
     Machine machine;
     if (!PyArg_ParseTuple(arguments, "y#nKKKKIp", &code, &code_bytes, &at, &bases, &progress,
-                          &parallel, &thread_number, &machine.threads, &machine.keeps_nan))
+                          &parallel, &thread_number, &machine.pool.threads, &machine.keeps_nan))
         return NULL;
     machine.bases = (char **)bases;
     machine.progress = (int32_t *)progress;
-    machine.parallel = (Parallel *)parallel;
-    machine.thread_number = (int (*)(void))thread_number;
+    machine.pool.parallel = (void *)parallel;
+    machine.pool.thread_number = (void *)thread_number;
     const Instruction *tape = (const Instruction *)code;
     const Py_ssize_t end = code_bytes / sizeof(Instruction);
     Py_BEGIN_ALLOW_THREADS
@@ -297,6 +392,7 @@ PyMODINIT_FUNC PyInit__tape(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddStringConstant(module, "OPCODE_NAMES", OPCODE_NAMES) ||
                    PyModule_AddIntConstant(module, "INSTRUCTION_BYTES", sizeof(Instruction)) ||
+                   PyModule_AddIntConstant(module, "HAS_OWN_PRODUCT", has_own_product()) ||
                    PyModule_AddIntConstant(module, "TILE_ELEMENTS", TILE_ELEMENTS)))
         Py_CLEAR(module);
     return module;

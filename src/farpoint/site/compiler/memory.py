@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 import torch
 
 from farpoint.site.block import Block, Step
-from farpoint.site.compiler.recipes import Recipe
+from farpoint.site.compiler.recipe import Recipe
 from farpoint.site.kernel_results import ALIGNMENT_BYTES
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, view
@@ -48,6 +48,11 @@ def deaths(block: Block) -> list[list[int]]:
     return dying
 
 
+def is_planned(recipe: Recipe | None) -> bool:
+    """Whether a step writes into memory that was set aside before the run."""
+    return recipe is not None and not recipe.stands_alone
+
+
 def plan(
     block: Block, dying: Sequence[Sequence[int]], recipes: Sequence[Recipe | None], in_place: bool
 ) -> MemoryPlan:
@@ -73,7 +78,7 @@ def plan(
             if slot in outputs:
                 continue
             size = sizes[slot] = -(-layout.span_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
-            if recipe is None:
+            if not is_planned(recipe):
                 allocated_bytes += size
             elif free[size]:
                 memory.offsets[slot] = free[size].pop()

@@ -16,15 +16,15 @@ from typing import Any
 import msgspec
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor
 
-from farpoint.site.compiler import recipes, tape
-from farpoint.site.compiler.recipes import Recipe, destinations
+from farpoint.site.compiler import maps, recipes, tape
+from farpoint.site.compiler.recipe import Recipe, destinations
+from farpoint.site.compiler.tape import Form, Map
 from farpoint.site.kernel_results import ALIGNMENT_BYTES
 from farpoint.site.kernels import KERNELS_CACHED_MAX, Kernel, prepare
 from farpoint.wire.layout import Layout
-from farpoint.wire.tensors import allocate, memory, view
+from farpoint.wire.tensors import DTYPES, allocate, memory, view
 
 # A square and a cube, so it holds every combination of one, two or three operands' values.
 GRID_ELEMENTS = 4096
@@ -36,13 +36,18 @@ TABLE_ROWS_MAX = 4
 # Trials repeat until they have compared this many results.
 RESULTS_COMPARED_MIN = 256
 TRIALS_MIN, TRIALS_MAX = 2, 32
+# Two orders of a short sum often agree, so each element of a product must be seen several times.
+PRODUCT_TRIALS = 5
 POOL_VALUES = 8191  # A prime, so that rows differ whatever their length.
 
 # Their third place holds indices, which their last parameter bounds.
 _INDEXED = ("gather", "nll", "nll_backward")
 _NEVER_DECLINE_NAN = ("copy", "gather", "gemm")
 
-_SPECIAL = np.array([0, -0.0, 1, -1, np.inf, -np.inf, np.nan, 1e-40, -1e-45, 3e38], np.float32)
+_SPECIAL = (0, -0.0, 1, -1, np.inf, -np.inf, np.nan)
+_EXTREMES = {"float32": (1e-40, -1e-45, 3e38), "float64": (1e-310, -5e-324, 1e308)}
+# For a product's bias and its two factors. Each sum is a zero, whose sign shows how it began.
+_ZERO_SUMS = ((-0.0, 0.0, -1.0), (-0.0, 1e-30, -1e-30), (0.0, 1e-30, -1e-30))
 _SCALARS: dict[type, Sequence[int | float]] = {
     float: (0.3, -0.7, 0.0, 1.7, -0.0, 0.5, 1.0, -1.0, 1e-40, -3e9),
     int: (3, -7, 0, 1, -1, 2**24 + 1),
@@ -57,13 +62,16 @@ def proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | N
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
 def _proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
     try:
-        recipe = recipes.guess(kernel) if tape.supports(threads) else None
-        if recipe is None:
-            return None
+        guesses = recipes.guesses(kernel) if tape.supports(threads) else []
         with torch.inference_mode():
-            if recipe.elements and not _formula_agrees(_flattened(kernel, recipe, GRID_ELEMENTS)):
-                return None
-            return recipe if _agrees(_affordable(kernel, recipe), offsets, threads) else None
+            for choice, recipe in enumerate(guesses):
+                if recipe.elements and not _formula_agrees(
+                    _flattened(kernel, recipe, GRID_ELEMENTS), choice
+                ):
+                    continue
+                if _agrees(_affordable(kernel, recipe), choice, offsets, threads):
+                    return recipe
+        return None
     except Exception:  # The kernel refuses this call, and will say why when the step runs.
         return None
 
@@ -75,9 +83,9 @@ def _reshaped(kernel: Kernel, operands: list[Layout], result: Layout) -> Kernel:
 
 
 def _flattened(kernel: Kernel, recipe: Recipe, elements: int) -> Kernel:
-    flat, single = Layout.contiguous("float32", (elements,)), Layout.contiguous("float32", ())
-    _, places, (_, b_is_scalar, *_) = recipe.instructions[0]
-    broadcast = places[2][0] if b_is_scalar else None
+    dtype, (_, places, parameters) = destinations(kernel)[0].dtype, recipe.instructions[0]
+    flat, single = Layout.contiguous(dtype, (elements,)), Layout.contiguous(dtype, ())
+    broadcast = places[2][0] if Map(*parameters).form == Form.ELEMENT else None
     operands = [single if i == broadcast else flat for i in range(len(kernel.operands))]
     return _reshaped(kernel, operands, flat)
 
@@ -96,9 +104,8 @@ def _affordable(kernel: Kernel, recipe: Recipe) -> Kernel:
 class _Trials:
     """Runs a kernel's recipe beside the kernel."""
 
-    def __init__(self, kernel: Kernel, threads: int) -> None:
-        recipe = recipes.guess(kernel)
-        assert recipe is not None
+    def __init__(self, kernel: Kernel, choice: int, threads: int) -> None:
+        recipe = recipes.guesses(kernel)[choice]
         self._kernel, self._literals = kernel, recipe.literals
         self._tape = tape.Tape(recipe.instructions, recipe.elements, threads)
         self.last = recipe.instructions[-1]
@@ -108,7 +115,7 @@ class _Trials:
     ) -> bool | None:
         """None if the recipe declines these values. It may overwrite the first tensor."""
         results = [allocate(layout) for layout in self._kernel.results or ()]
-        numbers = array("f", [*scalars, *self._literals])
+        numbers = array("d", [*scalars, *self._literals])
         bases = array("Q", [tensor.data_ptr() for tensor in (*tensors, *results)])
         bases.extend(tape.address(numbers) + numbers.itemsize * i for i in range(len(numbers)))
         if self._tape.run(tape.address(bases), keeps_nan=True) >= 0:
@@ -118,16 +125,23 @@ class _Trials:
 
 
 def _is_convincing(outcomes: Iterable[bool | None]) -> bool:
-    return set(outcomes) - {None} == {True}
+    has_agreed = False
+    for outcome in outcomes:
+        if outcome is False:
+            return False
+        has_agreed = has_agreed or bool(outcome)
+    return has_agreed
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
-def _agrees(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> bool:
-    trials = _Trials(kernel, threads)
+def _agrees(kernel: Kernel, choice: int, offsets: tuple[int, ...], threads: int) -> bool:
+    trials = _Trials(kernel, choice, threads)
 
-    def trial(number: int) -> bool | None:
+    def trial(number: int, constants: Sequence[float] = ()) -> bool | None:
         operands = list(enumerate(zip(kernel.operands, offsets, strict=True)))
         tensors = [_sample(*operand, number, position) for position, operand in operands]
+        for tensor, constant in zip(reversed(tensors), reversed(constants), strict=False):
+            tensor.fill_(constant)
         if trials.last.opcode in _INDEXED:
             tensors[trials.last.places[2][0]].remainder_(trials.last.parameters[-1])
         pools = [_SCALARS[kind] for kind in kernel.scalar_kinds]
@@ -138,28 +152,40 @@ def _agrees(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> bool:
             tensors[0] = _sample(kernel.operands[0], offsets[0], number, 0)
         return trials.compare(tensors, scalars, expected)
 
-    count = RESULTS_COMPARED_MIN // destinations(kernel)[0].elements
+    if trials.last.opcode == "product":
+        short = destinations(kernel)[0].elements <= GRID_ELEMENTS
+        usual = map(trial, range(0, 2 * (PRODUCT_TRIALS if short else TRIALS_MIN), 2))
+        return _is_convincing(itertools.chain(usual, (trial(0, item) for item in _ZERO_SUMS)))
+    result = destinations(kernel)[0]
+    # A row's results share one sum, whose rounding seldom shows, so they count as one.
+    is_by_rows = trials.last.opcode.startswith("log_softmax")
+    count = RESULTS_COMPARED_MIN // (result.shape[0] if is_by_rows else result.elements)
     return _is_convincing(map(trial, range(min(max(count, TRIALS_MIN), TRIALS_MAX))))
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
-def _formula_agrees(kernel: Kernel) -> bool:
-    trials = _Trials(kernel, threads=1)
+def _formula_agrees(kernel: Kernel, choice: int) -> bool:
+    trials, dtype = _Trials(kernel, choice, threads=1), destinations(kernel)[0].dtype
     full = [position for position, layout in enumerate(kernel.operands) if layout.shape]
-    values = np.concatenate([_SPECIAL, _pool(special=False)])
+    usual = _pool(dtype, special=False)
+    # The scalars are among the values, for the formulas that compare the two.
+    values = torch.cat([_special(dtype), usual[:6], usual.new_tensor(_SCALARS[float]), usual[6:]])
     axes = [values[: round(GRID_ELEMENTS ** (1 / len(full)))]] * len(full)
-    grid = dict(zip(full, (axis.ravel() for axis in np.meshgrid(*axes)), strict=True))
+    grid = dict(zip(full, torch.meshgrid(*axes, indexing="ij"), strict=True))
 
     def trial(single: float, scalars: Sequence[int | float], as_tails: bool) -> bool | None:
         def fresh() -> list[Tensor]:
-            data = (grid.get(i, np.float32(single)) for i in range(len(kernel.operands)))
-            return [torch.from_numpy(np.array(item)) for item in data]
+            return [
+                grid[i].flatten().clone() if i in grid else usual.new_tensor(single)
+                for i in range(len(kernel.operands))
+            ]
 
         theirs = [_as_tails(item) if as_tails and item.shape else item for item in fresh()]
         expected = kernel.operation.overload(**kernel.arguments(theirs, scalars))
         return trials.compare(fresh(), scalars, [expected.contiguous()])
 
-    singles = _SCALARS[float] if len(full) < len(kernel.operands) else (0,)
+    singles = [*_SCALARS[float], *_special(dtype).tolist()]
+    singles = singles if len(full) < len(kernel.operands) else [0]
     scalars = itertools.product(*(_SCALARS[kind] for kind in kernel.scalar_kinds))
     return _is_convincing(itertools.starmap(trial, itertools.product(singles, scalars, (0, 1))))
 
@@ -171,33 +197,41 @@ def _as_tails(flat: Tensor) -> Tensor:
 
 
 def _same_bytes(ours: Tensor, theirs: Tensor) -> bool:
-    return bytes(memory(ours)) == bytes(memory(theirs))
+    return np.array_equal(np.asarray(memory(ours)), np.asarray(memory(theirs)))
 
 
 def _same_numbers(ours: Tensor, theirs: Tensor) -> bool:
     """For an instruction that declines whenever it gives a NaN, whose payload cannot matter."""
-    one, other = (np.frombuffer(memory(tensor), np.float32) for tensor in (ours, theirs))
-    same = one.view(np.uint32) == other.view(np.uint32)
-    return bool((same | (np.isnan(one) & np.isnan(other))).all())
+    return _same_bytes(ours, theirs) or _same_bytes(
+        *(item.masked_fill(item.isnan(), torch.nan) for item in (ours, theirs))
+    )
 
 
 def _sample(layout: Layout, offset: int, number: int, position: int) -> Tensor:
     """The same values for the same trial and position. Every second trial has special ones."""
     storage = allocate(Layout.contiguous("uint8", (offset + layout.span_bytes,)))
+    pool = _pool(layout.dtype if layout.dtype in maps.DTYPES else "float32", number % 2 == 1)
     start = (number * 1009 + position * 3571) % POOL_VALUES
-    count = layout.span_bytes // 4 + 1
-    values = _pool(special=number % 2 == 1)[start : start + min(count, POOL_VALUES)]
-    repeated = np.resize(values, count) if count > POOL_VALUES else values
-    storage.numpy()[offset:] = repeated.view(np.uint8)[: layout.span_bytes]
+    period = np.asarray(memory(pool[start : start + POOL_VALUES]))
+    data = storage.numpy()[offset:]
+    whole = len(data) - len(data) % len(period)
+    data[:whole].reshape(-1, len(period))[:] = period
+    data[whole:] = period[: len(data) - whole]
     return view(storage, layout, offset)
 
 
+def _special(dtype: str) -> Tensor:
+    extremes = _EXTREMES.get(dtype, _EXTREMES["float32"])
+    return torch.tensor((*_SPECIAL, *extremes), dtype=DTYPES[dtype])
+
+
 @functools.cache
-def _pool(special: bool) -> NDArray[np.float32]:
+def _pool(dtype: str, special: bool) -> Tensor:
     """The values twice over, from a generator that is not the sessions'."""
     generator = np.random.default_rng(0)
-    pool = generator.standard_normal(POOL_VALUES, np.float32)
+    pool = torch.from_numpy(generator.standard_normal(POOL_VALUES)).to(DTYPES[dtype])
     if special:
-        chosen = generator.random(POOL_VALUES) < 0.5
-        pool[chosen] = generator.choice(_SPECIAL, chosen.sum())
-    return np.tile(pool, 2)
+        choices = _special(dtype)
+        picks = choices[generator.integers(len(choices), size=POOL_VALUES)]
+        pool = torch.where(torch.from_numpy(generator.random(POOL_VALUES) < 0.5), picks, pool)
+    return pool.repeat(2)

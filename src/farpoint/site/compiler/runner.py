@@ -8,8 +8,8 @@ from torch import Tensor
 
 from farpoint.site.block import Block, Step
 from farpoint.site.compiler import memory, proof, tape
-from farpoint.site.compiler.memory import MemoryPlan, arena
-from farpoint.site.compiler.recipes import Recipe
+from farpoint.site.compiler.memory import MemoryPlan, arena, is_planned
+from farpoint.site.compiler.recipe import Recipe
 from farpoint.site.compiler.stages import (
     ARENA,
     FIRST_TENSOR,
@@ -18,6 +18,7 @@ from farpoint.site.compiler.stages import (
     Held,
     Home,
     KernelStage,
+    LoneStage,
     NativeStage,
     StepFailed,
     Values,
@@ -49,13 +50,13 @@ class Runner:
         self.native_steps = sum(recipe is not None for recipe in recipes)
         homes, base_count = _homes(block, layouts, plan)
         self._block, self._homes = block, homes
-        self._literals = array("f")
+        self._literals = array("d")
         self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
         scalars = (item for step in block.steps for item in step.scalars)
         self._values_min = 1 + max((s.index for s in scalars if isinstance(s, Input)), default=-1)
         self._base_count = base_count
-        native = (step for step, recipe in zip(block.steps, recipes, strict=True) if recipe)
-        made = {slot for step in native for slot in step.results}
+        pairs = zip(block.steps, recipes, strict=True)
+        made = {slot for step, recipe in pairs if is_planned(recipe) for slot in step.results}
         self.refills = frozenset(at for at, slot in enumerate(block.outputs) if slot in made)
 
     def run(
@@ -90,7 +91,7 @@ class Runner:
             if len(values) < self._values_min:
                 raise ValueError("the values do not match the block")
             if values:
-                numbers = array("f", values)
+                numbers = array("d", values)
                 bases[VALUES] = tape.address(numbers)
             try:
                 for at in changing:
@@ -148,8 +149,10 @@ def _stages(
         last = stages[-1] if stages else None
         if recipe is None:
             stages.append(KernelStage(index, step, homes))
+        elif recipe.stands_alone:
+            stages.append(LoneStage(homes, literals, index, step, recipe))
         else:
-            if not isinstance(last, NativeStage):
+            if type(last) is not NativeStage:
                 stages.append(last := NativeStage(homes, literals))
             last.add(index, step, recipe)
         bases = (homes[slot].base for slot in dying[index])
@@ -181,7 +184,7 @@ def _fit(
     plain = memory.plan(block, dying, [None] * len(recipes), in_place=False)
     for in_place, size_max in ARRANGEMENTS:
         recipes = [
-            recipe if step.kernel.result_bytes <= size_max else None
+            None if is_planned(recipe) and step.kernel.result_bytes > size_max else recipe
             for step, recipe in zip(block.steps, recipes, strict=True)
         ]
         plan = memory.plan(block, dying, recipes, in_place)

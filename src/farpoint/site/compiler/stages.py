@@ -12,15 +12,15 @@ from torch import Tensor
 from farpoint.site.block import Step
 from farpoint.site.compiler import tape
 from farpoint.site.compiler.memory import arena
-from farpoint.site.compiler.recipes import Recipe, destinations
-from farpoint.site.compiler.tape import Instruction, Place
+from farpoint.site.compiler.recipe import Recipe, destinations
+from farpoint.site.compiler.tape import NUMBER_BYTES, Form, Instruction, Map, Place
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
-from farpoint.wire.tensors import memory, view
+from farpoint.wire.tensors import allocate, memory, view
 
 # The first bases of every run. The tensors that it holds follow.
 ARENA, VALUES, LITERALS, FIRST_TENSOR = range(4)
-FLOAT_BYTES = 4
+CHAIN_TENSORS_MAX = 64
 
 Values = Sequence[int | float]
 Held = list[Any]
@@ -92,28 +92,30 @@ class KernelStage:
 class _Chain:
     """Elementwise steps that can each finish one tile before any starts the next.
 
-    That holds when any two of their tensors are the same memory or share none.
+    That holds when any two of their tensors are the same memory, or share none, or are only read.
     """
 
     def __init__(self, elements: int) -> None:
-        self.elements = elements
-        self._size_bytes = elements * FLOAT_BYTES
-        self._taken: dict[tuple[int, int], tuple[int, bool]] = {}
+        self._elements = elements
+        self._is_written: dict[tuple[int, int, int, bool], bool] = {}
+        """By base, start, end, and whether each tile keeps to its own part."""
 
     def admit(self, instruction: Instruction) -> bool:
-        elements, b_is_scalar, *_ = instruction.parameters
-        if elements != self.elements:
+        shape = Map(*instruction.parameters)
+        if shape.elements != self._elements or len(self._is_written) > CHAIN_TENSORS_MAX:
             return False
-        for position, (base, offset) in enumerate(instruction.places):
+        for position, (base, start) in enumerate(instruction.places):
             if base in (VALUES, LITERALS):
                 continue
-            # One element that is read by every tile counts as a tensor that matches no other.
-            use, cell = (offset, position == 2 and bool(b_is_scalar)), offset // self._size_bytes
-            for near in (cell - 1, cell, cell + 1):
-                other = self._taken.get((base, near), use)
-                if other != use and abs(other[0] - offset) < self._size_bytes:
+            is_tiled, writes = position != 2 or shape.form == Form.FULL, position == 0
+            span = shape.elements if is_tiled else (shape.period - 1) * shape.step + 1
+            end = start + span * shape.item_bytes
+            use = (base, start, end, is_tiled)
+            for other, is_written in self._is_written.items():
+                overlaps = other[0] == base and other[1] < end and start < other[2]
+                if overlaps and (writes or is_written) and other != use:
                     return False
-            self._taken[base, cell] = use
+            self._is_written[use] = writes or self._is_written.get(use, False)
         return True
 
 
@@ -144,9 +146,9 @@ class NativeStage:
 
     def _number(self, scalar: int | float | Input) -> Place:
         if isinstance(scalar, Input):
-            return (VALUES, scalar.index * FLOAT_BYTES)
+            return (VALUES, scalar.index * NUMBER_BYTES)
         self._literals.append(scalar)
-        return (LITERALS, (len(self._literals) - 1) * FLOAT_BYTES)
+        return (LITERALS, (len(self._literals) - 1) * NUMBER_BYTES)
 
     def _extend_chain(self, elements: int) -> None:
         if elements <= tape.TILE_ELEMENTS:
@@ -198,5 +200,30 @@ class NativeStage:
         for data, result in zip(written, results, strict=False):
             data[:] = memory(result)
         if before is not None:
-            kept = np.repeat(done, tape.TILE_ELEMENTS * FLOAT_BYTES)[: len(before)]
+            tile_bytes = tape.TILE_ELEMENTS * destinations(step.kernel)[0].item_bytes
+            kept = np.repeat(done, tile_bytes)[: len(before)]
             np.copyto(written[0], before, where=kept)
+
+
+class LoneStage(NativeStage):
+    """One long native step, whose result is allocated only when its turn comes."""
+
+    def __init__(
+        self,
+        homes: dict[int, Home],
+        literals: "array[float]",
+        index: int,
+        step: Step,
+        recipe: Recipe,
+    ) -> None:
+        super().__init__(homes, literals)
+        self.add(index, step, recipe)
+        self._index, self._result = index, homes[step.results[0]]
+
+    def run(self, held: Held, bases: "array[int]", values: Values) -> None:
+        try:
+            held[self._result.base] = result = allocate(self._result.layout)
+        except RuntimeError as error:
+            raise StepFailed(self._index) from error
+        bases[self._result.base] = result.data_ptr()
+        super().run(held, bases, values)

@@ -1,6 +1,7 @@
 """The native loop of `_tape.c`, and the routines of PyTorch's own library that it calls."""
 
 import ctypes
+import enum
 import functools
 import importlib
 import struct
@@ -11,7 +12,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-PLACES, PARAMETERS = 5, 9
+PLACES, PARAMETERS = 5, 12
 _FORMAT = struct.Struct(f"={1 + 2 * PLACES + PARAMETERS}q")
 _OPENMP_ROUTINES = ("GOMP_parallel", "omp_get_thread_num")
 
@@ -23,10 +24,38 @@ except ImportError:  # It is optional: with no C compiler at installation, steps
 BUILT = _native is not None
 assert not BUILT or _FORMAT.size == _native.INSTRUCTION_BYTES, "rebuild the extension"
 TILE_ELEMENTS: int = _native.TILE_ELEMENTS if BUILT else 1
+HAS_OWN_PRODUCT = BUILT and bool(_native.HAS_OWN_PRODUCT)
 _OPCODES = {name: code for code, name in enumerate(_native.OPCODE_NAMES.split())} if BUILT else {}
 
 Place = tuple[int, int]
 """An index into a table of addresses, and a byte offset from that address."""
+
+
+NUMBER_BYTES = 8
+"""Scalars are read as doubles, from an `array("d")`."""
+
+
+class Form(enum.IntEnum):
+    """What a map's operand b is."""
+
+    FULL = 0
+    SPREAD = 1
+    ELEMENT = 2
+    NUMBER = 3
+    ROUNDED_NUMBER = 4
+
+
+class Map(NamedTuple):
+    """The parameters of an elementwise instruction."""
+
+    elements: int
+    form: int
+    item_bytes: int
+    routine: int = 0
+    run: int = 0
+    period: int = 1
+    step: int = 0
+    chain_length: int = 1
 
 
 class Instruction(NamedTuple):

@@ -1,0 +1,127 @@
+"""Recipes for elementwise calls."""
+
+import ctypes
+import functools
+import hashlib
+from collections.abc import Iterator, Sequence
+
+import torch
+
+from farpoint.site.compiler import tape
+from farpoint.site.compiler.recipe import Call, Recipe, Source
+from farpoint.site.compiler.tape import Form, Instruction, Map, Place
+from farpoint.wire.layout import Layout
+from farpoint.wire.tensors import memory
+
+# For each operation: its opcode, its arguments for a, b and c, and its argument or value for s.
+_FORMULAS: dict[str, tuple[str, tuple[str, ...], str | int]] = {
+    "add": ("add", ("self", "other"), "alpha"),
+    "sub": ("sub", ("self", "other"), "alpha"),
+    "rsub": ("rsub", ("self", "other"), "alpha"),
+    "mul": ("mul", ("self", "other"), 0),
+    "div": ("div", ("self", "other"), 0),
+    "neg": ("neg", ("self",), 0),
+    "abs": ("abs", ("self",), 0),
+    "relu": ("relu", ("self",), 0),
+    "threshold_backward": ("threshold_backward", ("grad_output", "self"), "threshold"),
+    "tanh_backward": ("tanh_backward", ("grad_output", "output"), 0),
+    "sigmoid_backward": ("sigmoid_backward", ("grad_output", "output"), 0),
+    "lerp": ("lerp", ("self", "end"), "weight"),
+    "addcmul": ("addcmul", ("self", "tensor1", "tensor2"), "value"),
+    "addcdiv": ("addcdiv", ("self", "tensor1", "tensor2"), "value"),
+    "ones_like": ("fill", ("self",), 1),
+    "zeros_like": ("fill", ("self",), 0),
+    "zero": ("fill", ("self",), 0),
+}
+_ARITHMETIC = ("add", "sub", "rsub", "mul", "div")
+_EXACT = ("neg", "abs", "relu", "threshold_backward", "fill")
+_VML_NAMES = {
+    "cos": "Cos",
+    "erf": "Erf",
+    "exp": "Exp",
+    "log": "Ln",
+    "sin": "Sin",
+    "sqrt": "Sqrt",
+    "tanh": "Tanh",
+}
+_VML_PREFIXES = {"float32": "vms", "float64": "vmd"}
+DTYPES = ("float32", "float64", "bfloat16")
+PACKETS = (*_FORMULAS, *_VML_NAMES)
+
+TANH_FINGERPRINTS = {"c3e3ee42a0a3235f"}
+"""Where `python -m tests.compiler.every_tanh` found `_tanh.c` equal to MKL on all floats."""
+
+
+@functools.cache
+def tanh_fingerprint() -> str:
+    """Names MKL's code for tanh on this processor, by its version and by where it misrounds."""
+    version = ctypes.create_string_buffer(256)
+    if address := tape.routine("MKL_Get_Version_String"):
+        ctypes.CFUNCTYPE(None, ctypes.c_char_p, ctypes.c_int)(address)(version, len(version))
+    values = torch.arange(0x39000000, 0x41200000, 2039, dtype=torch.int32).view(torch.float32)
+    return hashlib.sha256(version.value + bytes(memory(values.tanh_()))).hexdigest()[:16]
+
+
+def guesses(call: Call) -> Iterator[Recipe]:
+    whole = call.destination
+    opcode, names, scalar = _FORMULAS.get(call.packet, ("vml", ("self",), 0))
+    given = [call.arguments.get(name) for name in names]
+    given.append(call.arguments.get(scalar) if isinstance(scalar, str) else scalar)
+    takes_more = opcode != "fill" and call.arguments.keys() - {*names, scalar}
+    if takes_more or any(type(value) not in (Source, int, float) for value in given):
+        return
+    rounds_once = opcode in _ARITHMETIC and call.arguments.get("alpha", 1) == 1
+    if call.dtypes != {whole.dtype} or whole.dtype not in DTYPES:
+        return
+    if whole.dtype == "bfloat16" and not (rounds_once or opcode in _EXACT):
+        return
+
+    def is_full(source: Source) -> bool:
+        return source.layout is not None and source.layout.has_order_of(whole)
+
+    *sources, s = map(call.source, given)
+    if opcode in ("add", "mul") and rounds_once and not is_full(sources[0]):
+        sources.reverse()
+    a, b, c = (*sources, sources[0], sources[0])[:3]
+    # A compiler may lift a product of numbers out of a loop, and so round it apart from the rest.
+    if not (is_full(a) and is_full(c) and (is_full(b) or rounds_once)) or s.layout is not None:
+        return
+    address = 0
+    if opcode == "vml":
+        address = tape.routine(_VML_PREFIXES[whole.dtype] + _VML_NAMES[call.packet])
+        if not address:
+            return
+        if (call.packet, whole.dtype) == ("tanh", "float32"):
+            opcode = "tanh" if tanh_fingerprint() in TANH_FINGERPRINTS else opcode
+    places = (call.to, a.place, b.place, c.place, s.place)
+    for form, *spread in _forms(b.layout, whole):
+        parameters = Map(whole.elements, form, whole.item_bytes, address, *spread)
+        yield call.recipe(Instruction(opcode, places, parameters), elements=whole.elements)
+
+
+def fill_one_float(to: Place, value: Source) -> Instruction:
+    return Instruction("fill", (to, to, to, to, value.place), Map(1, Form.FULL, 4))
+
+
+def _forms(b: Layout | None, whole: Layout) -> Sequence[tuple[int, ...]]:
+    """The ways in which PyTorch might read `b`, each with its run, period and step if spread."""
+    if b is None:
+        return [(Form.NUMBER,), (Form.ROUNDED_NUMBER,)][: 1 + (whole.dtype == "bfloat16")]
+    if b.has_order_of(whole):
+        return [(Form.FULL,)]
+    missing = len(whole.shape) - len(b.shape)
+    sizes, steps = (1,) * missing + b.shape, (0,) * missing + b.stride
+    if missing < 0 or any(
+        own not in (1, size) for own, size in zip(sizes, whole.shape, strict=True)
+    ):
+        return []
+    if b.span_bytes == b.item_bytes:
+        return [(Form.ELEMENT,)]
+    axes = sorted(zip(whole.stride, sizes, steps, strict=True))
+    varying = [(place, size, step) for place, size, step in axes if size > 1 and step]
+    run, period, first_step = varying[0][0], 1, varying[0][2]
+    for place, size, step in varying:
+        if (place, step) != (run * period, first_step * period):
+            return []
+        period *= size
+    return [(Form.SPREAD, run, period, first_step)]

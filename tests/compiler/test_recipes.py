@@ -1,0 +1,96 @@
+"""Each family of recipes is used where it should be, and gives PyTorch's bits on awkward data."""
+
+import itertools
+
+import pytest
+import torch
+
+from farpoint.site.compiler import compile_block, maps, proof, tape
+from tests.compiler import blocks
+from tests.compiler.every_tanh import differences
+from tests.compiler.test_equal_bits import assert_faithful, threads, used_outputs  # noqa: F401
+
+pytestmark = pytest.mark.skipif(
+    not tape.BUILT or "AVX" not in torch.backends.cpu.get_cpu_capability(),
+    reason="the recipes describe PyTorch's builds for x86",
+)
+has_own_product = pytest.mark.skipif(not tape.HAS_OWN_PRODUCT, reason="MKL is the faster here")
+
+
+def opcodes(function):
+    """Checks the function's block, and gives each step's last opcode, or None for a kernel."""
+    traced, count = blocks.trace(function), torch.get_num_threads()
+    runner = compile_block(traced.block, traced.layouts, count)
+    assert_faithful(runner, traced.block, traced.fresh_inputs(), [], used_outputs(traced.block))
+    found = (proof.proven(step.kernel, step.offsets, count) for step in traced.block.steps)
+    return [recipe and recipe.instructions[-1].opcode for recipe in found]
+
+
+@pytest.fixture(autouse=True)
+def seeded():
+    torch.manual_seed(0)
+
+
+def test_our_tanh_is_mkls_on_floats_of_every_size_and_in_runs_of_every_length():
+    if maps.tanh_fingerprint() not in maps.TANH_FINGERPRINTS:
+        pytest.skip("MKL has other code here, so ours is not used")
+    values = torch.arange(-(2**31), 2**31, 509).to(torch.int32).view(torch.float32)
+    assert differences(values) == 0
+    assert not any(differences(3 * torch.randn(length)) for length in range(1, 3000))
+
+
+def test_an_unknown_mkl_keeps_its_own_tanh(monkeypatch):
+    monkeypatch.setattr(maps, "tanh_fingerprint", lambda: "unknown")
+    values = torch.randn(1237)
+    assert opcodes(lambda: [values.tanh()]) == ["vml"]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])
+def test_every_simple_broadcast_is_native(dtype, threads):  # noqa: F811
+    images = torch.randn(3, 5, 70, 67, dtype=dtype)
+    kept = [(), (0,), (1,), (3,), (0, 1), (1, 2), (2, 3), (1, 2, 3)]
+    parts = [
+        torch.randn([size if axis in axes else 1 for axis, size in enumerate(images.shape)])
+        for axes in kept
+    ]
+    parts = [part.to(dtype) for part in parts] + [images[:, :, :, :1], images[0, :, :1, :1]]
+    found = opcodes(lambda: [(part + images * part - 0.3) / part for part in parts])
+    assert found == ["mul", "add", "sub", "div"] * len(parts)
+
+
+def test_a_chain_does_not_read_a_broadcast_row_before_it_is_written(threads):  # noqa: F811
+    data = torch.randn(300, 256)
+    assert None not in opcodes(lambda: [(data.mul_(2) + data[-1]) * data.add_(1)[:, :1]])
+
+
+@has_own_product
+@pytest.mark.parametrize("shape", [(32, 32, 32), (12, 250, 52), (524, 400, 36), (260, 7, 300)])
+def test_products_in_every_order_are_ours(shape):
+    rows, inner, columns = shape
+    lefts = (torch.randn(rows, inner), torch.randn(inner, rows).t())
+    rights = (torch.randn(inner, columns), torch.randn(columns, inner).t())
+    bias, count = torch.randn(columns), torch.get_num_threads()
+    torch.set_num_threads(1)
+    try:
+        for left, right in itertools.product(lefts, rights):
+            found = opcodes(lambda a=left, b=right: [a @ b, torch.addmm(bias, a, b)])
+            assert found == ["product"] * 2
+    finally:
+        torch.set_num_threads(count)
+
+
+@pytest.mark.parametrize("odd", [0.0, -0.0, 1e-30, 3e38, float("inf"), float("nan")])
+def test_large_and_batched_products_of_odd_values(odd, threads):  # noqa: F811
+    left, right = torch.randn(4, 136, 256), -torch.rand(4, 200, 256).mT * 1e-20
+    left[0, 5], left[1, :, 7], right[0, :, 3] = odd, odd, odd
+    bias = torch.full((200,), -0.0)
+    opcodes(lambda: [left.bmm(right).neg(), torch.addmm(bias, left[0], right[0]).neg()])
+
+
+@pytest.mark.parametrize("columns", range(2, 8))
+def test_log_softmax_of_short_rows(columns):
+    scores, gradient = torch.randn(2, 250, columns) * torch.logspace(-3, 3, 250)[:, None]
+    scores[7, 0] = -torch.inf
+    backward = torch.ops.aten._log_softmax_backward_data
+    found = opcodes(lambda: [out := scores.log_softmax(1), backward(gradient, out, 1, out.dtype)])
+    assert found == ["log_softmax", "log_softmax_backward"]
