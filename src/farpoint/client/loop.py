@@ -1,21 +1,17 @@
 """A session's I/O thread."""
 
-import asyncio
-import contextlib
 import logging
 import os
 import queue
 import threading
 import time
 from collections.abc import Callable
-from typing import Any
-
-import uvloop
 
 from farpoint import errors
 from farpoint.client.stream import Waiter
 from farpoint.config import Profile
-from farpoint.sockets import TlsNetwork
+from farpoint.sockets.loop import Loop
+from farpoint.sockets.network import TlsNetwork
 from farpoint.trust import tls
 from farpoint.wire.replies import Failure
 
@@ -26,12 +22,11 @@ _log = logging.getLogger(__name__)
 
 class ThreadLoop(TlsNetwork):
     def __init__(self, profile: Profile) -> None:
-        super().__init__(tls.client_context(profile.credentials), profile.sites)
+        context = tls.client_context(profile.credentials)
+        super().__init__(Loop(), context, profile.sites)
         self._pid = os.getpid()
         self._crash: BaseException | None = None
         self._on_exit: Callable[[Failure], None] = lambda _: None
-        self._loop = uvloop.new_event_loop()
-        self._loop.set_exception_handler(self._crashed)
         self._notices: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._run, name="farpoint-io", daemon=True)
         self._thread.start()
@@ -40,11 +35,10 @@ class ThreadLoop(TlsNetwork):
     def post(self, action: Callable[[], None]) -> None:
         if os.getpid() == self._pid:
             # A closed loop drops the action, and `wait` reports that.
-            with contextlib.suppress(RuntimeError):
-                self._loop.call_soon_threadsafe(action)
+            self._loop.post(action)
 
     def later(self, delay_s: float, action: Callable[[], None]) -> None:
-        self._loop.call_later(delay_s, action)
+        self._loop.later(delay_s, action)
 
     def wait(self, waiter: Waiter, timeout_s: float = -1) -> None:
         if threading.current_thread() is self._thread:
@@ -66,13 +60,6 @@ class ThreadLoop(TlsNetwork):
         self.post(self._loop.stop)
         self._thread.join(_POLL_S)
 
-    def _crashed(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        """After a bug on this thread a stream may have a gap, so nothing more is sent."""
-        if "handle" in context or not isinstance(context.get("exception"), OSError):
-            self._crash = self._crash or context.get("exception")
-            loop.default_exception_handler(context)
-            loop.stop()
-
     def _ending(self) -> Failure:
         if self._crash is None:
             return Failure.of(errors.ObjectLost, "the session is closed")
@@ -80,24 +67,17 @@ class ThreadLoop(TlsNetwork):
         return Failure.of(errors.ObjectLost, message)
 
     def _run(self) -> None:
-        asyncio.set_event_loop(self._loop)
         try:
-            self._loop.run_forever()
+            self._loop.run()
         except BaseException as error:
+            # After a bug on this thread a stream may have a gap, so nothing more is sent.
             self._crash = error
+            _log.exception("the session's I/O thread failed")
         try:
-            self._close()
+            self._loop.close()
         finally:
             self._on_exit(self._ending())
             self._notices.put(None)
-
-    def _close(self) -> None:
-        dials = asyncio.all_tasks(self._loop)
-        for dial in dials:
-            dial.cancel()
-        with contextlib.suppress(RuntimeError):
-            self._loop.run_until_complete(asyncio.gather(*dials, return_exceptions=True))
-        self._loop.close()
 
     def _run_notices(self) -> None:
         while action := self._notices.get():

@@ -1,6 +1,5 @@
 """A running site: the door on real sockets, and its executor processes."""
 
-import asyncio
 import contextlib
 import fcntl
 import logging
@@ -10,14 +9,12 @@ import resource
 import shutil
 import signal
 import socket
+import threading
 import time
-from collections.abc import Callable, Coroutine
-from typing import cast
+from collections.abc import Callable
 
 import msgspec
-import uvloop
 
-from farpoint import sockets
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import admin, ledger, monitoring, orders
@@ -25,13 +22,17 @@ from farpoint.site.allocator import Allocator
 from farpoint.site.door import Door
 from farpoint.site.pool import Worker
 from farpoint.site.share_folder import ShareFolder
+from farpoint.sockets.endpoint import Endpoint
+from farpoint.sockets.loop import Loop
+from farpoint.sockets.network import Listener, TlsNetwork, bind
+from farpoint.sockets.secure import TlsConnection
 from farpoint.trust import tls
 from farpoint.wire import frames
 from farpoint.wire.limits import MIB, TICK_S
 from farpoint.wire.network import Connection
+from farpoint.wire.replies import Failure
 
 _EXECUTOR_MODULE = "farpoint.site.executor_process"
-_LISTEN_BACKLOG = 4096
 _SHUTDOWN_S_MAX = 60.0
 _SWEEP_S = 1.0
 _PARKING_SLOT = -1
@@ -52,86 +53,77 @@ def _run_executor(config: SiteConfig, slot: int, pipe: socket.socket, is_first: 
     executor_process.main(config, slot, pipe, is_first)
 
 
-class _ExecutorPipe(asyncio.Protocol):
-    def __init__(self, report: Callable[[orders.Report], None], exited: Callable[[], None]) -> None:
+class _ExecutorPipe:
+    def __init__(
+        self, loop: Loop, report: Callable[[orders.Report], None], exited: Callable[[], None]
+    ) -> None:
         self.pid: int | None = None
         self._report = report
         self._exited = exited
         self._reader = frames.FrameReader(orders.decode_report, orders.PIPE_FRAME_BYTES_MAX)
-        self._transport: asyncio.Transport | None = None
-        self._early: list[bytearray] = []
-
-    async def start(self, config: SiteConfig, slot: int, is_first: bool) -> None:
-        ours, theirs = socket.socketpair()
-        for end in (ours, theirs):
+        ours, self._theirs = socket.socketpair()
+        for end in (ours, self._theirs):
             end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _PIPE_BUFFER_BYTES)
-        process = _processes.Process(target=_run_executor, args=(config, slot, theirs, is_first))
-        try:
-            await asyncio.to_thread(process.start)
-        except (OSError, EOFError):
-            _log.exception("an executor could not be started")
-        theirs.close()
-        self.pid = process.pid
-        await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=ours)
+        self._endpoint = Endpoint(loop, self)
+        self._endpoint.attach(ours)
+
+    def start(self, config: SiteConfig, slot: int, is_first: bool) -> None:
+        """It waits for the fork server, so it is called off the loop."""
+        with self._theirs as theirs:
+            arguments = (config, slot, theirs, is_first)
+            process = _processes.Process(target=_run_executor, args=arguments)
+            try:
+                process.start()
+            except (OSError, EOFError):
+                _log.exception("an executor could not be started")
+            self.pid = process.pid
 
     def send(self, order: orders.Order) -> None:
-        if self._transport is None:
-            self._early.append(frames.framed(order))
-        elif not self._transport.is_closing():
-            self._transport.write(frames.framed(order))
+        self._endpoint.write(frames.framed(order))
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._transport.write(b"".join(self._early))
-        self._early.clear()
+    def opened(self, connection: Connection) -> None:
+        """A pipe is open from the start."""
 
-    def data_received(self, data: bytes) -> None:
+    def received(self, connection: Connection, data: bytes) -> None:
         for report in self._reader.feed(data):
             self._report(report)
 
-    def connection_lost(self, exc: Exception | None) -> None:
+    def closed(self, connection: Connection, failure: Failure | None) -> None:
         self._exited()
 
 
 class _Server:
-    def __init__(self, config: SiteConfig) -> None:
+    def __init__(self, config: SiteConfig, on_ready: Callable[[], None]) -> None:
         self._config = config
-        self._loop = asyncio.get_running_loop()
+        self._on_ready = on_ready
+        self._loop = Loop()
         self._server_context = tls.server_context(config.credentials)
-        network = sockets.TlsNetwork(tls.client_context(config.credentials), config.peers)
-        self._door = Door(config, network, _identify, self._spawn)
+        self._network = TlsNetwork(self._loop, tls.client_context(config.credentials), config.peers)
+        self._door = Door(config, self._network, _identify, self._spawn)
         self._ledger = ledger.open_entries(config.run_dir)
         self._allocator = Allocator()
         self._shares = ShareFolder(config.run_dir, self._ledger)
-        self._started: asyncio.Future[str | None] = self._loop.create_future()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._ports = self._bind()
+        self._listeners: list[Listener] = []
+        self._has_started = self._is_stopping = False
+        self._failure: Exception | None = None
 
-    async def run(self, on_ready: Callable[[], None]) -> None:
-        stop = asyncio.Event()
+    def run(self) -> None:
         for number in (signal.SIGTERM, signal.SIGINT):
-            self._loop.add_signal_handler(number, stop.set)
-        listener = await self._bind()
+            signal.signal(number, lambda *_: self._loop.post(self._shut_down))
         self._tick()
-        self._run_in_background(self._sweep())
-        if refusal := await self._started:
-            raise SetupError(refusal)
-        await listener.start_serving()
-        admin_listener = await asyncio.start_unix_server(
-            self._answer_admin, self._config.admin_socket
-        )
-        _log.info("site ready", extra={"site": self._config.name, "listen": self._config.listen})
-        on_ready()
-        await stop.wait()
-        listener.close()
-        self._door.shut_down()
-        deadline = time.monotonic() + _SHUTDOWN_S_MAX
-        while self._door.pool.workers and time.monotonic() < deadline:
-            await asyncio.sleep(TICK_S)
-        # Time for the last answers and refusals to leave.
-        await asyncio.sleep(TICK_S)
-        admin_listener.close()
+        threading.Thread(target=self._keep_books, name="books", daemon=True).start()
+        while True:
+            try:
+                self._loop.run()
+                break
+            except Exception:
+                _log.exception("the door met an internal error")
+        self._loop.close()
+        if self._failure:
+            raise self._failure
 
-    async def _bind(self) -> asyncio.Server:
+    def _bind(self) -> list[socket.socket]:
         config = self._config
         try:
             monitoring.serve_metrics(config)
@@ -139,71 +131,95 @@ class _Server:
             address = f"{config.metrics_host}:{config.metrics_port}"
             raise _cannot_listen("metrics_port", address, error) from None
         try:
-            return await self._loop.create_server(
-                lambda: sockets.TlsConnection(self._door),
-                config.listen.host,
-                config.listen.port,
-                ssl=self._server_context,
-                ssl_handshake_timeout=sockets.HANDSHAKE_TIMEOUT_S,
-                ssl_shutdown_timeout=sockets.SHUTDOWN_TIMEOUT_S,
-                backlog=_LISTEN_BACKLOG,
-                start_serving=False,
-            )
+            return bind(config.listen)
         except OSError as error:
             raise _cannot_listen("listen", config.listen, error) from None
 
+    def _open(self, refusal: str | None) -> None:
+        """Called once, with the first executor's word."""
+        config, self._has_started = self._config, True
+        try:
+            if refusal:
+                raise SetupError(refusal)
+            if self._is_stopping:
+                return
+            try:
+                self._listeners = [Listener(self._loop, port, self._answer) for port in self._ports]
+            except OSError as error:
+                raise _cannot_listen("listen", config.listen, error) from None
+            admin_port = socket.socket(socket.AF_UNIX)
+            config.admin_socket.unlink(missing_ok=True)
+            admin_port.bind(str(config.admin_socket))
+            Listener(self._loop, admin_port, self._answer_admin)
+            _log.info("site ready", extra={"site": config.name, "listen": config.listen})
+            self._on_ready()
+        except Exception as error:
+            self._failure = error
+            self._loop.stop()
+
+    def _shut_down(self) -> None:
+        if not self._is_stopping:
+            self._is_stopping = True
+            for listener in self._listeners:
+                listener.abort()
+            self._door.shut_down()
+            self._stop_when_alone(time.monotonic() + _SHUTDOWN_S_MAX)
+
+    def _stop_when_alone(self, deadline: float) -> None:
+        if self._door.pool.workers and time.monotonic() < deadline:
+            self._loop.later(TICK_S, lambda: self._stop_when_alone(deadline))
+        else:
+            # Time for the last answers and refusals to leave.
+            self._loop.later(TICK_S, self._loop.stop)
+
     def _spawn(self, worker: Worker) -> _ExecutorPipe:
-        pipe = _ExecutorPipe(self._report, lambda: self._exited(worker))
-        start = pipe.start(self._config, worker.slot, is_first=not self._started.done())
-        self._run_in_background(start)
+        pipe = _ExecutorPipe(self._loop, self._report, lambda: self._exited(worker))
+        arguments = (self._config, worker.slot, not self._has_started)
+        threading.Thread(target=pipe.start, args=arguments, name="spawn").start()
         return pipe
 
-    def _run_in_background(self, work: Coroutine[None, None, None]) -> None:
-        task = self._loop.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-
     def _report(self, report: orders.Report) -> None:
-        if isinstance(report, orders.Ready) and not self._started.done():
-            self._started.set_result(report.refusal)
+        if not self._has_started and isinstance(report, orders.Ready):
+            self._open(report.refusal)
         self._door.report(report)
 
     def _exited(self, worker: Worker) -> None:
         self._ledger[worker.slot] = 0
-        if not self._started.done():
-            self._started.set_exception(SetupError("the first executor failed: see the log above"))
+        if not self._has_started:
+            self._open("the first executor failed: see the log above")
         elif not worker.is_stopping:
             _log.error("executor crashed", extra={"executor": worker.pipe.pid})
         self._door.worker_exited(worker)
 
     def _tick(self) -> None:
-        self._loop.call_later(TICK_S, self._tick)
+        self._loop.later(TICK_S, self._tick)
         self._door.tick()
         self._allocator.trim_now_and_then(time.monotonic())
 
-    async def _sweep(self) -> None:
-        """A task and not a timer, so that it is cancelled before the loop's threads are."""
-        while True:
-            try:
-                await asyncio.to_thread(self._keep_books)
-            except OSError:
-                _log.exception("expired shares could not be removed")
-            await asyncio.sleep(_SWEEP_S)
-
     def _keep_books(self) -> None:
         """Off the loop, since even a write to the mapped ledger can wait for the disk."""
-        if self._ledger[_PARKING_SLOT] != (parked_bytes := self._door.parking.size_bytes):
-            self._ledger[_PARKING_SLOT] = parked_bytes
-        self._shares.sweep(time.monotonic())
+        while True:
+            if self._ledger[_PARKING_SLOT] != (parked_bytes := self._door.parking.size_bytes):
+                self._ledger[_PARKING_SLOT] = parked_bytes
+            try:
+                self._shares.sweep(time.monotonic())
+            except OSError:
+                _log.exception("expired shares could not be removed")
+            time.sleep(_SWEEP_S)
 
-    def _answer_admin(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    def _answer(self, sock: socket.socket) -> None:
+        self._network.answer(sock, self._server_context, self._door)
+
+    def _answer_admin(self, sock: socket.socket) -> None:
         report = admin.report(self._config.name, self._door, time.monotonic())
-        writer.write(msgspec.json.encode(report))
-        writer.close()
+        endpoint = Endpoint(self._loop, None)
+        endpoint.attach(sock)
+        endpoint.write(msgspec.json.encode(report))
+        endpoint.close()
 
 
 def _identify(connection: Connection) -> tls.Identity:
-    assert isinstance(connection, sockets.TlsConnection)
+    assert isinstance(connection, TlsConnection)
     return connection.identity()
 
 
@@ -245,8 +261,4 @@ def serve(config: SiteConfig, on_ready: Callable[[], None] = lambda: None) -> No
     # NumPy would start a thread for each core in the fork server, and nothing here uses them.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     _processes.set_forkserver_preload([_EXECUTOR_MODULE])
-
-    async def run() -> None:
-        await _Server(config).run(on_ready)
-
-    uvloop.run(run())
+    _Server(config, on_ready).run()

@@ -123,7 +123,6 @@ class Channel:
         # Each chunk costs a fixed time at both ends, so a fast link gets longer ones.
         long_bytes = min(window_bytes // _ACKS_A_WINDOW, _CHUNK_GROWTH_MAX * CHUNK_BYTES)
         chunk_bytes = min(max(long_bytes, CHUNK_BYTES), floor_bytes)
-        chunks = []
         while self._waiting and self._flying_bytes < window_bytes:
             payload, is_last = piece = self._waiting.popleft()
             if len(payload) > chunk_bytes:
@@ -133,9 +132,9 @@ class Channel:
             self._unasked_bytes += len(payload)
             if wants_ack := self._unasked_bytes >= window_bytes // _ACKS_A_WINDOW:
                 self._unasked_bytes = 0
-            chunks.append(Chunk(number, self.received, is_last, payload, wants_ack))
             self._flying.append(piece)
             self._flying_bytes += len(payload)
-        if chunks:
             self._owes_ack = False
-            self._connection.write(framed(*chunks))
+            self._connection.write(
+                framed(Chunk(number, self.received, is_last, payload, wants_ack))
+            )
