@@ -44,4 +44,4 @@ half of the window is free, or at full load every replay would be a message of i
 
 The first site lost its admin socket after five seconds, and a directory listing on another thread
 failed with "Bad file descriptor". It looked like a descriptor race in the fork server. It was the
-garbage collector: uvloop closes a server that nobody holds a reference to.
+garbage collector: uvloop, which the door then used, closes a server that nobody holds a reference to.

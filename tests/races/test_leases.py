@@ -6,6 +6,7 @@ import torch
 import farpoint as fp
 from farpoint.wire import frames
 from farpoint.wire.limits import LEASE_S, MIB
+from farpoint.wire.window import Window
 from tests.simulation.checkers import LEASE_RECLAIM_S
 from tests.simulation.excuses import pair
 from tests.simulation.raw import RawConnection, chunk, hello
@@ -122,14 +123,21 @@ def test_race_15_a_long_upload_and_fetch_on_a_thin_link_do_not_starve_renewal(wo
 
 
 @pytest.mark.parametrize("is_upload", [True, False])
-def test_race_15_a_link_that_turns_thin_under_a_full_window_costs_no_lease(world, ada, is_upload):
-    local = torch.arange(3 * MIB, dtype=torch.int32)
+@pytest.mark.parametrize("carried_bytes", [1, MIB])
+def test_race_15_a_link_that_turns_thin_under_a_full_window_costs_no_lease(
+    world, ada, is_upload, carried_bytes
+):
+    carried, widen = [], Window.carried
+    world.patch(Window, "carried", lambda *args: (carried.append(args[1]), widen(*args)))
+    local = torch.arange(6 * MIB, dtype=torch.int32)
     pointer = local.to(ada.device("a"))
     if not is_upload:
         ada.session.synchronize()
+        world.run(1)
+        carried.clear()
     fetched = fp.fetch(pointer)
     link, rates = pair("ada", "a"), world.network.bytes_per_s
-    world.run(0.4 if is_upload else 0.17)
+    assert world.run(1, lambda: sum(carried) >= carried_bytes)
     rates[link] = 20_000
     world.run(2 * LEASE_S)
     assert not fetched.done()

@@ -84,4 +84,4 @@ def hello(stream="0" * 32, attempt=1, incarnation=None, threads=1, version=limit
 
 def chunk(number, *instructions):
     batch = frames.encode(ins.Batch(frames.raw(instructions)))
-    return frames.Chunk(number, 0, True, memoryview(batch))
+    return frames.Chunk(number, 0, True, False, memoryview(batch))

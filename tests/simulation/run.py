@@ -12,7 +12,7 @@ import farpoint as fp
 from farpoint.client import stream
 from farpoint.client.plans import PlanWarning
 from farpoint.site import orders, replies
-from farpoint.wire import channel, limits
+from farpoint.wire import channel, limits, window
 from tests.simulation import checkers, program
 from tests.simulation.client import Died
 from tests.simulation.faults import Faults
@@ -20,8 +20,8 @@ from tests.simulation.world import World
 
 SMALL_LIMITS = (
     [(limits, "UPLOAD_PIECE_BYTES", 24)],
-    [(channel, "CHUNK_BYTES", 200), (channel, "_WINDOW_BYTES_MIN", 800)],
-    [(channel, "_THIN_WINDOW_BYTES", 60)],
+    [(channel, "CHUNK_BYTES", 200), (window, "CHUNK_BYTES", 200), (window, "_BYTES_MIN", 800)],
+    [(window, "_THIN_BYTES", 60)],
     [(replies, "VALUE_PIECE_BYTES", 24)],
     [(stream, "WORK_MIN", 8)],
     [(limits, "CREDIT_BYTES", 1500)],

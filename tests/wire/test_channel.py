@@ -26,8 +26,10 @@ class Side:
         self.written += data
 
     def send(self, size_bytes, now):
-        self.sent.append(random.Random(len(self.sent)).randbytes(size_bytes))
-        self.channel.send(self.sent[-1], now)
+        source = random.Random(len(self.sent))
+        self.sent.append(message := source.randbytes(size_bytes))
+        cut = source.choice([0, 100, 2 * CHUNK_BYTES])
+        self.channel.send(message[cut:], now, message[:cut])
 
     def read(self, other, size_bytes, now):
         data, other.written[:size_bytes] = bytes(other.written[:size_bytes]), b""
@@ -112,11 +114,41 @@ def test_chunks_grow_on_a_fast_link_and_start_short_on_the_next_connection():
     assert receiver.messages == sender.sent
 
 
+@pytest.mark.parametrize(("round_trip_s", "least", "most"), [(0.04, 2, 2.5), (0.25, 0.7, 0.9)])
+def test_the_window_opens_as_far_as_the_first_acknowledgements_prove(round_trip_s, least, most):
+    sender, receiver = sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+    for _ in range(8):
+        sender.send(MIB, 0.0)
+    receiver.read(sender, len(sender.written), round_trip_s / 2)
+    sender.read(receiver, len(receiver.written), round_trip_s)
+    assert least * MIB < len(sender.written) < most * MIB
+
+
+@pytest.mark.parametrize("bytes_per_s", [30_000, 1_000_000, 10_000_000])
+@pytest.mark.parametrize("round_trip_s", [0.002, 0.08])
+def test_a_full_link_holds_about_half_a_second_and_is_never_idle(bytes_per_s, round_trip_s):
+    sender, receiver = sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+    message, answers, step_s, queued = bytes(MIB), [], 0.002, []
+    for _ in range(bytes_per_s * 5 // MIB + 2):
+        sender.channel.send(message, 0.0)
+    for step in range(1, 2000):
+        now = step * step_s
+        receiver.read(sender, int(bytes_per_s * step_s), now)
+        answers.append(len(receiver.written) - sum(answers))
+        if step > round_trip_s / step_s:
+            sender.read(receiver, answers.pop(0), now)
+        queued.append(len(sender.written))
+    assert max(queued) < 0.6 * bytes_per_s + 8 * CHUNK_BYTES
+    assert min(queued[100:]) > 0
+
+
 def test_a_message_of_endless_empty_chunks_is_refused():
     receiver = channel.Channel(MIB)
     with pytest.raises(ProtocolError, match="limit"):
         for number in range(MIB):
-            receiver.receive(frames.Chunk(number, 0, False, memoryview(b"")), 0.0)
+            receiver.receive(frames.Chunk(number, 0, False, False, memoryview(b"")), 0.0)
 
 
 def test_the_window_shrinks_after_a_fruitless_connection_and_grows_back():

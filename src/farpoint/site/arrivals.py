@@ -14,7 +14,7 @@ from farpoint.site.heap import Cell, Heap
 from farpoint.site.labels import UPLOADED
 from farpoint.site.ledger import Ledger
 from farpoint.wire import tensors
-from farpoint.wire.frames import Parcel, encode
+from farpoint.wire.frames import NO_BYTES, Parcel, encode
 from farpoint.wire.instructions import Cancel
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import CREDIT_BYTES, OBJECTS_MAX
@@ -57,7 +57,7 @@ class Arrivals:
             raise errors.ProtocolError("a receive needs a dense layout and a rising ticket")
         self._last_ticket = ticket
         parcels, failure = self._early.pop(ticket, []), self._cancelled.pop(ticket, None)
-        self._early_room.other_bytes -= sum(len(parcel.data or b"") for parcel in parcels)
+        self._early_room.other_bytes -= sum(len(parcel.data) for parcel in parcels)
         if cell.failure:
             return
         cell.ticket = ticket
@@ -113,7 +113,7 @@ class Arrivals:
         return completed
 
     def _fill(self, awaited: _Awaited, parcel: Parcel) -> None:
-        cell, layout, data = awaited.cell, awaited.layout, parcel.data or b""
+        cell, layout, data = awaited.cell, awaited.layout, parcel.data
         end = awaited.filled_bytes = parcel.start + len(data)
         is_expected = parcel.source == awaited.source and parcel.layout == encode(layout)
         if not is_expected or end > layout.span_bytes:
@@ -143,14 +143,14 @@ class Arrivals:
         if len(self._early) >= OBJECTS_MAX:
             raise errors.ProtocolError("too many tensors were sent ahead of their receives")
         try:
-            self._charge_early(len(parcel.data or b""))
+            self._charge_early(len(parcel.data))
         except errors.QuotaExceeded as error:
-            self._early_room.other_bytes -= sum(len(each.data or b"") for each in kept)
+            self._early_room.other_bytes -= sum(len(each.data) for each in kept)
             failure = Failure.of(errors.QuotaExceeded, str(error))
-            self._early[parcel.ticket] = [replace(parcel, data=None, failure=failure)]
+            self._early[parcel.ticket] = [replace(parcel, data=NO_BYTES, failure=failure)]
         else:
             # A copy, so that it keeps no larger buffer alive than it is charged for.
-            data = memoryview(bytes(parcel.data or b""))
+            data = memoryview(bytes(parcel.data))
             self._early.setdefault(parcel.ticket, kept).append(replace(parcel, data=data))
 
     def _charge_early(self, size_bytes: int) -> None:

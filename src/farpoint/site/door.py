@@ -148,11 +148,6 @@ class Door:
         if isinstance(report, orders.Ready) or not (session := self.sessions.get(report.stream)):
             return
         match report:
-            case orders.Ended():
-                self._end(session, report.failure or self._closed())
-                self._forget(session)
-                if report.is_in_kernel and session.worker and not session.worker.streams:
-                    self.pool.stop(session.worker)
             case orders.Transfer() if session.ending is None:
                 self.peers.send(report)
             case orders.Output():
@@ -160,6 +155,11 @@ class Door:
                 session.usage = report
                 if replies is not None and session.ending is None:
                     self._reply(session, replies, len(replies))
+            case orders.Ended():
+                self._end(session, report.failure or self._closed())
+                self._forget(session)
+                if report.is_in_kernel and session.worker and not session.worker.streams:
+                    self.pool.stop(session.worker)
 
     def worker_exited(self, worker: Worker) -> None:
         self.pool.workers.remove(worker)

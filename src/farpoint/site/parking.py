@@ -45,7 +45,7 @@ class Parking:
                 "use that site once before sending it this much"
             )
             failure = Failure.of(errors.QuotaExceeded, message)
-            encoded = frames.encode(replace(parcel, data=None, failure=failure))
+            encoded = frames.encode(replace(parcel, data=frames.NO_BYTES, failure=failure))
         if key not in self._parcels:
             self._deadlines.append((now + _WAIT_S, key))
         # A copy, so that it keeps no larger buffer alive than it is charged for.

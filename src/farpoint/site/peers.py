@@ -1,8 +1,9 @@
 """Carries parcels to other sites, over leased streams that a few sessions share."""
 
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+
+import msgspec
 
 from farpoint import errors
 from farpoint.site.orders import Destination, Transfer
@@ -19,13 +20,14 @@ _SESSIONS_A_LINK = 4
 _LINKS_A_SITE_MAX = 64
 
 
-@dataclass(slots=True)
-class Delivery:
+class Delivery(msgspec.Struct, gc=False):
     """A transfer's parcel on its way to one of its destinations."""
 
     source: str
     destination: Destination
-    parcel: bytes | memoryview
+    lead: bytes
+    data: memoryview
+    """With its lead, the encoded parcel. All destinations share the bytes."""
     counted_bytes: int
     """What it counts for against its session's credit."""
 
@@ -38,7 +40,7 @@ class _Link:
     def __init__(self, network: Network, site: str, peers: "Peers") -> None:
         self.site = site
         self.undelivered: deque[Delivery] = deque()
-        self.sources: Counter[str] = Counter()
+        self.sources: dict[str, int] = {}
         """How many of the undelivered parcels each session has."""
         self.used_at = network.now()
         self.caller = Caller(network, site, self)
@@ -77,12 +79,14 @@ class Peers:
     def send(self, transfer: Transfer) -> None:
         first, *others = transfer.destinations
         source, counted_bytes = transfer.stream, len(transfer.parcel)
-        self._deliver(Delivery(source, first, transfer.parcel, counted_bytes))
+        self._deliver(Delivery(source, first, b"", transfer.parcel, counted_bytes))
         if others:
             parcel = frames.decode_parcel(transfer.parcel)
+            data, parcel.data = parcel.data, frames.NO_BYTES
             for other in others:
                 parcel.stream, parcel.ticket = other.stream, other.ticket
-                self._deliver(Delivery(source, other, frames.encode(parcel), counted_bytes))
+                lead = frames.lead(parcel, len(data))
+                self._deliver(Delivery(source, other, lead, data, counted_bytes))
 
     def tick(self) -> None:
         for link in [link for links in self._links.values() for link in links]:
@@ -112,8 +116,8 @@ class Peers:
         link = self._link_for(delivery.source, delivery.destination.site)
         link.used_at = self._network.now()
         link.undelivered.append(delivery)
-        link.sources[delivery.source] += 1
-        link.caller.send(delivery.parcel)
+        link.sources[delivery.source] = link.sources.get(delivery.source, 0) + 1
+        link.caller.send(delivery.data, delivery.lead)
 
     def _link_for(self, source: str, site: str) -> _Link:
         """A session changes links only with nothing on its way, so its parcels stay in order."""

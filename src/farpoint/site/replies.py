@@ -46,7 +46,7 @@ class Replies:
         value: memoryview | Failure,
     ) -> Iterator[Callable[[], bool]]:
         """The door gets each piece once, however many sites it goes to."""
-        data, failure = (memoryview(b""), value) if isinstance(value, Failure) else (value, None)
+        data, failure = (frames.NO_BYTES, value) if isinstance(value, Failure) else (value, None)
         first, stream = destinations[0], self._stream
         parcel = frames.Parcel(
             self._researcher,
@@ -54,8 +54,9 @@ class Replies:
             stream,
             first.ticket,
             frames.encode(layout),
-            None,
             failure,
+            0,
+            frames.NO_BYTES,
         )
         for start in range(0, max(len(data), 1), VALUE_PIECE_BYTES):
             if start:

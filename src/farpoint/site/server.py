@@ -35,6 +35,7 @@ from farpoint.wire.replies import Failure
 _EXECUTOR_MODULE = "farpoint.site.executor_process"
 _SHUTDOWN_S_MAX = 60.0
 _SWEEP_S = 1.0
+_BUSY_TRIM_TICKS = 40
 _PARKING_SLOT = -1
 """The door's place in the memory ledger. Executors take theirs from the other end."""
 _DOOR_PRIORITY = 10
@@ -79,7 +80,12 @@ class _ExecutorPipe:
             self.pid = process.pid
 
     def send(self, order: orders.Order) -> None:
-        self._endpoint.write(frames.framed(order))
+        if type(order) is orders.Arrive:
+            parcel, order.parcel = order.parcel, frames.NO_BYTES
+            self._endpoint.write(frames.framed_lead(order, len(parcel)))
+            self._endpoint.write(parcel)
+        else:
+            self._endpoint.write(frames.framed(order))
 
     def opened(self, connection: Connection) -> None:
         """A pipe is open from the start."""
@@ -106,6 +112,7 @@ class _Server:
         self._ports = self._bind()
         self._listeners: list[Listener] = []
         self._has_started = self._is_stopping = False
+        self._untrimmed_ticks = 0
         self._failure: Exception | None = None
 
     def run(self) -> None:
@@ -194,7 +201,11 @@ class _Server:
     def _tick(self) -> None:
         self._loop.later(TICK_S, self._tick)
         self._door.tick()
-        self._allocator.trim_now_and_then(time.monotonic())
+        # What a door gives back while it forwards parcels, it faults in again at once.
+        if not self._door.peers.undelivered or self._untrimmed_ticks >= _BUSY_TRIM_TICKS:
+            self._untrimmed_ticks = 0
+            self._allocator.trim_now_and_then(time.monotonic())
+        self._untrimmed_ticks += 1
 
     def _keep_books(self) -> None:
         """Off the loop, since even a write to the mapped ledger can wait for the disk."""

@@ -77,8 +77,8 @@ class Caller:
         self._opened_at = self._dialled_at = self._beaten_at = float("-inf")
         self._is_lagging = False
 
-    def send(self, message: bytes | memoryview) -> None:
-        self._channel.send(message, self._network.now())
+    def send(self, message: bytes | memoryview, lead: bytes = b"") -> None:
+        self._channel.send(message, self._network.now(), lead)
 
     def send_urgent(self, message: bytes) -> None:
         if self._is_accepted:

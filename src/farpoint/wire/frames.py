@@ -1,5 +1,6 @@
 """Frames: a four-byte length, then one MessagePack value."""
 
+import struct
 from typing import Annotated, Generic, TypeVar
 
 import msgspec
@@ -10,8 +11,12 @@ from farpoint.wire.replies import Failure
 
 T = TypeVar("T")
 StreamId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
-_HEADER_BYTES = 4
-_BLANK_HEADER = bytes(_HEADER_BYTES)
+NO_BYTES = memoryview(b"")
+_HEADER = struct.Struct(">I")
+_HEADER_BYTES = _HEADER.size
+# MessagePack's "bin 8" of length 0, and its "bin 32".
+_EMPTY_BINARY = b"\xc4\x00"
+_BINARY_32, _BINARY_HEADER = 0xC6, struct.Struct(">BI")
 _LAYOUT_BYTES_MAX = 2048
 
 encode = msgspec.msgpack.Encoder().encode
@@ -70,9 +75,9 @@ class Chunk(_Frame, tag=4):
     number: Count
     ack: Count
     is_last: bool
-    payload: memoryview
-    wants_ack: bool = False
+    wants_ack: bool
     """Otherwise it is acknowledged by the next chunk, beat or renewal."""
+    payload: memoryview
 
 
 class Ack(_Frame, tag=5):
@@ -98,9 +103,9 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
     ticket: int
     layout: Annotated[bytes, msgspec.Meta(max_length=_LAYOUT_BYTES_MAX)]
     """An encoded `Layout`. It is only compared with the one that the receiver expects."""
-    data: memoryview | None
     failure: Failure | None
-    start: int = 0
+    start: int
+    data: memoryview
 
 
 class Decoder(Generic[T]):
@@ -129,48 +134,62 @@ def raw(value: object) -> msgspec.Raw:
     return msgspec.Raw(encode(value))
 
 
-def framed(*values: object) -> bytearray:
-    """A frame for each value, end to end."""
-    data = bytearray()
-    for value in values:
-        data += _BLANK_HEADER
-        start = len(data)
-        _encode_into(value, data, start)
-        data[start - _HEADER_BYTES : start] = (len(data) - start).to_bytes(_HEADER_BYTES)
+def framed(value: object) -> bytearray:
+    data = bytearray(_HEADER_BYTES)
+    _encode_into(value, data, _HEADER_BYTES)
+    _HEADER.pack_into(data, 0, len(data) - _HEADER_BYTES)
     return data
 
 
+def lead(value: object, size_bytes: int) -> bytes:
+    """What goes before so many bytes to make them the last field of `value`, which is `NO_BYTES`.
+
+    So bulk data can be addressed and passed on without being copied.
+    """
+    encoded = encode(value)
+    assert encoded.endswith(_EMPTY_BINARY)
+    return encoded[: -len(_EMPTY_BINARY)] + _BINARY_HEADER.pack(_BINARY_32, size_bytes)
+
+
+def framed_lead(value: object, size_bytes: int) -> bytes:
+    encoded = lead(value, size_bytes)
+    return _HEADER.pack(len(encoded) + size_bytes) + encoded
+
+
 class FrameReader(Generic[T]):
-    """Turns bytes, split anywhere, into frames. Its cost is linear in the bytes."""
+    """Turns bytes, split anywhere, into frames. Only a frame that was split is copied, once."""
 
     def __init__(self, decode: Decoder[T], frame_bytes_max: int) -> None:
         self._decode = decode
         self._frame_bytes_max = frame_bytes_max
-        self._parts: list[bytes | memoryview] = []
+        self._cut_header = b""
+        self._parts: list[memoryview] = []
         self._missing_bytes = 0
 
     def feed(self, data: bytes) -> list[T]:
-        if self._parts:
-            self._parts.append(data)
-            self._missing_bytes -= len(data)
-            if self._missing_bytes > 0:
+        if self._cut_header:
+            data, self._cut_header = self._cut_header + data, b""
+        view, total, frames = memoryview(data), len(data), []
+        if start := self._missing_bytes:
+            self._parts.append(view[:start])
+            if start > total:
+                self._missing_bytes -= total
                 return []
-            data = b"".join(self._parts)
-            self._parts = []
-        frames = []
-        rest = memoryview(data)
-        while rest:
-            end = _HEADER_BYTES
-            if len(rest) >= _HEADER_BYTES:
-                size = int.from_bytes(rest[:_HEADER_BYTES])
-                if size > self._frame_bytes_max:
-                    raise ProtocolError(
-                        f"a frame of {size} bytes passes the limit of {self._frame_bytes_max}"
-                    )
-                end += size
-            if len(rest) < end:
-                self._parts, self._missing_bytes = [rest], end - len(rest)
+            parts, self._parts, self._missing_bytes = self._parts, [], 0
+            frames.append(self._decode(b"".join(parts)))
+        while start < total:
+            body = start + _HEADER_BYTES
+            if body > total:
+                self._cut_header = data[start:]
                 break
-            frames.append(self._decode(rest[_HEADER_BYTES:end]))
-            rest = rest[end:]
+            (size,) = _HEADER.unpack_from(data, start)
+            if size > self._frame_bytes_max:
+                raise ProtocolError(
+                    f"a frame of {size} bytes passes the limit of {self._frame_bytes_max}"
+                )
+            start = body + size
+            if start > total:
+                self._parts, self._missing_bytes = [view[body:]], start - total
+                break
+            frames.append(self._decode(view[body:start]))
         return frames

@@ -1,0 +1,62 @@
+"""How much a channel may have on its way.
+
+It is what the link has shown that it carries in half a second, so that a renewal written next
+waits little, however thin the link.
+"""
+
+from farpoint.wire.limits import CHUNK_BYTES, FRAME_BYTES_MAX, KIB, MIB
+
+ACKS_A_WINDOW = 4
+_BYTES_MIN = 256 * KIB
+_BYTES_MAX = 32 * MIB
+_THIN_BYTES = 4 * KIB
+"""The window and the chunk after a connection that got nothing through."""
+_PERIOD_S = 0.5
+_FORECAST_MAX = 8
+"""How far a period's start is trusted for the whole of it. A thin link may let a burst pass."""
+_CHUNK_GROWTH_MAX = 3
+
+assert _CHUNK_GROWTH_MAX * CHUNK_BYTES + KIB < FRAME_BYTES_MAX, "a chunk fits in a frame"
+
+
+class Window:
+    def __init__(self) -> None:
+        self.size_bytes = self._floor_bytes = _BYTES_MIN
+        self.chunk_bytes = CHUNK_BYTES
+        self.period_end = 0.0
+        """The channel begins another before it writes after this time."""
+        self._period_start = 0.0
+        self._period_bytes = 0
+        self._began_idle = True
+
+    def restart(self, now: float, *, was_fruitless: bool) -> None:
+        """For a new connection."""
+        if was_fruitless:
+            # The link may be too thin to carry a whole chunk before renewals are late.
+            self._floor_bytes = _THIN_BYTES
+        self._period_bytes, self.period_end = 0, now
+
+    def begin_period(self, now: float, *, is_idle: bool) -> None:
+        periods = max((now - self._period_start) / _PERIOD_S, 1)
+        recent_bytes = int(self._period_bytes / periods) if periods < 2 else 0
+        self._resize(max(recent_bytes, self._floor_bytes))
+        self._period_start, self.period_end, self._period_bytes = now, now + _PERIOD_S, 0
+        self._began_idle = is_idle
+
+    def carried(self, size_bytes: int, now: float) -> None:
+        """This much more has been acknowledged."""
+        self._period_bytes += size_bytes
+        expected_bytes = self._period_bytes
+        if self._floor_bytes < _BYTES_MIN:
+            self._floor_bytes = min(max(self._floor_bytes, self._period_bytes), _BYTES_MIN)
+        elif self._began_idle and self._period_start < now < self.period_end:
+            # All of it was also sent in this period, so the link is at least this fast.
+            forecast = min(_PERIOD_S / (now - self._period_start), _FORECAST_MAX)
+            expected_bytes = int(expected_bytes * forecast)
+        self._resize(max(self.size_bytes, self._floor_bytes + expected_bytes))
+
+    def _resize(self, size_bytes: int) -> None:
+        self.size_bytes = min(size_bytes, _BYTES_MAX)
+        # Each chunk costs a fixed time at both ends, so a fast link gets longer ones.
+        long_bytes = min(self.size_bytes // ACKS_A_WINDOW, _CHUNK_GROWTH_MAX * CHUNK_BYTES)
+        self.chunk_bytes = min(max(long_bytes, CHUNK_BYTES), self._floor_bytes)
