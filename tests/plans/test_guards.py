@@ -1,9 +1,9 @@
 """State that changes between calls is noticed; a function that cannot be replayed just runs."""
 
+import hashlib
 import itertools
 import queue
 import random
-import resource
 import sys
 import threading
 import time
@@ -194,7 +194,8 @@ def test_the_warning_comes_once_and_names_the_line(device):
 
 def test_a_value_from_beyond_the_guards_is_caught_by_the_second_recording(device):
     x = torch.ones(3, device=device)
-    step = fp.plan(lambda: x * resource.getrusage(resource.RUSAGE_SELF).ru_utime)
+    hidden = hashlib.sha256()
+    step = fp.plan(lambda: x * (hidden.update(b"1") or int(hidden.hexdigest()[:4], 16)))
     with pytest.warns(PlanWarning, match="no two calls ran alike"):
         assert len({step()[0].item() for _ in range(14)}) > 1
     assert step.replays == 0

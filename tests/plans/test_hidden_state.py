@@ -179,6 +179,26 @@ def test_an_argument_that_becomes_another_object(device, change):
     assert compare(program).replays == 4
 
 
+@pytest.mark.parametrize(
+    ("cause", "change"),
+    [
+        ("hooks", lambda layer: layer.register_forward_hook(lambda _, given, out: out * 2)),
+        ("class", lambda layer: setattr(layer, "__class__", nn.Sigmoid)),
+    ],
+)
+def test_a_function_that_changes_its_layer(device, cause, change):
+    def program(plan):
+        x, step = torch.ones(2, device=device), plan(lambda: change(model[0]) and None)
+        model, seen = nn.Sequential(), []
+        for _ in range(5):
+            model = nn.Sequential(nn.Tanh())
+            step()
+            seen.append(model(x))
+        return seen
+
+    assert cause in compare(program, is_replayed=False).reason
+
+
 def test_a_pointer_in_a_cache(device):
     def program(plan):
         ramp = functools.lru_cache(lambda size: torch.arange(size, device=device))

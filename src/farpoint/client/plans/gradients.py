@@ -21,6 +21,8 @@ class Gradients:
         self.storages: list[Storage] = []
         """Those that the world lacks."""
         self.storage_numbers: dict[StorageKey, int] = {}
+        self.are_apart = True
+        """Whether none shares a storage with the world."""
         self.fingerprint = world.fingerprints.of([self._note(one, world) for one in self.of_leaves])
         self.held: dict[object, list[tuple[int, ...]]] = {}
         """By a variant's serial number: the ids to replay it with, for each of its sites."""
@@ -83,6 +85,7 @@ class Gradients:
         storage, layout, offset = gradient._location
         key = storage_key(storage)
         captured = world.storage_numbers.get(key)
+        self.are_apart &= captured is None
         if captured is None and key not in self.storage_numbers:
             self.storage_numbers[key] = len(self.storages)
             self.storages.append(storage)

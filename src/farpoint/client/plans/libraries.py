@@ -15,7 +15,8 @@ import torch
 
 from farpoint.client.plans import opaque, source
 from farpoint.client.plans.exact import ARRAYS, Identity, frozen, is_local_tensor, is_plain
-from farpoint.client.plans.world import MISSING, World, views_of
+from farpoint.client.plans.watches import MISSING, views_of
+from farpoint.client.plans.world import World
 from farpoint.client.pointer import Pointer
 
 ENTRANCES = frozenset({"forward", "__call__"})

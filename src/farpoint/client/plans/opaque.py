@@ -15,7 +15,7 @@ import numpy as np
 import torch
 
 from farpoint.client.plans.exact import Identity, frozen
-from farpoint.client.plans.world import MAPPINGS, MISSING
+from farpoint.client.plans.watches import MAPPINGS, MISSING
 
 CONTAINERS = (*MAPPINGS, list, set, deque, tuple)
 GENERATORS = (torch.Generator, random.Random, np.random.RandomState, np.random.Generator)

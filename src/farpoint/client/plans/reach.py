@@ -34,7 +34,8 @@ from farpoint.client.plans.exact import (
     is_plain,
 )
 from farpoint.client.plans.optimizers import is_stock, is_tunable
-from farpoint.client.plans.world import MAPPINGS, MISSING, World, storage_key, views_of
+from farpoint.client.plans.watches import MAPPINGS, MISSING, views_of
+from farpoint.client.plans.world import World
 from farpoint.client.pointer import Pointer
 from farpoint.client.pytorch import TENSOR_HOOKS
 
@@ -69,6 +70,7 @@ def snapshot(
         return _Walk(package, World(fingerprints)).run(function, list(roots))
     except Exception as error:  # from some object's own code, or another thread's change to it
         world = World(fingerprints, obstacle=f"it can reach an object that raises {error!r}")
+        world.is_complete = False
         world.seal([])
         return world
 
@@ -140,6 +142,8 @@ class _Walk:
             self._pending.extend(items)
         elif seen := self._seen.get(id(value)):
             self._tokens.append(seen[0])
+            if kind is Pointer:
+                self._world.revisits[id(value)] += 1
         elif len(self._tokens) + len(self._pending) > VALUES_MAX:
             self._world.obstacle = f"it can reach more than {VALUES_MAX} Python values"
         else:
@@ -192,19 +196,8 @@ class _Walk:
 
     def _enter_pointer(self, pointer: Pointer, *, follows_grad: bool = True) -> None:
         world = self._world
-        storage, layout, offset = pointer._location
-        world.pointer_numbers[id(pointer)] = len(world.pointers)
-        world.pointers.append(pointer)
-        number = world.storage_numbers.setdefault(storage_key(storage), len(world.storages))
-        if number == len(world.storages):
-            world.storages.append(storage)
-        is_leaf = pointer.is_leaf
-        self._tokens.append(
-            (storage.place.stream.id, number, layout, offset, pointer.requires_grad, is_leaf)
-        )
-        if is_leaf and follows_grad:
-            world.leaves.append(pointer)
-        if is_leaf and pointer.requires_grad:
+        self._tokens.append(world.add_pointer(pointer, follows_grad=follows_grad))
+        if pointer.requires_grad and pointer.is_leaf:
             self._pending += [getattr(pointer, name) for name in TENSOR_HOOKS]
         if vars(pointer).keys() <= pytorch.POINTER_ATTRIBUTES:
             world.watch_bare_pointer(pointer)

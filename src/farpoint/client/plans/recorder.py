@@ -22,7 +22,8 @@ from farpoint.client.plans.results import Describer, Node, Results
 from farpoint.client.plans.stepping import OptimizerStep, StepWatcher, watchers
 from farpoint.client.plans.tape import Tape, TapeWriter
 from farpoint.client.plans.trace import MovingStorage, Refusal, Trace
-from farpoint.client.plans.world import MISSING, are_same, location_of
+from farpoint.client.plans.watches import MISSING, are_same
+from farpoint.client.plans.world import location_of
 from farpoint.client.pointer import Pointer, point_at
 from farpoint.wire import frames
 

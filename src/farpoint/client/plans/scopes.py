@@ -48,13 +48,15 @@ class Scope:
         """Its key has their ids, so it must hold them or go when they do."""
         self.shells = shells
         """The class of each, and the `id` of its dictionary."""
+        self.is_torn = False
+        """Set while it is being updated, which Ctrl-C could leave half done."""
         self._ties = [root for root in roots if type(root) is weakref.ref]
 
     def is_current(self) -> bool:
         """Ctrl-C can stop a dead root's callback, and a new object can take the root's id."""
-        if self._ties and any(tie() is None for tie in self._ties):
+        if self.is_torn or (self._ties and any(tie() is None for tie in self._ties)):
             return False
-        return bool(self.world.watches) and self.world.is_current()
+        return self.world.is_complete and self.world.is_current()
 
 
 class Scopes:

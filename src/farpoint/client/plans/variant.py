@@ -4,7 +4,7 @@ import operator
 from collections.abc import Iterator
 from typing import Any
 
-from farpoint.client.plans import pytorch
+from farpoint.client.plans import pytorch, succession
 from farpoint.client.plans.call import Call, Table
 from farpoint.client.plans.gradients import Gradients
 from farpoint.client.plans.optimizers import Shadow, Undo
@@ -13,6 +13,9 @@ from farpoint.client.plans.recorder import Recording
 from farpoint.client.plans.results import Materials, NewPointer
 from farpoint.client.plans.scalars import Rule
 from farpoint.client.plans.scopes import Binding, Scope
+from farpoint.client.plans.trace import Slot
+from farpoint.client.plans.world import World
+from farpoint.client.pointer import Pointer
 from farpoint.client.storage import Storage
 from farpoint.client.stream import Note, Stream
 from farpoint.wire import instructions as ins
@@ -39,20 +42,25 @@ class Variant:
         input_count = len(trace.offsets) + len(rule.followed)
         self._programs = programs_of(trace, rule.scalars, results, input_count)
         self._places, self._slots = trace.places, trace.slots
+        self._written_in_world = [n for table, n in results.written if table is Table.WORLD]
         self._written_elsewhere = [each for each in results.written if each[0] is not Table.WORLD]
         self._new_gradients = [s for s in sorted(results.gradient_slots) if self._is_created(s)]
         self._new_results = list(
             filter(self._is_created, results.kept_slots - results.gradient_slots)
         )
-        reads_gradients = results.names_old_gradients or any(
-            slot.origin and slot.origin[0] is Table.GRADIENTS for slot in trace.slots
-        )
+        reads_gradients = results.names_old_gradients or any(map(_is_of_a_gradient, trace.slots))
         self._ignores_gradients = not reads_gradients and not results.gradients
         self._can_refill_gradients = (
             not reads_gradients
             and all(isinstance(node, NewPointer) for _, node in results.gradients)
             and len(self._new_gradients) == len(results.gradient_slots)
             and results.kept_slots.isdisjoint(results.gradient_slots)
+        )
+        self._assigns = bool(results.stores or results.moves)
+        self._keeps_no_gradient = (
+            not results.names_old_gradients
+            and results.kept_slots.isdisjoint(results.gradient_slots)
+            and not any(_is_of_a_gradient(trace.slots[slot]) for slot in results.kept_slots)
         )
         self._uploaded = dict(trace.uploads.values())
 
@@ -86,14 +94,44 @@ class Variant:
                 _roll_back(undo)
             raise
         pytorch.increment_versions([*binding.written, *map(call.pointer, self._written_elsewhere)])
-        result = self._leave_results(materials, with_gradients=reused is None)
+        result, assigned = self._leave_results(materials, with_gradients=reused is None)
         # Its references must not be counted among those to the new gradients.
         del materials
         if reused is None:
             scope.gradients = self._remember_ids(call, binding, held)
         elif not (self._ignores_gradients and call.gradients.pointers):
             scope.gradients = call.gradients
+        if self._assigns:
+            self._follow_assignments(scope, assigned)
         return result
+
+    def _follow_assignments(self, scope: Scope, assigned: list[Any]) -> None:
+        """Spare the next call a snapshot, and keep only the cached ids that can be renewed."""
+        world, gradients = scope.world, scope.gradients
+        scope.is_torn = True
+        with pytorch.plain_access():
+            ids = succession.follow(world, self._results, assigned)
+        if ids is None:
+            return
+
+        def renewed(held: list[tuple[int, ...]] | None) -> Any:
+            return held and [
+                own if ids.keys().isdisjoint(own) else tuple(map(ids.get, own, own)) for own in held
+            ]
+
+        for variant, binding in scope.bindings.items():
+            assert isinstance(variant, Variant)
+            binding.held = renewed(binding.held) if variant is self else None
+            binding.written = variant._written_in(world)
+        if gradients and gradients.are_apart and self._keeps_no_gradient:
+            held = renewed(gradients.held.get(self._token))
+            gradients.held = {} if held is None else {self._token: held}
+        else:
+            scope.gradients = None
+        scope.is_torn = False
+
+    def _written_in(self, world: World) -> list[Pointer]:
+        return list(map(world.pointers.__getitem__, self._written_in_world))
 
     def _is_created(self, slot: int) -> bool:
         return self._slots[slot].origin is None
@@ -106,7 +144,7 @@ class Variant:
         world = scope.world
         binding = scope.bindings[self] = Binding(
             [Shadow(world.optimizers[step.optimizer], step.cohorts) for step in self._steps],
-            [world.pointers[n] for table, n in self._results.written if table is Table.WORLD],
+            self._written_in(world),
         )
         return binding
 
@@ -174,16 +212,25 @@ class Variant:
                     replay.first_ticket = first_ticket
             courier.submit(unsent)
 
-    def _leave_results(self, materials: Materials, *, with_gradients: bool) -> Any:
+    def _leave_results(
+        self, materials: Materials, *, with_gradients: bool
+    ) -> tuple[Any, list[Any]]:
+        """The function's result, and the values that it assigned."""
         results, world = self._results, materials.call.world
+        assigned = []
         for watch, position, node in results.stores:
-            world.watches[watch].write(position, node.build(materials))
+            assigned.append(node.build(materials))
+            world.watches[watch].write(position, assigned[-1])
         for number, node in results.moves:
             world.pointers[number].data = node.build(materials)
         if with_gradients:
             for leaf, node in results.gradients:
                 world.leaves[leaf].grad = node.build(materials)
-        return results.returned.build(materials)
+        return results.returned.build(materials), assigned
+
+
+def _is_of_a_gradient(slot: Slot) -> bool:
+    return slot.origin is not None and slot.origin[0] is Table.GRADIENTS
 
 
 def _roll_back(undo: Undo) -> None:

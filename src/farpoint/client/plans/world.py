@@ -8,11 +8,11 @@ snapshot's fingerprint, and name pointers by position.
 import functools
 import gc
 import operator
-from collections import OrderedDict
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain
-from types import MappingProxyType, WrapperDescriptorType
+from types import MappingProxyType
 from typing import Any
 
 import torch
@@ -20,13 +20,22 @@ import torch
 from farpoint.client.plans import pytorch, tripwires
 from farpoint.client.plans.exact import Fingerprint, Fingerprints, frozen
 from farpoint.client.plans.tripwires import Shortcut, Tripwires
+from farpoint.client.plans.watches import (
+    MAPPINGS,
+    MISSING,
+    Reading,
+    Watch,
+    are_same,
+    attribute_of,
+    views_of,
+)
 from farpoint.client.pointer import Location, Pointer
 from farpoint.client.storage import Storage
 
-MISSING = object()
-MAPPINGS = (dict, MappingProxyType)
 location_of = operator.attrgetter("_location")
 _requires_grad = operator.attrgetter("requires_grad")
+
+_SHELL = "an object's class or __dict__"
 
 StorageKey = tuple[int, object]
 
@@ -36,90 +45,17 @@ def storage_key(storage: Storage) -> StorageKey:
     return storage.id, storage.place.stream
 
 
-def are_same(ones: list[Any], others: list[Any]) -> bool:
-    return len(ones) == len(others) and all(map(operator.is_, ones, others))
+def _shells_of(objects: list[Any]) -> list[Any]:
+    return [*map(type, objects), *map(vars, objects)]
 
 
-def views_of(mapping: Any) -> tuple[Any, Any]:
-    """The keys and values that are stored. A subclass's own methods may compute or load others."""
-    bases = (OrderedDict, dict, MappingProxyType)
-    base: Any = next(base for base in bases if issubclass(type(mapping), base))
-    return base.keys(mapping), base.values(mapping)
+def _have_shells(objects: list[Any], shells: list[Any]) -> bool:
+    return are_same(_shells_of(objects), shells)
 
 
-@dataclass(slots=True)
-class Watch:
-    """Some entries of one container or object, with the values that they had."""
-
-    target: Any
-    keys: list[Any]
-    values: list[Any]
-    size: int | None
-    """The container's length, or None if the keys are attribute names."""
-    is_whole: bool = False
-    all_keys: tuple[Any, ...] = ()
-    """Of a mapping that is watched in part: an entry that the code names may yet appear."""
-
-    def read(self) -> list[Any] | None:
-        """The values now, or None if the container has other entries."""
-        target = self.target
-        if self.size is None:
-            return [_attribute(target, key) for key in self.keys]
-        if self.is_whole and isinstance(target, MAPPINGS):
-            keys, values = (target, target.values()) if type(target) is dict else views_of(target)
-            return list(values) if are_same(list(keys), self.keys) else None
-        if len(target) != self.size:
-            return None
-        if not self.is_whole:
-            is_alike = tuple(target) == self.all_keys
-            return list(map(target.__getitem__, self.keys)) if is_alike else None
-        return list(target)
-
-    def is_same(self) -> bool:
-        values = self.read()
-        return values is not None and are_same(values, self.values)
-
-    def write(self, position: int, value: Any) -> None:
-        if self.size is None:
-            object.__setattr__(self.target, self.keys[position], value)
-        else:
-            self.target[self.keys[position]] = value
-
-    @property
-    def is_writable(self) -> bool:
-        """A subclass's own `__setitem__` would run again, on what it has already converted."""
-        setter = getattr(type(self.target), "__setitem__", None)
-        is_stock = isinstance(self.target, dict | list) and type(setter) is WrapperDescriptorType
-        return self.size is None or is_stock
-
-    def describe(self, position: int | None = None) -> str:
-        if position is not None and isinstance(self.keys[position], str):
-            name = self.keys[position]
-            return "a variable of an enclosing function" if name == "cell_contents" else repr(name)
-        return f"a {type(self.target).__name__}"
-
-
-class Reading(Watch):
-    """What a call gives, for state that is no entry or attribute. `target` is that call."""
-
-    __slots__ = ()
-
-    def read(self) -> list[Any]:
-        return [self.target()]
-
-    @property
-    def is_writable(self) -> bool:
-        return False
-
-    def describe(self, position: int | None = None) -> str:
-        return str(self.keys[0])
-
-
-def _attribute(target: Any, name: str) -> Any:
-    try:
-        return getattr(target, name, MISSING)
-    except ValueError:  # an empty cell
-        return MISSING
+def form_of_pointer(pointer: Pointer) -> Hashable:
+    """What a fingerprint has of it, apart from its storage."""
+    return *pointer._location[1:], pointer.requires_grad, pointer.is_leaf
 
 
 @dataclass(slots=True, eq=False)
@@ -132,6 +68,10 @@ class World:
     """Positions in `pointers`, by `id`."""
     storages: list[Storage] = field(default_factory=list)
     storage_numbers: dict[StorageKey, int] = field(default_factory=dict)
+    storage_uses: Counter[int] = field(default_factory=Counter)
+    """By a storage's number: how many of the pointers share it."""
+    revisits: Counter[int] = field(default_factory=Counter)
+    """By a pointer's `id`: how many more ways than one lead to it."""
     leaves: list[Pointer] = field(default_factory=list)
     """The pointers whose `.grad` is followed."""
     local_tensors: list[torch.Tensor] = field(default_factory=list)
@@ -146,6 +86,8 @@ class World:
     obstacle: str | None = None
     """Something reachable that no guard can cover."""
     looks_at_types: bool = False
+    is_complete: bool = True
+    """False if an error ended the snapshot, which must then be taken again."""
 
     _tables: dict[int, tuple[dict[Any, Any], list[Watch]]] = field(default_factory=dict)
     """By `id`: the dictionaries whose watches are read only once they have been written."""
@@ -164,11 +106,59 @@ class World:
     _sizes: list[int] = field(default_factory=list)
     _flags: list[bool] = field(default_factory=list)
     _contents: list[Hashable] = field(default_factory=list)
+    _hook_tables: list[dict[Any, Any]] = field(default_factory=list)
     _objects: list[Any] = field(default_factory=list)
     _shells: list[Any] = field(default_factory=list)
+    _leaf_numbers: dict[int, int] = field(default_factory=dict)
+    _leaves_and_bases: list[Any] = field(default_factory=list)
+    _bare_watches: dict[int, tuple[int, Watch]] = field(default_factory=dict)
+    """By a pointer's number: its place in `_bare`, and the watch on its attributes."""
     _bare: list[dict[str, Any]] = field(default_factory=list)
     _bare_sizes: list[int] = field(default_factory=list)
     _shortcuts: tuple[Shortcut, ...] = ()
+
+    def add_pointer(self, pointer: Pointer, *, follows_grad: bool) -> Hashable:
+        """Gives its part of the fingerprint."""
+        storage, position = pointer._location[0], len(self.pointers)
+        self.pointer_numbers[id(pointer)] = position
+        self.pointers.append(pointer)
+        number = self.storage_numbers.setdefault(storage_key(storage), len(self.storages))
+        if number == len(self.storages):
+            self.storages.append(storage)
+        self.storage_uses[number] += 1
+        if follows_grad and pointer.is_leaf:
+            self._leaf_numbers[position] = len(self.leaves)
+            self.leaves.append(pointer)
+        return storage.place.stream.id, number, form_of_pointer(pointer)
+
+    def can_replace(self, number: int, new: Pointer) -> bool:
+        """Whether neither pointer has attributes, hooks or a base that would need guards."""
+        is_trained = new.requires_grad and new.is_leaf
+        _, watch = self._bare_watches.get(number, (0, None))
+        is_alike = watch is not None and watch.all_keys == tuple(vars(new))
+        are_plain = all(pytorch.base_of(each) is None for each in (self.pointers[number], new))
+        return is_alike and are_plain and not is_trained and id(new) not in self.pointer_numbers
+
+    def replace(
+        self, pointers: dict[int, Pointer], storages: dict[int, Storage], successors: dict[int, Any]
+    ) -> None:
+        """The first two are by number, and `successors` by the `id` of the values they follow."""
+        self._expected = list(map(successors.get, map(id, self._expected), self._expected))
+        for number, storage in storages.items():
+            del self.storage_numbers[storage_key(self.storages[number])]
+            self.storage_numbers[storage_key(storage)], self.storages[number] = number, storage
+        for number, new in pointers.items():
+            old, self.pointers[number] = self.pointers[number], new
+            self.locations[number] = new._location
+            if new is old:
+                continue
+            self.pointer_numbers[id(new)] = self.pointer_numbers.pop(id(old))
+            if id(old) in self.revisits:
+                self.revisits[id(new)] = self.revisits.pop(id(old))
+            if (leaf := self._leaf_numbers.get(number)) is not None:
+                self.leaves[leaf] = self._leaves_and_bases[leaf] = new
+            position, watch = self._bare_watches[number]
+            self._bare[position] = watch.target = vars(new)
 
     def watch_whole(self, container: Any) -> list[Any]:
         is_dict = isinstance(container, MAPPINGS)
@@ -188,12 +178,13 @@ class World:
 
     def watch_hook_table(self, table: dict[Any, Any]) -> None:
         """For an empty one. The hook counter tells when it may have been filled."""
-        self.watches.append(Watch(table, [], [], 0, is_whole=True))
+        self._hook_tables.append(table)
 
     def watch_bare_pointer(self, pointer: Pointer) -> None:
         """For one that has no attributes of the user's yet."""
         attributes = vars(pointer)
         self.watches.append(Watch(attributes, [], [], len(attributes), all_keys=tuple(attributes)))
+        self._bare_watches[self.pointer_numbers[id(pointer)]] = len(self._bare), self.watches[-1]
         self._bare.append(attributes)
 
     def watch_items(self, mapping: dict[Any, Any], keys: list[Any]) -> list[Any]:
@@ -227,7 +218,7 @@ class World:
         return True
 
     def watch_attributes(self, target: Any, names: list[str]) -> list[Any]:
-        values = [_attribute(target, name) for name in names]
+        values = [attribute_of(target, name) for name in names]
         self.watches.append(Watch(target, names, values, None))
         for name, value in zip(names, values, strict=True):
             if value is MISSING:
@@ -244,13 +235,11 @@ class World:
 
     def watch_shell(self, target: Any, has_dictionary: bool) -> None:
         """An object's class and its `__dict__`, which can both be assigned."""
-        is_usual = has_dictionary and tripwires.has_usual_shell(type(target))
-        for part in (type, vars) if has_dictionary else (type,):
-            self.watch_call("an object's class or __dict__", functools.partial(part, target))
-            if is_usual:
-                self._calls.pop()
-        if is_usual:
+        if has_dictionary and tripwires.has_usual_shell(type(target)):
             self._objects.append(target)
+            return
+        for part in (type, vars) if has_dictionary else (type,):
+            self.watch_call(_SHELL, functools.partial(part, target))
 
     def probe_attribute(self, target: Any, name: str) -> None:
         """A change makes the snapshot stale, but is no effect of the function."""
@@ -262,7 +251,14 @@ class World:
         self.probe_attribute(*pytorch.HOOK_COUNTER)
         self._expected = list(self._probe())
         self._sizes, self._bare_sizes = list(map(len, self._sized)), list(map(len, self._bare))
-        self._shells = self._read_shells()
+        self._shells = _shells_of(self._objects)
+        # The probes cover these two otherwise. A recording reads them for the function's effects.
+        self.watches += [
+            Reading(functools.partial(any, self._hook_tables), ["a module's hooks"], [False], None),
+            Reading(
+                functools.partial(_have_shells, self._objects, self._shells), [_SHELL], [True], None
+            ),
+        ]
         self.locations = list(map(location_of, self.pointers))
         self._flags = list(map(_requires_grad, self.leaves))
         self._contents = list(map(frozen, self.arrays))
@@ -272,10 +268,11 @@ class World:
             self._table_wires = Tripwires(list(tables), layouts.entries)
             self._table_watches = list(watches)
         bases = [base for base in map(pytorch.base_of, self.leaves) if base is not None]
+        self._leaves_and_bases = self.leaves + bases
         self._shortcuts = (
             Shortcut((self._objects, layouts.shell)),
             Shortcut((self.pointers, layouts.attributes)),
-            Shortcut((self.leaves + bases, layouts.autograd)),
+            Shortcut((self._leaves_and_bases, layouts.autograd)),
         )
 
     def is_current(self) -> bool:
@@ -290,7 +287,7 @@ class World:
                 and attributes.holds(self._are_pointers_same)
                 and flags.holds(self._are_flags_same)
                 and (not self.arrays or self._are_arrays_same())
-                and (not self._absent or all(_attribute(*one) is MISSING for one in self._absent))
+                and (not self._absent or all(attribute_of(*one) is MISSING for one in self._absent))
             )
         except (KeyError, AttributeError, ValueError):
             return False
@@ -311,11 +308,8 @@ class World:
             and list(map(len, self._bare)) == self._bare_sizes
         )
 
-    def _read_shells(self) -> list[Any]:
-        return [*map(type, self._objects), *map(vars, self._objects)]
-
     def _are_shells_same(self) -> bool:
-        return are_same(self._read_shells(), self._shells)
+        return _have_shells(self._objects, self._shells)
 
     def _are_tables_same(self) -> bool:
         if self._table_wires is None:

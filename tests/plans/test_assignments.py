@@ -1,0 +1,107 @@
+"""A plan's own assignments cost no snapshot, and leave the one that a new snapshot would be."""
+
+import random
+import types
+
+import pytest
+import torch
+
+from farpoint.client.plans import reach
+from farpoint.client.plans.scopes import Scopes
+from tests.plans.twins import compare, dataset, draw_rows, network, trainer
+
+
+@pytest.fixture
+def snapshots(monkeypatch):
+    """Counts them, and checks each snapshot that a call relies on against a new one."""
+    taken, snapshot, scope_of = [], reach.snapshot, Scopes._scope
+
+    def checked(self, key, roots):
+        scope = scope_of(self, key, roots)
+        fresh, world = (
+            snapshot(self._function, roots, self._package, self._fingerprints),
+            scope.world,
+        )
+        assert fresh.fingerprint is world.fingerprint
+        for name in ("pointers", "leaves", "storages"):
+            assert list(map(id, getattr(fresh, name))) == list(map(id, getattr(world, name)))
+        for name in ("pointer_numbers", "storage_numbers", "locations", "revisits"):
+            assert getattr(fresh, name) == getattr(world, name)
+        return scope
+
+    monkeypatch.setattr(reach, "snapshot", lambda *args: taken.append(1) or snapshot(*args))
+    monkeypatch.setattr(Scopes, "_scope", checked)
+    return taken
+
+
+def keep_the_loss(state, model, loss):
+    state.total = loss
+
+
+def add_up(state, model, loss):
+    state.total = state.total + loss
+
+
+def carry_a_pair(state, model, loss):
+    state.pair = state.pair[1] * 0.5 + loss, state.pair[0] + 1
+
+
+def assign_twice(state, model, loss):
+    state.total = state.same = state.total + state.same + loss
+
+
+def replace_data(state, model, loss):
+    for parameter in model.parameters():
+        parameter.data = parameter.data * 0.9
+
+
+@pytest.mark.parametrize(
+    "assign", [keep_the_loss, add_up, carry_a_pair, assign_twice, replace_data]
+)
+def test_assignments_cost_no_snapshot(device, snapshots, assign):
+    def program(plan):
+        model, zero = network(device), torch.zeros((), device=device)
+        train = trainer(model, torch.optim.AdamW(model.parameters()), *dataset(device))
+        state = types.SimpleNamespace(total=zero + 0, same=zero + 1, pair=(zero + 2, zero + 3))
+        step, seen = plan(lambda rows: assign(state, model, train(rows))), []
+        for _ in range(20):
+            step(draw_rows())
+            seen.append(dict(vars(state)))
+        return seen, [(each, each.grad) for each in model.parameters()]
+
+    assert compare(program).replays >= 16
+    assert len(snapshots) <= 5
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_assignments_among_aliases(device, snapshots, seed):
+    def program(plan):
+        chance, weight = random.Random(seed), torch.ones(2, device=device, requires_grad=True)
+        slots = [torch.randn(2).to(device) for _ in range(3)]
+        moves = [[chance.randrange(n) for n in (3, 3, 9)] for _ in range(chance.randint(1, 3))]
+
+        def move(target, source, how, given):
+            value = slots[source]
+            if how == 8:
+                slots[target].data = value * 0.5
+            else:
+                new = [value + 1, value + given, value * 2, value, value[:], given, weight.grad]
+                slots[target] = [*new, weight.grad[:]][how]
+
+        @plan
+        def step(given, doubles):
+            weight.grad = None
+            (weight * slots[0] * (2 if doubles else 1)).sum().backward()
+            for each in moves:
+                move(*each, given)
+            slots[2].add_(1)
+
+        seen = []
+        for _ in range(30):
+            step(torch.randn(2).to(device), chance.random() < 0.2)
+            seen.append([each.clone() for each in (*slots, weight.grad)])
+            if chance.random() < 0.1:
+                slots[chance.randrange(3)] = chance.choice([*slots, slots[0][:], slots[1] + 0])
+        return seen
+
+    compare(program, is_replayed=False)
