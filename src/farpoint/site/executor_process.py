@@ -29,7 +29,6 @@ from farpoint.site.host import Host
 from farpoint.site.share_folder import ShareFolder
 from farpoint.site.shares import Shares
 from farpoint.site.store import Scrubber, Store
-from farpoint.site.tray import Tray
 from farpoint.wire import frames
 from farpoint.wire.limits import KIB, TICK_S
 
@@ -45,9 +44,6 @@ _log = logging.getLogger(__name__)
 class _Process:
     def __init__(self, config: SiteConfig, slot: int, pipe: socket.socket) -> None:
         self._pipe = pipe
-        (trays,) = socket.recv_fds(pipe, 1, 1)[1]
-        self._inbound, self._outbound = Tray(trays, 0), Tray(trays, 1)
-        os.close(trays)
         self._reader = frames.FrameReader(orders.decode_order, orders.PIPE_FRAME_BYTES_MAX)
         self._lock = threading.Lock()
         self._wake = os.eventfd(0, os.EFD_NONBLOCK)
@@ -92,11 +88,6 @@ class _Process:
         self._exit()
 
     def report(self, report: orders.Report) -> None:
-        if type(report) is orders.Transfer:
-            parcel = report.parcel
-            if (start := self._outbound.put(parcel)) is not None:
-                report.parcel = frames.NO_BYTES
-                report = orders.OnTray(report, start, len(parcel))
         try:
             self._pipe.sendall(frames.framed(report))
         except OSError:
@@ -119,12 +110,7 @@ class _Process:
                 self._exit()
             self._is_tidy = False
             for order in self._reader.feed(data):
-                if type(order) is orders.OnTray:
-                    order.message.parcel = self._inbound.view(order.start, order.size_bytes)
-                    self._executor.handle(order.message)
-                    self._inbound.release()
-                else:
-                    self._executor.handle(order)
+                self._executor.handle(order)
             if len(data) < _READ_BYTES:
                 return
 

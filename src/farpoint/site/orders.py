@@ -93,15 +93,7 @@ class Ended(_Message, tag=9):
     """The executor is still in a long kernel, which nothing but its exit can stop."""
 
 
-class OnTray(_Message, tag=10):
-    """Stands on the pipe for a message whose parcel lies on the tray."""
-
-    message: Arrive | Transfer
-    start: int
-    size_bytes: int
-
-
 Order = Begin | Deliver | Arrive | Drained | End | Stop
 Report = Ready | Output | Transfer | Ended
-decode_order: Decoder[Order] = Decoder(Order | OnTray)
-decode_report: Decoder[Report] = Decoder(Report | OnTray)
+decode_order: Decoder[Order] = Decoder(Order)
+decode_report: Decoder[Report] = Decoder(Report)

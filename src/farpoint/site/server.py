@@ -15,7 +15,6 @@ from collections.abc import Callable
 
 import msgspec
 
-from farpoint import linux
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import admin, ledger, monitoring, orders
@@ -23,7 +22,6 @@ from farpoint.site.allocator import Allocator
 from farpoint.site.door import Door
 from farpoint.site.pool import Worker
 from farpoint.site.share_folder import ShareFolder
-from farpoint.site.tray import TRAY_BYTES, Tray
 from farpoint.sockets.endpoint import Endpoint
 from farpoint.sockets.loop import Loop
 from farpoint.sockets.network import Listener, TlsNetwork, bind
@@ -67,11 +65,6 @@ class _ExecutorPipe:
         ours, self._theirs = socket.socketpair()
         for end in (ours, self._theirs):
             end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _PIPE_BUFFER_BYTES)
-        trays = linux.memfd_create("trays")
-        os.ftruncate(trays, 2 * TRAY_BYTES)
-        self._outbound, self._inbound = Tray(trays, 0), Tray(trays, 1)
-        socket.send_fds(ours, [b"t"], [trays])
-        os.close(trays)
         self._endpoint = Endpoint(loop, self)
         self._endpoint.attach(ours)
 
@@ -89,9 +82,6 @@ class _ExecutorPipe:
     def send(self, order: orders.Order) -> None:
         if type(order) is orders.Arrive:
             parcel, order.parcel = order.parcel, frames.NO_BYTES
-            if (start := self._outbound.put(parcel)) is not None:
-                self._endpoint.write(frames.framed(orders.OnTray(order, start, len(parcel))))
-                return
             self._endpoint.write(frames.framed_lead(order, len(parcel)))
             self._endpoint.write(parcel)
         else:
@@ -102,11 +92,6 @@ class _ExecutorPipe:
 
     def received(self, connection: Connection, data: bytes) -> None:
         for report in self._reader.feed(data):
-            if type(report) is orders.OnTray:
-                parcel = memoryview(bytes(self._inbound.view(report.start, report.size_bytes)))
-                self._inbound.release()
-                report = report.message
-                report.parcel = parcel
             self._report(report)
 
     def closed(self, connection: Connection, failure: Failure | None) -> None:
