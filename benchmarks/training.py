@@ -1,9 +1,11 @@
 """The Trainer and large averages: `python -m benchmarks.training --help`. Answers are checked."""
 
+import contextlib
 import copy
 import statistics
 import time
 from collections import deque
+from pathlib import Path
 
 import torch
 import torch.nn.functional as F
@@ -133,9 +135,17 @@ def staleness(
 
 @app.command()
 def large(
-    sites: int = 4, mbit_s: float = 1000, rtt_ms: float = 40, mb: float = 85, rounds: int = 3
+    sites: int = 4,
+    mbit_s: float = 1000,
+    rtt_ms: float = 40,
+    mb: float = 85,
+    rounds: int = 3,
+    profile: Path | None = None,
 ) -> None:
-    """`fp.average` of one large model's tensors, against the links' limit."""
+    """`fp.average` of one large model's tensors, against the links' limit.
+
+    With a profile it uses that one's first sites, and `--mbit-s` says what their links carry.
+    """
     sizes = [int(mb * 1e6 / 4 * 2**power / 255) for power in range(8)]
     sources = [torch.Generator().manual_seed(number) for number in range(sites)]
     values = [[torch.randn(size, generator=source) for size in sizes] for source in sources]
@@ -143,9 +153,12 @@ def large(
     expected = [mean(list(column)) for column in zip(*values, strict=True)]
     plain_s = time.perf_counter() - began
     floor_s = 2 * (sites - 1) / sites * 4 * sum(sizes) * 8 / (mbit_s * 1e6)
-    with fp.LocalCluster(sites, rtt_ms, mbit_s) as cluster, cluster.connect() as session:
+    with contextlib.ExitStack() as stack:
+        cluster = None if profile else stack.enter_context(fp.LocalCluster(sites, rtt_ms, mbit_s))
+        session = stack.enter_context(fp.connect(profile or cluster.profile()))
+        cpu_seconds = cluster.cpu_seconds if cluster else dict
         pointers = []
-        for number, site in enumerate(session.sites.values()):
+        for number, site in enumerate(list(session.sites.values())[:sites]):
             site.manual_seed(number)
             pointers.append([torch.randn(size, device=site.device) for size in sizes])
         times = []
@@ -153,20 +166,21 @@ def large(
             means = None
             session.synchronize()
             before, began, began_cpu = (
-                cluster.cpu_seconds(),
+                cpu_seconds(),
                 time.perf_counter(),
                 time.process_time(),
             )
             means = fp.average(pointers)
             session.synchronize()
             times.append(time.perf_counter() - began)
-            cpu = {role: now - before[role] for role, now in cluster.cpu_seconds().items()}
+            cpu = {role: now - before[role] for role, now in cpu_seconds().items()}
             cpu["client"] = time.process_time() - began_cpu
         arrivals = [[fp.fetch(each) for each in own] for own in means]
         for own in arrivals:
             harness.check_equal([arrival.result() for arrival in own], expected)
     median_s = statistics.median(times[1:])
     print(f"bit-equal at {sites} sites; plain {plain_s:.2f} s; first round {times[0]:.2f} s")
+    print("later rounds, s:", *[f"{each:.2f}" for each in times[1:]])
     print("CPU s a round: " + ", ".join(f"{role} {spent:.2f}" for role, spent in cpu.items()))
     print(f"{median_s:.2f} s a round; floor {floor_s:.2f} s; {median_s / floor_s:.2f} x the floor")
 
