@@ -23,6 +23,7 @@ def bulk(objects: int = 1_000_000) -> None:
         pointers = [one + number for number in range(objects)]
         harness.check_equal([pointers[-1]], [torch.tensor([float(objects)])])
         (executor,) = map(psutil.Process, cluster.executor_pids(site.name))
+        time.sleep(3)  # The executor tidies up when idle, which is no part of a free.
         cpu_s, began = sum(executor.cpu_times()[:2]), time.perf_counter()
         del pointers
         session.synchronize()

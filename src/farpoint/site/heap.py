@@ -179,21 +179,20 @@ class Heap:
         cell.layout = cell.failure = cell.ticket = cell.views = None
         cell.size_bytes = cell.charged_bytes = 0
 
-    def free(self, frame: Frame, key: int) -> None:
+    def free(self, frame: Frame, *keys: int) -> None:
         """Freeing twice, or what was never made, does nothing."""
-        cell = frame.pop(key, None)
-        if cell is None:
-            return
-        if cell.is_held:
-            self.prepared.clear()
-        self.size_bytes -= cell.charged_bytes
-        cell.charged_bytes = 0
-        cell.tensor = NOTHING
-        cell.layout = cell.views = cell.ticket = None
+        for key in keys:
+            cell = frame.pop(key, None)
+            if cell is not None:
+                if cell.is_held:
+                    self.prepared.clear()
+                self.size_bytes -= cell.charged_bytes
+                cell.charged_bytes = 0
+                cell.tensor = NOTHING
+                cell.layout = cell.views = cell.ticket = None
 
     def clear(self) -> None:
-        for key in list(self.cells):
-            self.free(self.cells, key)
+        self.free(self.cells, *self.cells)
         self.prepared.clear()
         self.size_bytes = self.other_bytes = 0
         self.give_back_room()

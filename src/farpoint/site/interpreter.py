@@ -178,8 +178,7 @@ class Interpreter:
             self._poison(frame, fused.block.written + fused.block.outputs, fused.random, failure)
         finally:
             binding.let_go()
-        for slot in fused.freed_inputs:
-            heap.free(frame, slot)
+        heap.free(frame, *fused.freed_inputs)
         return ()
 
     def _bind(self, frame: Frame, fused: Fused, earlier: Binding | None) -> Binding | None:
@@ -240,8 +239,10 @@ class Interpreter:
         cells: list[Cell],
         release_shapes: Callable[[Label], None] | None,
     ) -> None:
-        """Plain loops, since for two or three operands `map` and `zip` cost more than they save."""
-        kernel, heap, offsets, scalars = defined.kernel, self._heap, call.offsets, call.scalars
+        """Plain loops, since for a few operands `zip` and `enumerate` cost more than the work."""
+        offsets: list[Any] = call.offsets
+        scalars: list[Any] = call.scalars
+        kernel, heap = defined.kernel, self._heap
         wanted, layouts, keys = kernel.operands, kernel.results, call.results
         if (
             not len(cells) == len(offsets) == len(wanted)
@@ -251,32 +252,38 @@ class Interpreter:
         ):
             raise errors.OperationFailed("the call does not match its signature")
         operands, labels, sizes = [], [], []
-        for at, cell in enumerate(cells):
+        at = 0
+        for cell in cells:
             if cell.layout is wanted[at] and offsets[at] == 0:
                 operands.append(cell.tensor)
             else:
                 operands.append(cell.view(wanted[at], offsets[at]))
             labels.append(cell.label)
             sizes.append(cell.size_bytes)
+            at += 1  # noqa: SIM113
         for at in kernel.written:
             if not cells[at].writable:
                 raise errors.AccessDenied("a dataset is read-only: clone the tensor first")
         if defined.random:
             self._draw()
         heap.make_room(kernel.result_bytes)
-        facts: Any = (labels, offsets, sizes, scalars, operands)
         if layouts is None:
             assert release_shapes
+            facts: Any = (labels, offsets, sizes, scalars, operands)
             release_shapes(defined.rule.shape_label(*facts))
             results: Any = self.unlocked(kernel.run, operands, scalars)
             self._put_measured(frame, keys, results, defined.rule.measured_label(results, *facts))
         else:
-            answer = defined.rule.apply(*facts)
+            answer = defined.rule.apply(labels, offsets, sizes, scalars, operands)
             results = self.unlocked(kernel.run, operands, scalars)
-            for at, index in enumerate(kernel.written):
+            at = 0
+            for index in kernel.written:
                 heap.relabel(cells[index], answer[at])
-            for at, key in enumerate(keys):
-                heap.put(frame, key, results[at], layouts[at], answer[at - len(keys)])
+                at += 1
+            made = 0
+            for key in keys:
+                heap.put(frame, key, results[made], layouts[made], answer[at + made])
+                made += 1  # noqa: SIM113
         if kernel.operation.draws_depend_on_values and not all(each.is_open for each in labels):
             self.generator.failure = Failure.of(
                 errors.ReleaseRefused,

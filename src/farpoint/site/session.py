@@ -99,8 +99,7 @@ class Session:
         if isinstance(command, ins.Cancel):
             self.arrivals.cancel(command)
         else:
-            for key in command.ids:
-                self._free(key)
+            self._free(command.ids)
 
     def run(self, slice_end: float) -> None:
         """Execute until that time, or until the stream must wait."""
@@ -151,10 +150,11 @@ class Session:
         self.replies.add(Failed(failure))
         return failure
 
-    def _free(self, key: int) -> None:
-        self.heap.free(self.heap.cells, key)
-        if key in self._plans:
-            self.heap.other_bytes -= self._plans.pop(key).size_bytes
+    def _free(self, keys: list[int]) -> None:
+        self.heap.free(self.heap.cells, *keys)
+        if self._plans and not self._plans.keys().isdisjoint(keys):
+            for key in self._plans.keys() & keys:
+                self.heap.other_bytes -= self._plans.pop(key).size_bytes
             self.heap.prepared.clear()
 
     def _run_stream(self) -> Generator[Wait, None, None]:
@@ -171,22 +171,25 @@ class Session:
 
     def _execute(self, items: Iterable[Item], scope: _Scope) -> Waiting[None]:
         is_stream, now = scope is self._scope, self._host.now
+        frame, definitions, interpreter = scope.frame, scope.definitions, self._interpreter
+        dropped: list[int] = []
         for item in items:
             if type(item) is int:
-                if is_stream:
-                    self._free(item)
-                    self.position += 1
-                else:
-                    self.heap.free(scope.frame, item)
+                dropped.append(item)
                 continue
+            if dropped:
+                self._drop(dropped, scope)
             if now() > self._slice_end:
                 yield _now
             while True:
                 try:
                     if type(item) is ins.Call:
-                        self._call(item, scope)
+                        if scope.values or item.definition not in definitions:
+                            self._call(item, scope)
+                        else:
+                            interpreter.call(frame, definitions[item.definition], item)
                     elif type(item) is Fused:
-                        if left := self._interpreter.block(scope.frame, item, scope.values or ()):
+                        if left := interpreter.block(frame, item, scope.values or ()):
                             yield from self._execute(left, scope)
                     elif type(item) is ins.Replay:
                         yield from self._replay(item)
@@ -197,6 +200,17 @@ class Session:
                     cell = awaited.cell
                 yield lambda cell=cell: cell.ticket is None  # type: ignore[misc]
             self.position += is_stream
+        if dropped:
+            self._drop(dropped, scope)
+
+    def _drop(self, keys: list[int], scope: _Scope) -> None:
+        """Applies a run of frees, and empties the list."""
+        if scope is self._scope:
+            self._free(keys)
+            self.position += len(keys)
+        else:
+            self.heap.free(scope.frame, *keys)
+        keys.clear()
 
     def _call(self, call: ins.Call, scope: _Scope, is_measured: bool = False) -> Failure | None:
         defined = scope.definitions.get(call.definition)
@@ -332,7 +346,7 @@ class Session:
             generator.failure = self._failure_of(error, "seeding")
 
     def _register(self, register: ins.Register) -> None:
-        self._free(register.result)
+        self._free([register.result])
         plan = self._plans[register.result] = build_plan(register, self._scope.definitions)
         # Charged and not refused, since a refused plan could not poison what it writes.
         self.heap.other_bytes += plan.size_bytes
@@ -349,12 +363,10 @@ class Session:
         yield from self._execute(
             plan.program, _Scope(frame, plan.definitions, replay.values, replay.first_ticket)
         )
-        while len(frame) > plan.held_count:
-            slot = next(reversed(frame))
-            if slot < plan.held_count + plan.passed_count:
-                del frame[slot]
-            else:
-                self.heap.free(frame, slot)
+        for slot in range(plan.held_count, plan.held_count + plan.passed_count):
+            del frame[slot]
+        if len(frame) > plan.held_count:
+            self.heap.free(frame, *[landing.slot for landing in plan.uploads])
         self._replay_frame = {}
 
     def _land(self, frame: Frame, landing: Landing, data: bytes) -> None:
@@ -366,5 +378,4 @@ class Session:
             self.heap.put(frame, landing.slot, landing.tensor, layout, of_upload(layout, data))
 
     def _drop_replay_frame(self) -> None:
-        for slot in list(self._replay_frame):
-            self.heap.free(self._replay_frame, slot)
+        self.heap.free(self._replay_frame, *self._replay_frame)

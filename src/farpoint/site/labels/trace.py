@@ -112,14 +112,17 @@ class Trace:
     def compile(self, outputs: Sequence[Value]) -> Program:
         """The source holds only names and numbers made here, never a client's text."""
         fixed = [bare(value.form) for value in outputs]
-        lines = [*self._lines, f"result = {self._constant(fixed)}"]
-        varying = [(index, value.rows) for index, value in enumerate(outputs) if value.rows]
-        if varying:
-            lines[-1] += ".copy()"
-        for index, ref in varying:
-            lines.append(
-                f"result[{index}] = Label({self._constant(fixed[index].form)}, {ref.code})"
-            )
+        made = {
+            index: f"Label({self._constant(fixed[index].form)}, {value.rows.code})"
+            for index, value in enumerate(outputs)
+            if value.rows
+        }
+        lines = self._lines.copy()
+        if len(made) == len(outputs):
+            lines.append(f"result = [{', '.join(made.values())}]")
+        else:
+            lines.append(f"result = {self._constant(fixed)}{'.copy()' if made else ''}")
+            lines += [f"result[{index}] = {code}" for index, code in made.items()]
         names = {f"c{index}": constant for index, constant in enumerate(self._constants)}
         scope: dict[str, Any] = {"Label": Label, **names}
         exec(_compiled("\n    ".join(["def run(labels, scalars, tensors):", *lines])), scope)
