@@ -9,6 +9,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import nibabel
 import numpy as np
@@ -105,6 +106,50 @@ def crowd(saves: int = 2000) -> None:
             times["owner's save"] = median_s(lambda: theirs.save("again", {"x": value}, True))
             times["owner's list"] = median_s(theirs.datasets)
             _print(f"{count} names", times)
+
+
+@app.command()
+def checkpoints(rtt_ms: float = 40, mbit_s: float = 1000) -> None:
+    """Milliseconds that a checkpoint adds to a Trainer's step on two sites, and to its start."""
+    with fp.LocalCluster(2, rtt_ms, mbit_s) as cluster, cluster.connect() as session:
+        for title, layers, width in (("small", 2, 32), ("deep", 200, 32), ("wide", 2, 2048)):
+            for site in cluster.site_names:
+                cluster.add_dataset(site, title, {"x": torch.randn(64, width)})
+                cluster.grant(site, title, release="aggregates")
+            model = torch.nn.Sequential(*(torch.nn.Linear(width, width) for _ in range(layers)))
+            # The weights and Adam's two moments.
+            size_bytes = 3 * sum(weight.nbytes for weight in model.parameters())
+            plain = _time_trainer(session, model, title)
+            for where, floor_s in (
+                ("researcher", 8 * size_bytes / (mbit_s * MB)),
+                ("sites", bare_s(cluster.root, 2 * size_bytes)),
+            ):
+                name = str(cluster.root / title)
+                kept = _time_trainer(session, model, title, checkpoint=name, checkpoint_at=where)
+                added = {key: kept[key] - plain[key] for key in kept}
+                _print(f"{title}, at {where}", {"floor": floor_s + rtt_ms / 1000, **added})
+
+
+def _time_trainer(
+    session: "fp.Session", model: torch.nn.Module, dataset: str, **settings: Any
+) -> dict[str, float]:
+    def start() -> "fp.Trainer":
+        trainer = fp.Trainer(
+            session,
+            model,
+            dataset,
+            loss=lambda net, batch: net(batch["x"]).square().mean(),
+            optimizer=lambda net: torch.optim.AdamW(net.parameters()),
+            batch_size=32,
+            **settings,
+        )
+        session.synchronize()
+        return trainer
+
+    trainer = start()
+    trainer.fit(6, progress=False)
+    write_s = median_s(lambda: trainer.fit(trainer.step + 1, progress=False), 5)
+    return {"write": write_s, "resume": median_s(start)}
 
 
 def _noise(*shape: int) -> np.ndarray:

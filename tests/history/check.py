@@ -109,10 +109,16 @@ class Checker:
         )
 
     def durable_saves(self):
-        """Promise 3. One thread writes each dataset, and any may read it."""
+        """Promise 3. A dataset's writes are issued one after another, and any thread may read it.
+
+        That holds for a dead writer and its successor too.
+        """
         datasets = defaultdict(list)
         for call in self.calls("save", "delete", "load"):
             datasets[call.sites[0], call.args["name"]].append(call)
+            # It is a loss by its class, but none of these faults may damage a dataset.
+            if "damaged" in call.message:
+                yield f"found damage: {call}"
         for calls in datasets.values():
             yield from self._one_dataset(calls)
 

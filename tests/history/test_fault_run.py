@@ -63,6 +63,23 @@ def a_lost_save(history):
             call.error, call.value = "AccessDenied", None
 
 
+def a_damaged_save(history):
+    call = first(history, "load")
+    call.error, call.message = "ObjectLost", "every copy of dataset 'x' is damaged or missing"
+
+
+def a_dead_clients_save_lands_last(history):
+    """A save never returns, a later one is acknowledged, and then the earlier is read."""
+    writes = {}
+    for call in history.calls:
+        if call.op in ("save", "load") and call.ok:
+            writes.setdefault((*call.sites, call.args["name"]), []).append(call)
+    for calls in writes.values():
+        for held, read, later in zip(calls, calls[1:], calls[2:], strict=False):
+            if (held.op, read.op, later.op) == ("save", "load", "save") and held.end < read.begin:
+                held.end, read.begin, read.end = None, later.end + 1e-6, later.end + 2e-6
+
+
 def an_early_free(history):
     for sample in history.samples:
         sample.sessions = [
@@ -103,6 +120,8 @@ FORGERIES = {
     a_loss_with_no_fault: "justified_errors",
     a_torn_save: "durable_saves",
     a_lost_save: "durable_saves",
+    a_damaged_save: "durable_saves",
+    a_dead_clients_save_lands_last: "durable_saves",
     an_early_free: "memory",
     a_late_free: "memory",
     a_dead_client_kept: "cleanup",

@@ -1,6 +1,5 @@
 """Keeps the newest snapshot where a new process finds it. A failed write leaves the last whole."""
 
-import hashlib
 import json
 import os
 import re
@@ -14,6 +13,7 @@ from typing import Any
 import safetensors
 import safetensors.torch
 import torch
+import xxhash
 from torch import Tensor
 
 import farpoint as fp
@@ -113,10 +113,13 @@ class AtSites:
             self._sites[site].save(save, _fields_of(snapshot, [site], self._terms))
 
         def prune(site: str) -> None:
-            for other in self._saves(site).keys() - {save}:
+            for other in found[site].result().keys() - {save}:
                 self._sites[site].delete(other)
 
-        self._at_each(snapshot.parts, store)
+        # Listed meanwhile, which saves a round trip.
+        with ThreadPoolExecutor(len(snapshot.parts)) as pool:
+            found = {site: pool.submit(self._saves, site) for site in snapshot.parts}
+            self._at_each(snapshot.parts, store)
         self._at_each(snapshot.parts, prune)
 
     def _read_whole(self, save: str, holders: list[str]) -> Snapshot | None:
@@ -199,7 +202,7 @@ def _parts_of(index: Any, site: str, fields: Mapping[str, Tensor]) -> dict[str, 
 
 
 def _checksum(fields: Mapping[str, Tensor]) -> Tensor:
-    digest = hashlib.sha256()
+    digest = xxhash.xxh3_128()
     for name, tensor in sorted(fields.items()):
         digest.update(f"{name} {tensor.dtype} {tensor.numel()} ".encode())
         if tensor.numel():
