@@ -1,15 +1,19 @@
 """Copies that are damaged while a site runs, some of them while sessions have them open."""
 
+import json
 import os
 import shutil
+import signal
 
 import pytest
 import torch
 
 import farpoint as fp
+from farpoint.site.admin import query
 from farpoint.site.store import Scrubber, Store, _chunks, _copies, _scrub, _store
 from tests.simulation.conftest import ada, world
 from tests.store.helpers import files, flip_byte, read_version, version
+from tests.system.helpers import within
 
 __all__ = ["ada", "world"]
 VALUE = torch.arange(1.0, 101.0)
@@ -166,3 +170,21 @@ def test_a_real_site_gives_no_value_from_a_truncated_copy():
         session.reopen(site)
         assert torch.equal(site.dataset("d")["x"].cpu(), value)
         session.close()
+
+
+def test_a_real_sites_executor_takes_up_the_scrub():
+    with fp.LocalCluster(1, rtt_ms=0) as cluster:
+        cluster.add_dataset("site-00", "d", {"x": VALUE})
+        config = cluster.config("site-00")
+        good, bad = data_files(*config.stores)
+        flip_byte(bad)
+        progress = config.run_dir / "scrub"
+        assert within(60, progress.exists)
+        progress.write_text('{"due_at": 0}')
+        # The executor that has the turn is resting, and its successor reads the note afresh.
+        session = cluster.connect()
+        session.sites["site-00"].status()
+        os.kill(query(config).sessions[0].executor, signal.SIGKILL)
+        session.close()
+        assert within(60, lambda: json.loads(progress.read_text())["due_at"] > 0)
+        assert bad.read_bytes() == good.read_bytes()
