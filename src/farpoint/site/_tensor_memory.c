@@ -1,7 +1,7 @@
 /* Stands in for posix_memalign and free in PyTorch's CPU allocator.
  *
  * In glibc's heap any small object may split the hole that a tensor left, and the next tensor of
- * that size then needs new memory. So large blocks get a region of their own, on huge pages.
+ * that size then needs new memory. So large blocks get a region of their own.
  */
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
@@ -13,7 +13,7 @@
 
 /* Smaller blocks are left to glibc, and so are larger ones, which it unmaps when they are freed. */
 enum { BLOCK_BYTES_MIN = 1 << 18, BLOCK_BYTES_MAX = 1 << 28 };
-enum { HEADER_BYTES = 64, PAGE_BYTES = 1 << 12, HUGE_PAGE_BYTES = 1 << 21, SHARED_BYTES_MIN = 1 << 19 };
+enum { HEADER_BYTES = 64, PAGE_BYTES = 1 << 12, GROWTH_BYTES = 1 << 21, SHARED_BYTES_MIN = 1 << 19 };
 #define REGION_BYTES ((size_t)1 << 38)
 #define UNBACKED (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE)
 #define ROUNDED_UP(number, unit) (((uintptr_t)(number) + (unit) - 1) & -(uintptr_t)(unit))
@@ -47,11 +47,10 @@ static char *take(size_t bytes) {
         if (!best->bytes) remove_hole(best - holes);
         return start;
     }
-    char *needed = (char *)ROUNDED_UP(top + bytes, HUGE_PAGE_BYTES);
+    char *needed = (char *)ROUNDED_UP(top + bytes, GROWTH_BYTES);
     if (needed > end) {
         if (needed > region + REGION_BYTES || mprotect(end, needed - end, PROT_READ | PROT_WRITE))
             return 0;
-        madvise(end, needed - end, MADV_HUGEPAGE);
         end = needed;
     }
     top += bytes;
@@ -161,8 +160,8 @@ static PyObject *install(PyObject *module, PyObject *arguments) {
 
 static PyObject *begin(PyObject *module, PyObject *unused) {
     if (!is_in_use && has_allocated && has_freed) {
-        void *reserved = mmap(0, REGION_BYTES + HUGE_PAGE_BYTES, PROT_NONE, UNBACKED, -1, 0);
-        region = top = end = (char *)ROUNDED_UP(reserved, HUGE_PAGE_BYTES);
+        void *reserved = mmap(0, REGION_BYTES + GROWTH_BYTES, PROT_NONE, UNBACKED, -1, 0);
+        region = top = end = (char *)ROUNDED_UP(reserved, GROWTH_BYTES);
         is_in_use = reserved != MAP_FAILED;
     }
     return PyLong_FromVoidPtr(is_in_use ? &zeroes : 0);
@@ -172,7 +171,7 @@ static PyObject *trim(PyObject *module, PyObject *unused) {
     pthread_mutex_lock(&lock);
     for (Block *hole = holes; hole < holes + hole_count; hole++)
         madvise(hole->start, hole->bytes, MADV_DONTNEED);
-    char *kept = (char *)ROUNDED_UP(top, HUGE_PAGE_BYTES);
+    char *kept = (char *)ROUNDED_UP(top, GROWTH_BYTES);
     if (end > top) madvise(top, end - top, MADV_DONTNEED);
     if (end > kept && !mprotect(kept, end - kept, PROT_NONE)) end = kept;
     pthread_mutex_unlock(&lock);

@@ -77,10 +77,17 @@ static inline void *place(const Machine *machine, const Instruction *in, int ind
     return machine->bases[in->places[index].base] + in->places[index].offset;
 }
 
-typedef union { float number; uint32_t bits; } Word;
-static inline float from_bfloat16(uint16_t bits) { return (Word){.bits = (uint32_t)bits << 16}.number; }
+static inline float from_bfloat16(uint16_t stored) {
+    const uint32_t bits = (uint32_t)stored << 16;
+    float number;
+    memcpy(&number, &bits, sizeof number);
+    return number;
+}
+
+/* To the nearest, with ties to even. A NaN is not kept exact, since the step then declines. */
 static inline uint16_t to_bfloat16(float number) {
-    const uint32_t bits = (Word){number}.bits;
+    uint32_t bits;
+    memcpy(&bits, &number, sizeof bits);
     return number != number ? 0x7FC0 : (bits + 0x7FFF + (bits >> 16 & 1)) >> 16;
 }
 
@@ -106,12 +113,14 @@ static inline uint16_t to_bfloat16(float number) {
         if (in->map.form == ROUNDED_NUMBER) b0 = LOAD(STORE(b0));            \
         if (in->map.form == SPREAD) {                                        \
             const int64_t run = in->map.run, period = in->map.period, step = in->map.step; \
-            int64_t at = first / run % period, left = run - first % run;     \
-            for (int i = 0, length; i < count; i += length, left = run) {    \
+            int64_t at = first / run % period, left = run - first % run, length; \
+            for (Stored *to = spread; to < spread + count; to += length, left = run) { \
+                const Stored *from = bs + at * step, value = *from;          \
                 if (run == 1) left = period - at;                            \
-                length = left < count - i ? left : count - i;                \
-                if (run > 1) for (int j = 0; j < length; j++) spread[i + j] = bs[at * step]; \
-                else for (int j = 0; j < length; j++) spread[i + j] = bs[(at + j) * step]; \
+                length = left < spread + count - to ? left : spread + count - to; \
+                if (run > 1) for (int64_t j = 0; j < length; j++) to[j] = value; \
+                else if (step == 1) memcpy(to, from, length * sizeof *to);   \
+                else for (int64_t j = 0; j < length; j++) to[j] = from[j * step]; \
                 at = run > 1 && at + 1 < period ? at + 1 : 0;                \
             }                                                                \
             bs = spread;                                                     \
