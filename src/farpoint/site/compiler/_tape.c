@@ -84,11 +84,11 @@ static inline float from_bfloat16(uint16_t stored) {
     return number;
 }
 
-/* To the nearest, with ties to even. A NaN is not kept exact, since the step then declines. */
+/* To the nearest, with ties to even. What becomes of a NaN is of no account: its step declines. */
 static inline uint16_t to_bfloat16(float number) {
     uint32_t bits;
     memcpy(&bits, &number, sizeof bits);
-    return number != number ? 0x7FC0 : (bits + 0x7FFF + (bits >> 16 & 1)) >> 16;
+    return (bits + 0x7FFF + (bits >> 16 & 1)) >> 16;
 }
 
 #define LOOP(formula, b_value)                                               \
@@ -146,9 +146,21 @@ DEFINE_MAP(map_float64, double, double, int64_t)
 #define STORE to_bfloat16
 DEFINE_MAP(map_bfloat16, uint16_t, float, int32_t)
 
-/* A tile that declines leaves the operands as they were. */
-static int map_tile(const Machine *machine, const Instruction *in, int64_t first, int count) {
-    _Alignas(64) double aside[TILE_ELEMENTS];
+/* A step that declines must leave its operands as they were, so a result that would replace one is
+ * written aside. It stays there for the steps that follow, until another takes its place. */
+typedef struct {
+    _Alignas(64) double buffers[2][TILE_ELEMENTS];
+    void *home;
+    size_t bytes;
+    int current;
+} Aside;
+
+static void go_home(Aside *aside) {
+    if (aside->home) memcpy(aside->home, aside->buffers[aside->current], aside->bytes);
+}
+
+static int map_tile(const Machine *machine, const Instruction *in, int64_t first, int count,
+                    Aside *aside) {
     const int64_t size = in->map.item_bytes, skipped = first * size;
     void *out = (char *)place(machine, in, 0) + skipped;
     const void *a = (char *)place(machine, in, 1) + skipped;
@@ -159,13 +171,19 @@ static int map_tile(const Machine *machine, const Instruction *in, int64_t first
     if (in->map.form >= NUMBER && !(fabs(*(const double *)b) < SCALAR_MAX)) return 0;
     /* There PyTorch's vector loop and its tail give zeros of opposite signs. */
     if (in->opcode == OP_lerp && (float)s == 1) return 0;
-    const int in_place = in->opcode != OP_fill && (out == a || out == b || out == c);
-    void *to = in_place ? aside : out;
+    const int goes_aside = out == aside->home || out == a || out == b || out == c;
+    void *to = goes_aside ? aside->buffers[!aside->current] : out;
+    if (a == aside->home) a = aside->buffers[aside->current];
+    if (b == aside->home) b = aside->buffers[aside->current];
+    if (c == aside->home) c = aside->buffers[aside->current];
     const int nan = size == 4   ? map_float32(in, first, count, to, a, b, c, s)
                     : size == 8 ? map_float64(in, first, count, to, a, b, c, s)
                                 : map_bfloat16(in, first, count, to, a, b, c, s);
     if (nan && !machine->keeps_nan) return 0;
-    if (in_place) memcpy(out, aside, count * size);
+    if (goes_aside) {
+        if (out != aside->home) go_home(aside);
+        aside->home = out, aside->bytes = count * size, aside->current = !aside->current;
+    }
     return 1;
 }
 
@@ -185,7 +203,10 @@ static void chain_tile(Chain *chain, int64_t tile) {
     const int count = left < TILE_ELEMENTS ? left : TILE_ELEMENTS;
     const int32_t length = chain->first->map.chain_length;
     int32_t done = 0;
-    while (done < length && map_tile(chain->machine, chain->first + done, first, count)) done++;
+    Aside aside;
+    aside.home = 0, aside.current = 0;
+    while (done < length && map_tile(chain->machine, chain->first + done, first, count, &aside)) done++;
+    go_home(&aside);
     chain->machine->progress[tile] = done;
     if (done < length) chain->declined = 1;
 }

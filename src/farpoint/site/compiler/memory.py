@@ -14,6 +14,7 @@ import torch
 
 from farpoint.site.block import Block, Step
 from farpoint.site.compiler.recipe import Recipe
+from farpoint.site.compiler.tape import TILE_ELEMENTS
 from farpoint.site.kernel_results import ALIGNMENT_BYTES
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, view
@@ -54,12 +55,12 @@ def is_planned(recipe: Recipe | None) -> bool:
 
 
 def plan(
-    block: Block, dying: Sequence[Sequence[int]], recipes: Sequence[Recipe | None], in_place: bool
+    block: Block, dying: Sequence[Sequence[int]], recipes: Sequence[Recipe | None]
 ) -> MemoryPlan:
     """Reuses the buffer of the same size that was freed last, which is likely still in cache.
 
-    With `in_place`, an elementwise result takes over an operand that dies there, which saves a
-    buffer and costs a copy of each tile.
+    A tiled result takes over an operand that dies there. For a single tile that would only cost
+    a copy.
     """
     memory = MemoryPlan()
     outputs = set(block.outputs)
@@ -67,7 +68,7 @@ def plan(
     free: defaultdict[int, list[int]] = defaultdict(list)
     allocated_bytes = 0
     for step, recipe, dead in zip(block.steps, recipes, dying, strict=True):
-        if in_place and recipe is not None and recipe.elements:
+        if recipe is not None and recipe.elements > TILE_ELEMENTS:
             early = [
                 slot for slot in dead if slot in memory.offsets and _is_overwritable(step, slot)
             ]

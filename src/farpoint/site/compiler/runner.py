@@ -29,8 +29,8 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate
 
 # The arena is held for a whole run, so it can raise the peak above that of a plain program.
-# These are tried in turn: whether to work in place, and the largest result that stays native.
-ARRANGEMENTS = ((False, math.inf), (True, math.inf), (False, 1 << 16), (False, 0))
+# These are tried in turn as the largest result that stays in it.
+PLANNED_BYTES_MAX = (math.inf, 1 << 16, 0)
 PEAK_RATIO_MAX = 1.05
 PEAK_SLACK_BYTES = 1 << 20
 
@@ -181,13 +181,13 @@ def _recipe(step: Step, threads: int) -> Recipe | None:
 def _fit(
     block: Block, dying: Sequence[Sequence[int]], recipes: list[Recipe | None]
 ) -> tuple[list[Recipe | None], MemoryPlan]:
-    plain = memory.plan(block, dying, [None] * len(recipes), in_place=False)
-    for in_place, size_max in ARRANGEMENTS:
+    plain = memory.plan(block, dying, [None] * len(recipes))
+    for size_max in PLANNED_BYTES_MAX:
         recipes = [
             None if is_planned(recipe) and step.kernel.result_bytes > size_max else recipe
             for step, recipe in zip(block.steps, recipes, strict=True)
         ]
-        plan = memory.plan(block, dying, recipes, in_place)
+        plan = memory.plan(block, dying, recipes)
         if plan.peak_bytes <= plain.peak_bytes * PEAK_RATIO_MAX + PEAK_SLACK_BYTES:
             break
     return recipes, plan
