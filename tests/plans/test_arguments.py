@@ -259,3 +259,17 @@ def test_an_argument_that_requires_grad(device):
         return [x.grad for x in inputs]
 
     assert compare(program).replays == 3
+
+
+def test_an_index_that_is_uploaded_several_times_may_be_changed_in_one_copy(device):
+    def program(plan):
+        table = torch.arange(64.0).to(device)
+
+        @plan
+        def step(rows):
+            first, changed, last = (rows.to(device) for _ in range(3))
+            return table[first], table[changed.add_(1)], table[last], table[rows], first + last
+
+        return [step(torch.tensor([row, 7])) for row in range(6)]
+
+    assert compare(program).replays == 4

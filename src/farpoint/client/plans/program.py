@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from farpoint.client.plans import schedule
 from farpoint.client.plans.call import Table
 from farpoint.client.plans.results import Results
-from farpoint.client.plans.trace import Event, Trace
+from farpoint.client.plans.trace import Event, Trace, effects_of
 from farpoint.client.storage import Storage
 from farpoint.client.stream import Note
 from farpoint.wire import frames, limits, tensors
@@ -46,9 +46,12 @@ class Program:
                 self.held.append(slot)
             else:
                 (self.passed if slot in results.kept_slots else intermediates).append(slot)
+        twins = _twins(uploaded, trace, events)
+        uploaded = [slot for slot in uploaded if slot not in twins]
         self.uploads = [trace.uploads[slot] for slot in uploaded]
         slots = self.held + self.passed + uploaded + intermediates
         numbers = {slot: number for number, slot in enumerate(slots)}
+        numbers.update((slot, numbers[first]) for slot, first in twins.items())
         self._register = ins.Register(
             0,
             len(self.held),
@@ -102,6 +105,20 @@ def programs_of(
         for site, share in enumerate(shares)
         if share
     ]
+
+
+def _twins(uploaded: list[int], trace: Trace, events: list[Event]) -> dict[int, int]:
+    """Maps each repeat of an index that nothing writes, as in `x[rows], y[rows]`, to the first."""
+    indices = [slot for slot in uploaded if trace.uploads[slot][1].dtype == "int64"]
+    written = {
+        call.operands[at]
+        for _, call, definition, _ in (events if len(indices) > 1 else ())
+        if definition and isinstance(call, ins.Call)
+        for at in effects_of(definition)[0]
+    }
+    firsts: dict[object, int] = {}
+    pairs = ((s, firsts.setdefault(trace.uploads[s], s)) for s in indices if s not in written)
+    return {slot: first for slot, first in pairs if slot != first}
 
 
 def _with_scalars(events: list[Event], scalars: list[Any]) -> Iterator[Event]:
