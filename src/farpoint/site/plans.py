@@ -112,11 +112,11 @@ class Plan:
         passed, values = replay.passed, replay.values
         if not (
             len(self.held) == len(self.held_set) == self.held_count
-            and len(passed) == len(set(passed)) == self.passed_count
-            and self.held_set.isdisjoint(passed)
+            and len(passed) == self.passed_count
+            and (not passed or len(set(passed) - self.held_set) == len(passed))
             and len(replay.uploads) == len(self.uploads)
             and len(values) >= self.values_min
-            and [type(values[index]) for index in self.value_indices] == self.value_kinds
+            and (not values or [type(values[at]) for at in self.value_indices] == self.value_kinds)
         ):
             raise ProtocolError("a replay does not match its plan")
 

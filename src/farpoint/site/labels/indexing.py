@@ -126,11 +126,16 @@ def _parts_taken(index: torch.Tensor, mask_axis: int, size: int, factor: Factor)
     return min(len(first), 2) if all(taken == first for taken in parts.values()) else None
 
 
-def _batch(source: rows.Rows, index: torch.Tensor) -> rows.Rows:
+def _flat(index: torch.Tensor) -> tuple[int, ...]:
+    return tuple(index.tolist())
+
+
+def _batch(source: rows.Rows, positions: tuple[int, ...]) -> rows.Rows:
     """`_taken` for a short, flat index, which is on every training step's path."""
-    if type(source.entries) is not range:
-        return _taken(source, index, 0, 1)
-    return _batch_of(source.entries, tuple(index.tolist()))
+    entries = source.entries
+    if type(entries) is not range:
+        return rows.Rows(tuple([entries[position % len(entries)] for position in positions]))
+    return _batch_of(entries, positions)
 
 
 @functools.lru_cache(maxsize=BATCHES_CACHED_MAX)
@@ -201,7 +206,8 @@ def index(call: Call) -> Results:
     is_flat = "indices" in call.arguments and chooser.shape == (length,)
     is_batch = is_flat and chooser.dtype == "int64" and 0 < length <= BATCH_ROWS_MAX
     if is_batch and base.factor.inner == 1:
-        value = call.trace.rows(base.form, _batch, *arguments[:2])
+        positions = call.trace.compute(_flat, chooser.tensor)
+        value = call.trace.rows(base.form, _batch, base.rows, positions)
     else:
         value = call.trace.rows(base.form, _taken, *arguments)
     shape, axes = list(base.shape), list(plan.base_axes)

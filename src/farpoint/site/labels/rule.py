@@ -220,6 +220,8 @@ class BlockRule:
         self._block = block
         self._sizes = tuple(sizes)
         self._memo = _Memo()
+        self._last: tuple[list[Label], tuple[Program, ...]] = ([], ())
+        """Labels, and programs for their forms. In training the same labels come every time."""
 
     def apply(
         self, labels: Sequence[Label], values: Scalars, tensors: Sequence[Tensor] = ()
@@ -228,11 +230,13 @@ class BlockRule:
 
         A step whose rule reads values must have only inputs for operands, unwritten until then.
         The tensors must have the same layouts at every call."""
-        key = tuple(map(_form, labels))
-        for program in self._memo.get(key, ()):
+        if labels != self._last[0]:
+            self._last = list(labels), self._memo.get(tuple(map(_form, labels)), ())
+        for program in self._last[1]:
             result = program(labels, values, tensors)
             if result is not None:
                 return result
+        key = tuple(map(_form, labels))
         block, trace = self._block, Trace()
         slots = {
             slot: Storage(trace.label(index, labels[index]), self._sizes[index])
@@ -259,4 +263,5 @@ class BlockRule:
                 slots[slot] = Storage(value, layout.span_bytes)
         outputs = [slots[slot].value for slot in (*block.written, *block.outputs)]
         self._memo.add(key, trace.compile(outputs))
+        self._last = list(labels), self._memo[key]
         return [value.label() for value in outputs]
