@@ -48,6 +48,9 @@ class Client(Process):
             if self.is_dead:
                 raise Died
 
+    def give_way(self):
+        """There is one thread."""
+
     def on_exit(self, action):
         """A bug on the simulated loop fails its test."""
 

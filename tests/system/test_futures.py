@@ -9,6 +9,7 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.client import loop
 from farpoint.client.stream import Stream
 from farpoint.wire import tensors
 
@@ -79,3 +80,24 @@ def test_a_bug_on_the_io_thread_fails_every_future_and_wait(
         with pytest.raises(fp.ObjectLost, match="planted"):
             wait()
     session.close()
+
+
+def test_a_burst_of_replays_gives_way_only_to_answers_that_have_arrived(session, monkeypatch):
+    monkeypatch.setattr(loop, "_BURST_S_MAX", 60)
+    monkeypatch.setattr(loop, "_GIVING_WAY_S_MAX", 60)
+    monkeypatch.setattr(loop, "_TURN_S", 0)
+    x = torch.ones(2, device=session.sites["site-00"].device)
+    step, own = fp.plan(lambda: x.add_(1)), session._courier.loop
+    for _ in range(3):
+        step()
+    session.synchronize()
+    served, posts, post = [], [], own.post
+    time.sleep(0.1)
+    monkeypatch.setattr(own, "post", lambda action: posts.append(1) or post(action))
+    monkeypatch.setattr(own._loop, "has_work", lambda: False)
+    own.give_way()
+    assert not posts
+    monkeypatch.setattr(own._loop, "has_work", lambda: True)
+    own.notify(lambda: time.sleep(0.05) or served.append(1))
+    step()
+    assert served == [1]

@@ -186,3 +186,13 @@ def test_a_dial_that_is_closed_at_once_tells_nobody(bench):
     bench.network.dial("north", bench.dialled).close()
     near, _ = bench.pair()
     assert (list(bench.dialled.data), bench.dialled.endings) == ([near], {})
+
+
+def test_a_loop_has_work_from_a_post_until_it_closes():
+    loop, seen = Loop(), []
+    seen.append(loop.has_work())
+    loop.post(lambda: (seen.append(loop.has_work()), loop.stop()))
+    seen.append(loop.has_work())
+    loop.run()
+    loop.close()
+    assert [*seen, loop.has_work()] == [False, True, True, False]

@@ -93,13 +93,6 @@ static int push(Queue *queue, Node node) {
     return 0;
 }
 
-static int can_traverse(PyObject *object) {
-    PyTypeObject *type = Py_TYPE(object);
-    if (!(PyType_GetFlags(type) & Py_TPFLAGS_HAVE_GC)) return 0;
-    inquiry is_gc = (inquiry)PyType_GetSlot(type, Py_tp_is_gc);
-    return !is_gc || is_gc(object);
-}
-
 /* What leads into the libraries, or is large, is searched last. */
 static int is_far(const Search *search, PyObject *object) {
     if (PyDict_Check(object)) return search->is_in_function || PyDict_Size(object) > NEAR_LENGTH_MAX;
@@ -113,7 +106,7 @@ static int visit(PyObject *object, void *argument) {
     Search *search = argument;
     int is_hinted = *slot_of(&search->hints, object) != NULL;
     if (!is_hinted && !search->is_wide) return 0;
-    if (Py_TYPE(object) != search->storage && !can_traverse(object)) return 0;
+    if (!PyObject_GC_IsTracked(object)) return 0;
     int is_new = add(&search->seen, object);
     if (is_new <= 0) return is_new;
     Queue *queue = !is_hinted && is_far(search, object) ? &search->far : &search->near;

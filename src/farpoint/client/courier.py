@@ -39,6 +39,9 @@ class Loop(Network, Protocol):
 
     def wait(self, waiter: Waiter, timeout_s: float = -1) -> None: ...
 
+    def give_way(self) -> None:
+        """Let the loop and the futures' callbacks catch up, if this thread is holding them up."""
+
     def notify(self, action: Callable[[], None]) -> None:
         """Run `action`, which may call the user's code, in order and off the loop."""
 

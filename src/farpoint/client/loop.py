@@ -16,6 +16,11 @@ from farpoint.trust import tls
 from farpoint.wire.replies import Failure
 
 _POLL_S = 0.25
+_TURN_S = 0.0004
+"""How long a burst of replays may keep the interpreter from answers that have arrived."""
+_BURST_S_MAX = 0.1
+"""A thread that has not waited for this long is what limits the speed, and gives way no more."""
+_GIVING_WAY_S_MAX = 0.002
 
 _log = logging.getLogger(__name__)
 
@@ -27,6 +32,7 @@ class ThreadLoop(TlsNetwork):
         self._pid = os.getpid()
         self._crash: BaseException | None = None
         self._on_exit: Callable[[Failure], None] = lambda _: None
+        self._woken_at = self._turn_ends_at = 0.0
         self._notices: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._run, name="farpoint-io", daemon=True)
         self._thread.start()
@@ -49,6 +55,19 @@ class ThreadLoop(TlsNetwork):
                 return
             if not self._thread.is_alive():
                 raise self._ending().error() from self._crash
+        self._woken_at = time.monotonic()
+        self._turn_ends_at = self._woken_at + _TURN_S
+
+    def give_way(self) -> None:
+        now = time.monotonic()
+        if self._turn_ends_at < now < self._woken_at + _BURST_S_MAX:
+            if self._loop.has_work() or not self._notices.empty():
+                # Python would make each of the other threads' system calls wait 5 ms for a turn.
+                served = threading.Lock()
+                served.acquire()
+                self.post(lambda: self.notify(served.release))
+                served.acquire(timeout=_GIVING_WAY_S_MAX)
+            self._turn_ends_at = time.monotonic() + _TURN_S
 
     def notify(self, action: Callable[[], None]) -> None:
         self._notices.put(action)

@@ -1,6 +1,6 @@
 """An event loop that writes once a round, so that all which a round has for a socket goes together.
 
-Only `post` may be called from another thread.
+Only `post` and `has_work` may be called from another thread.
 """
 
 import heapq
@@ -35,7 +35,7 @@ class Loop:
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._order = itertools.count()
         self._posted: deque[Callable[[], None]] = deque()
-        self._is_stopped = False
+        self._is_stopped = self._is_in_round = False
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._bell_lock = threading.RLock()
         """Keeps the bell open while it is rung. A finalizer or a signal's handler may re-enter."""
@@ -62,6 +62,17 @@ class Loop:
                 self._posted.append(action)
                 os.eventfd_write(self._bell, 1)
 
+    def has_work(self) -> bool:
+        """Whether it is in a round, or a descriptor is ready for the next."""
+        if self._is_in_round:
+            return True
+        probe = select.poll()
+        try:
+            probe.register(self._epoll, READ)
+        except ValueError:  # closed
+            return False
+        return bool(probe.poll(0))
+
     def stop(self) -> None:
         """After this round."""
         self._is_stopped = True
@@ -75,7 +86,10 @@ class Loop:
                 wait_s = 0.0
             else:
                 wait_s = max(timers[0][0] - time.monotonic(), 0) if timers else -1
-            for descriptor, events in poll(wait_s, _EVENTS_A_ROUND_MAX):
+            self._is_in_round = False
+            ready = poll(wait_s, _EVENTS_A_ROUND_MAX)
+            self._is_in_round = True
+            for descriptor, events in ready:
                 if watcher := watchers.get(descriptor):
                     watcher.ready(events)
                 elif descriptor == self._bell:
@@ -90,6 +104,7 @@ class Loop:
                 flushes.popleft()()
 
     def close(self) -> None:
+        self._is_in_round = False
         with self._bell_lock:
             bell, self._bell = self._bell, -1
         os.close(bell)

@@ -31,6 +31,8 @@ class Gradients:
         self._own_parts: list[object] = []
         self._least_references = 0
         self._leaves = world.leaves
+        # A tripwire needs the attributes in a dictionary, and `vars` makes sure that they are.
+        list(map(vars, self.pointers))
         layouts = tripwires.layouts()
         self._same_gradients = Shortcut((world.leaves, layouts.gradient))
         self._same_locations = Shortcut((self.pointers, layouts.attributes))
@@ -46,8 +48,6 @@ class Gradients:
 
     def _are_locations_same(self) -> bool:
         """They must be the same objects, or the count of references would fall."""
-        # A tripwire sees only attributes that are in a dictionary, and `vars` puts them there.
-        list(map(vars, self.pointers))
         return all(map(operator.is_, map(location_of, self.pointers), self._locations))
 
     def has_moved(self) -> bool:

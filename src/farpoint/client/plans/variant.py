@@ -195,6 +195,7 @@ class Variant:
         if not self._programs:
             return
         courier = self._places[0].courier
+        courier.loop.give_way()
         data = {
             number: bytes(tensors.value_bytes(materials.values[number], layout))
             for number, layout in self._uploaded.items()
