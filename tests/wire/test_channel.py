@@ -144,6 +144,21 @@ def test_a_full_link_holds_about_half_a_second_and_is_never_idle(bytes_per_s, ro
     assert min(queued[100:]) > 0
 
 
+def test_a_window_that_shrinks_below_what_is_on_its_way_does_not_wait_for_a_beat():
+    sender, receiver = sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+
+    def exchange(now):
+        for _ in range(10):
+            receiver.read(sender, len(sender.written), now)
+            sender.read(receiver, len(receiver.written), now)
+
+    for size_bytes, now in [(MIB, 0.0)] * 4 + [(MIB * 3 // 4, 0.1), (MIB, 5.0)]:
+        sender.send(size_bytes, now)
+        exchange(now + 0.01)
+    assert receiver.messages == sender.sent
+
+
 def test_a_message_of_endless_empty_chunks_is_refused():
     receiver = channel.Channel(MIB)
     with pytest.raises(ProtocolError, match="limit"):

@@ -8,12 +8,14 @@ from collections.abc import Callable
 
 from farpoint.errors import ProtocolError
 from farpoint.wire.frames import NO_BYTES, Ack, Chunk, framed, framed_lead
-from farpoint.wire.limits import CHUNK_BYTES
+from farpoint.wire.limits import CHUNK_BYTES, MIB
 from farpoint.wire.network import Connection
 from farpoint.wire.window import ACKS_A_WINDOW, Window
 
 _PART_BYTES_MIN = 256
 """What a short chunk counts for against a message's limit."""
+_UNASKED_BYTES_MAX = MIB
+"""A session waits for the delivery of what it has sent, so even a wide window asks this often."""
 
 _Piece = tuple[bytes, memoryview, bool]
 """A chunk's payload or the unsent rest of a message, in two parts, and whether it is the end."""
@@ -34,7 +36,7 @@ class Channel:
         self._window = Window()
         self._parts: list[bytes | memoryview] = []
         self._parts_bytes = 0
-        self._unasked_bytes = 0
+        self._unasked_bytes = self._asked_for = 0
         self._owes_ack = False
 
     def attach(self, connection: Connection, ack: int, now: float) -> None:
@@ -46,7 +48,7 @@ class Channel:
         self._acknowledged_at_attach = self._acknowledged
         self._waiting.extendleft(reversed(self._flying))
         self._flying.clear()
-        self._flying_bytes = 0
+        self._flying_bytes = self._asked_for = 0
         self._connection = connection
         self._write(now)
 
@@ -105,7 +107,11 @@ class Channel:
             return
         if now >= window.period_end:
             window.begin_period(now, is_idle=not self._flying)
-        while waiting and self._flying_bytes < window.size_bytes:
+        while waiting:
+            is_full = self._flying_bytes >= window.size_bytes
+            # A window that has shrunk may be full with no answer due. One more chunk asks for it.
+            if is_full and self._asked_for > self._acknowledged:
+                return
             lead, payload, is_last = piece = waiting.popleft()
             size_bytes = len(lead) + len(payload)
             if size_bytes > window.chunk_bytes:
@@ -119,13 +125,11 @@ class Channel:
             self._flying.append(piece)
             self._flying_bytes += size_bytes
             self._unasked_bytes += size_bytes
-            # Beats and renewals carry acknowledgements too, so they are asked for only at need.
-            wants_ack = (
-                self._unasked_bytes * ACKS_A_WINDOW >= window.size_bytes
-                and self._flying_bytes * 2 >= window.size_bytes
-            )
-            if wants_ack:
-                self._unasked_bytes = 0
+            # While half of the window is free, the next beat's acknowledgement is soon enough.
+            is_busy = self._flying_bytes * 2 >= window.size_bytes
+            is_due = is_busy and self._unasked_bytes * ACKS_A_WINDOW >= window.size_bytes
+            if wants_ack := is_full or is_due or self._unasked_bytes >= _UNASKED_BYTES_MAX:
+                self._unasked_bytes, self._asked_for = 0, number + 1
             self._owes_ack = False
             chunk = Chunk(number, self.received, is_last, wants_ack, NO_BYTES)
             connection.write(b"".join((framed_lead(chunk, size_bytes), lead, payload)))
