@@ -168,8 +168,10 @@ class Heap:
         return cell
 
     def poison(self, cell: Cell, failure: Failure) -> None:
+        """The label stays, since a kernel that is reading the cell may yet fail and quote it."""
+        label = cell.label
         self.empty(cell)
-        cell.failure = failure
+        cell.failure, cell.label = failure, label
 
     def empty(self, cell: Cell) -> None:
         if cell.is_bound:
