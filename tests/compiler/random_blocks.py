@@ -121,6 +121,8 @@ class Program:
                 lambda: x.mm(self.tensor((shape[1], width))),
                 lambda: torch.addmm(self.tensor((width,)), x, self.tensor((shape[1], width))),
                 lambda: x.bmm(self.tensor((shape[0], shape[2], width))),
+                lambda: functional.max_pool2d(x, (pick.randint(1, 3), pick.randint(1, 3))),
+                lambda: aten._prelu_kernel_backward(x, self.tensor(shape), self.tensor(()))[axis],
                 lambda: x.log_softmax(-1),
                 lambda: aten._log_softmax_backward_data(x, self.tensor(shape), 1, x.dtype),
                 lambda: torch.zeros_like(x),

@@ -94,3 +94,27 @@ def test_log_softmax_of_short_rows(columns):
     backward = torch.ops.aten._log_softmax_backward_data
     found = opcodes(lambda: [out := scores.log_softmax(1), backward(gradient, out, 1, out.dtype)])
     assert found == ["log_softmax", "log_softmax_backward"]
+
+
+def awkward(*shape):
+    """Few distinct values, so that many are equal."""
+    choices = torch.tensor([0.0, -0.0, 1, 1, -1, 0.3, -torch.inf, -torch.inf, torch.inf, torch.nan])
+    return choices[torch.randint(len(choices), shape)]
+
+
+@pytest.mark.parametrize("kernel", [(2, 2), (3, 1), (1, 5), (2, 2, 2), (1, 2, 3)])
+@pytest.mark.parametrize("shape", [(2, 3, 5, 7), (5, 16, 67, 71)])
+def test_max_pooling_picks_among_equals_and_nans_as_pytorch_does(kernel, shape, threads):  # noqa: F811
+    images, pool = awkward(*shape), getattr(torch.nn.functional, f"max_pool{len(kernel)}d")
+    assert opcodes(lambda: pool(images, kernel, return_indices=True)) == ["max_pool"]
+    assert opcodes(lambda: pool(images, kernel, 7, return_indices=True)) == [None]
+
+
+@pytest.mark.parametrize("has_nans", [False, True])
+@pytest.mark.parametrize("length", [5, 300_001])
+def test_the_gradients_of_prelu(has_nans, length, threads):  # noqa: F811
+    operands = awkward(2, length) if has_nans else awkward(2, length).nan_to_num(2, 3, -3)
+    backward, weight = torch.ops.aten._prelu_kernel_backward, torch.tensor([0.3])
+    assert opcodes(lambda: backward(*operands, weight)) == ["prelu_backward"]
+    gradient, inputs = awkward(3, 2, length).nan_to_num(2, 3, -3)[:, 1], torch.randn(3, length)
+    assert opcodes(lambda: backward(gradient, inputs, weight)) == ["prelu_backward"]

@@ -12,7 +12,6 @@
 #include <immintrin.h>
 
 #define WIDE __attribute__((target("avx512f")))
-#define LEAST(a, b) ((a) < (b) ? (a) : (b))
 #define PARTS(whole, part) (((whole) + (part) - 1) / (part))
 
 enum { LANES = 16, TILE_ROWS = 8, TILE_COLUMNS = 2 * LANES, RUN_MAX = 192, BAND_ROWS = 512 };

@@ -38,7 +38,7 @@ enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
     X(addcmul, fma(s * b, c, a))                                             \
     X(addcdiv, a + s * b / c)
 #define OTHERS(X) X(tanh,) X(vml,) X(copy,) X(gather,) X(sum_rows,) X(nll,) X(nll_backward,) \
-    X(log_softmax,) X(log_softmax_backward,) X(gemm,) X(product,)
+    X(log_softmax,) X(log_softmax_backward,) X(gemm,) X(product,) X(max_pool,) X(prelu_backward,)
 
 #define AS_OPCODE(name, formula) OP_##name,
 enum { FORMULAS(AS_OPCODE) OTHERS(AS_OPCODE) };
@@ -59,6 +59,8 @@ typedef struct {
         struct { int64_t rows, columns, exp, log; } matrix;
         struct { int64_t routine, m, n, k, lda, ldb, transpose_a, transpose_b, beta; } gemm;
         struct { Product shape; int64_t has_bias; } product;
+        Window window;
+        Records records;
     };
 } Instruction;
 
@@ -387,6 +389,12 @@ static int execute(const Machine *machine, const Instruction *in) {
         const float *bias = in->product.has_bias ? place(machine, in, 3) : 0;
         return !multiply(&in->product.shape, to, a, b, bias, &machine->pool) || machine->keeps_nan;
     }
+    case OP_max_pool:
+        max_pool(&in->window, to, a, b, &machine->pool);
+        return 1;
+    case OP_prelu_backward:
+        return !prelu_backward(&in->records, to, a, b, place(machine, in, 3), place(machine, in, 4),
+                               &machine->pool) || machine->keeps_nan;
     default: return gemm(in, to, a, b);
     }
 }

@@ -9,6 +9,8 @@
 #define VECTORISED __attribute__((target_clones("avx512f", "fma", "default")))
 #endif
 
+#define LEAST(a, b) ((a) < (b) ? (a) : (b))
+
 enum { TILE_ELEMENTS = 2048 };
 
 /* MKL's VML_HA | VML_FTZDAZ_OFF | VML_ERRMODE_IGNORE, as PyTorch passes them. */
@@ -32,3 +34,13 @@ int has_own_product(void);
 /* Returns whether a result is NaN. `bias` is one row, or null. */
 int multiply(const Product *shape, float *c, const float *a, const float *b, const float *bias,
              const Pool *pool);
+
+/* Windows that lie side by side, with no padding. */
+typedef struct { int64_t planes, depth, height, width, kernel_depth, kernel_height, kernel_width; } Window;
+void max_pool(const Window *window, float *most, int64_t *where, const float *from, const Pool *pool);
+
+/* The gradient's records lie `step` elements apart, as they do behind a skip connection. */
+typedef struct { int64_t count, length, step; } Records;
+/* For a single weight. Returns whether a result may be NaN. */
+int prelu_backward(const Records *records, float *for_input, float *for_weight,
+                   const float *gradient, const float *input, const float *weight, const Pool *pool);

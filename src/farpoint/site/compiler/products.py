@@ -3,14 +3,20 @@
 from collections.abc import Iterator
 
 from farpoint.site.compiler import tape
-from farpoint.site.compiler.recipe import SMALL_BYTES_MAX, Call, Recipe, Source, copy_rows
+from farpoint.site.compiler.recipe import (
+    LARGE_BYTES_MAX,
+    SMALL_BYTES_MAX,
+    Call,
+    Recipe,
+    Source,
+    copy_rows,
+)
 from farpoint.site.compiler.tape import Instruction
 from farpoint.wire.layout import Layout
 
 PACKETS = ("addmm", "bmm", "mm")
 SMALL_MULTIPLICATIONS_MAX = 1 << 22
-# A proof runs the product several times, on operands of its own.
-MULTIPLICATIONS_MAX, OPERAND_BYTES_MAX = 1 << 33, 64 << 20
+MULTIPLICATIONS_MAX = 1 << 33
 _RUN_MAX = 192
 # MKL treats the edges of a result apart. With these sides no edge is too small for a proof to see.
 _SIDE_UNIT = 4
@@ -40,9 +46,9 @@ def guesses(call: Call) -> Iterator[Recipe]:
     ):
         return
     multiplications = result.elements * inner
-    largest_bytes = max(item.span_bytes for item in (left.layout, right.layout, result))
+    largest_bytes = call.largest_bytes
     is_small = multiplications <= SMALL_MULTIPLICATIONS_MAX and largest_bytes <= SMALL_BYTES_MAX
-    fits = multiplications <= MULTIPLICATIONS_MAX and largest_bytes <= OPERAND_BYTES_MAX
+    fits = multiplications <= MULTIPLICATIONS_MAX and largest_bytes <= LARGE_BYTES_MAX
     if tape.HAS_OWN_PRODUCT and fits and rows % _SIDE_UNIT == columns % _SIDE_UNIT == 0:
         places = (call.to, left.place, right.place, (bias or left).place)
         shape = (batch[0] if batch else 1, rows, columns, inner)

@@ -42,7 +42,7 @@ POOL_VALUES = 8191  # A prime, so that rows differ whatever their length.
 
 # Their third place holds indices, which their last parameter bounds.
 _INDEXED = ("gather", "nll", "nll_backward")
-_NEVER_DECLINE_NAN = ("copy", "gather", "gemm")
+_NEVER_DECLINE_NAN = ("copy", "gather", "gemm", "max_pool")
 
 _SPECIAL = (0, -0.0, 1, -1, np.inf, -np.inf, np.nan)
 _EXTREMES = {"float32": (1e-40, -1e-45, 3e38), "float64": (1e-310, -5e-324, 1e308)}

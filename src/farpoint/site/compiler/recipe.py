@@ -9,6 +9,8 @@ from farpoint.wire.layout import Layout
 
 SMALL_BYTES_MAX = 1 << 20
 """Past this size a call's overhead is no longer worth saving, and PyTorch uses several threads."""
+LARGE_BYTES_MAX = 64 << 20
+"""For an operand of a step whose proof runs at full size, on operands of its own."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,7 +22,7 @@ class Recipe:
     elements: int = 0
     """Not zero for one elementwise instruction, which can be part of a chain."""
     stands_alone: bool = False
-    """A long step, whose result is allocated as a kernel's is and not planned in the arena."""
+    """A long step, whose results are allocated as a kernel's are and not planned in the arena."""
 
 
 def destinations(kernel: Kernel) -> tuple[Layout, ...]:
@@ -49,7 +51,10 @@ class Call:
         self.packet = kernel.operation.packet.removesuffix("_")
         self.arguments: dict[str, Any] = kernel.arguments(operands, scalars)
         self.to: Place = (0 if kernel.written else len(operands), 0)
-        self.destination = destinations(kernel)[0]
+        self.second: Place = (self.to[0] + 1, 0)
+        self.results = destinations(kernel)
+        self.destination = self.results[0]
+        self.largest_bytes = max(item.span_bytes for item in (*kernel.operands, *self.results))
         self.dtypes = {layout.dtype for layout in (*kernel.operands, self.destination)}
         self._literals: list[float] = []
         self._first_literal = first + len(scalars)

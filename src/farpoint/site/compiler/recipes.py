@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import torch
 
-from farpoint.site.compiler import maps, products, tape
+from farpoint.site.compiler import layers, maps, products, tape
 from farpoint.site.compiler.recipe import (
     SMALL_BYTES_MAX,
     Call,
@@ -29,7 +29,7 @@ def guesses(kernel: Kernel) -> list[Recipe]:
     operation, written = kernel.operation, destinations(kernel)
     if (switches := kernel.signature.switches) and switches.flushes_denormals:
         return []
-    count = 2 if operation.packet == "nll_loss_forward" else 1
+    count = 2 if operation.packet in ("nll_loss_forward", *layers.PACKETS) else 1
     if (len(kernel.results or ()), kernel.written) not in ((count, ()), (0, (0,))):
         return []
     layouts = (*kernel.operands, *written)
@@ -38,7 +38,7 @@ def guesses(kernel: Kernel) -> list[Recipe]:
     if not written[0].is_dense or any(item.is_out for item in operation.parameters):
         return []
     call = Call(kernel)
-    for family in (maps, products):
+    for family in (layers, maps, products):
         if call.packet in family.PACKETS:
             return list(family.guesses(call))
     # Copying a bool may normalise its byte.
@@ -129,9 +129,8 @@ def _nll(call: Call) -> Sequence[Instruction]:
     if call.packet == "nll_loss_backward":
         sources = (arguments["grad_output"], targets, arguments["total_weight"])
         return [Instruction("nll_backward", (call.to, *(item.place for item in sources)), shape)]
-    total_weight = (call.to[0] + 1, 0)
     return [
-        maps.fill_one_float(total_weight, call.source(shape[0])),
+        maps.fill_one_float(call.second, call.source(shape[0])),
         Instruction("nll", (call.to, scores.place, targets.place), shape),
     ]
 

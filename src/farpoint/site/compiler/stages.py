@@ -206,7 +206,7 @@ class NativeStage:
 
 
 class LoneStage(NativeStage):
-    """One long native step, whose result is allocated only when its turn comes."""
+    """One long native step, whose results are allocated only when its turn comes."""
 
     def __init__(
         self,
@@ -218,12 +218,13 @@ class LoneStage(NativeStage):
     ) -> None:
         super().__init__(homes, literals)
         self.add(index, step, recipe)
-        self._index, self._result = index, homes[step.results[0]]
+        self._index, self._results = index, [homes[slot] for slot in step.results]
 
     def run(self, held: Held, bases: "array[int]", values: Values) -> None:
-        try:
-            held[self._result.base] = result = allocate(self._result.layout)
-        except RuntimeError as error:
-            raise StepFailed(self._index) from error
-        bases[self._result.base] = result.data_ptr()
+        for home in self._results:
+            try:
+                held[home.base] = result = allocate(home.layout)
+            except RuntimeError as error:
+                raise StepFailed(self._index) from error
+            bases[home.base] = result.data_ptr()
         super().run(held, bases, values)
