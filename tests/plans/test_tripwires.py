@@ -51,9 +51,14 @@ CHANGES = {
 }
 
 
+@pytest.mark.parametrize("is_built", [True, False])
 @pytest.mark.parametrize("clears", [True, False])
 @pytest.mark.parametrize("name", CHANGES)
-def test_a_change_by_a_side_door_is_noticed(device, name, clears):
+def test_a_change_by_a_side_door_is_noticed(device, name, clears, is_built, monkeypatch):
+    if not is_built:
+        monkeypatch.setattr(tripwires, "_read", None)
+        monkeypatch.setattr(tripwires, "layouts", tripwires.Layouts)
+
     def program(plan):
         model, (scans, _) = network(device, nn.LeakyReLU(0.1)), dataset(device)
 

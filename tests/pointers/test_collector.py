@@ -129,6 +129,16 @@ def test_searching_beside_a_thread_that_trains(session, device):
     assert max(found) >= 6
 
 
+def test_without_the_native_module_every_other_round_collects(device, rounds, monkeypatch):
+    monkeypatch.setattr(collector, "_search", None)
+    assert rounds(2) == 0
+    holder = Holder(torch.ones(2, device=device))
+    gone = weakref.ref(holder)
+    assert rounds(4) == 2
+    del holder
+    assert (rounds(2), gone()) == (1, None)
+
+
 def test_an_id_that_another_session_has_proves_nothing(cluster, device, rounds):
     holder = Holder(torch.ones(2, device=device))
     with cluster.connect() as other:
