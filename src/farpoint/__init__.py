@@ -17,8 +17,8 @@ from farpoint.errors import (
 )
 
 if TYPE_CHECKING:
-    from farpoint.client.plans import Plan, PlanWarning, plan
-    from farpoint.client.session import Session, connect, fetch, share
+    from farpoint.client.plans import Plan, PlanWarning, consult, plan
+    from farpoint.client.session import Session, connect, fetch, link_sharers, share
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
     from farpoint.training import SiteLost, SiteReturned, StepDone, Trainer, average, replicate
@@ -45,7 +45,9 @@ __all__ = [
     "Trainer",
     "average",
     "connect",
+    "consult",
     "fetch",
+    "link_sharers",
     "plan",
     "replicate",
     "share",
@@ -64,7 +66,9 @@ _MODULES = {
     "Trainer": "farpoint.training",
     "average": "farpoint.training",
     "connect": "farpoint.client.session",
+    "consult": "farpoint.client.plans",
     "fetch": "farpoint.client.session",
+    "link_sharers": "farpoint.client.session",
     "plan": "farpoint.client.plans",
     "replicate": "farpoint.training",
     "share": "farpoint.client.session",

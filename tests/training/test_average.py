@@ -1,4 +1,6 @@
 import collections
+import contextlib
+import time
 
 import numpy as np
 import pytest
@@ -36,13 +38,18 @@ def devices(session):
     return [site.device for site in session.sites.values()]
 
 
-@pytest.fixture(params=["whole", "pieces", "split"])
+@pytest.fixture(params=["whole", "pieces", "split", "one summer", "two summers"])
 def route(request, monkeypatch):
     if request.param != "whole":
         monkeypatch.setattr(averaging, "PIECE_BYTES", 2000)
         monkeypatch.setattr(averaging, "AHEAD_BYTES", 3000)
     if request.param == "split":
         monkeypatch.setattr(averaging, "SPLIT_SAVING_BYTES", 0)
+    if request.param.endswith(("summer", "summers")):
+        chosen = [-1] if request.param == "one summer" else [0, -1]
+        monkeypatch.setattr(
+            averaging, "summers_of", lambda homes, _: tuple({at % len(homes) for at in chosen})
+        )
 
 
 @pytest.mark.parametrize("weights", [None, [3, 0.7, 11]])
@@ -79,6 +86,52 @@ def test_a_value_larger_than_the_credit_is_split(devices):
     means = fp.average([t.to(device) for t, device in zip(values, devices, strict=True)], [1, 2, 4])
     for mean in means:
         assert_bits(mean, formula(values, [1, 2, 4]))
+
+
+@pytest.mark.parametrize(
+    ("sharers", "size_bytes", "summers"),
+    [
+        ([1, 1, 1, 1], 110_000, ()),
+        ([1, 1, 1, 1], 85_000_000, (0, 1, 2, 3)),
+        ([256, 256], 85_000_000, ()),
+        ([8, 4, 1, 1], 110_000, ()),
+        ([256, 4, 64, 8], 110_000, (1,)),
+        ([256, 128, 128, 256], 110_000, (1, 2)),
+        ([64, 64, 64, 64], 110_000, (0, 1, 2, 3)),
+    ],
+)
+def test_the_quietest_sites_add_up(monkeypatch, sharers, size_bytes, summers):
+    monkeypatch.setattr(fp, "link_sharers", sharers.__getitem__)
+    assert averaging.summers_of(range(len(sharers)), size_bytes) == summers
+
+
+def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
+    cluster = make_cluster(sites=3, rtt_ms=40)
+    values = [drawn(seed, [(100_000,)], [torch.float32])[0] for seed in range(3)]
+    with contextlib.ExitStack() as sessions:
+        ours, *others = [sessions.enter_context(cluster.connect()) for _ in range(13)]
+        homes = tuple(site.device for site in ours.sites.values())
+        moved = [value.to(home) for value, home in zip(values, homes, strict=True)]
+        mean = fp.plan(lambda: fp.average(moved))
+
+        def run_until(summers, crowd):
+            deadline, replays = time.monotonic() + 60, 0
+            while replays < 2:
+                assert time.monotonic() < deadline
+                for session in crowd:
+                    one, other, _ = session.sites.values()
+                    torch.ones(1, device=one.device).to(other.device)
+                before = mean.replays
+                for got in mean():
+                    assert_bits(got, formula(values))
+                is_wanted = averaging.summers_of(homes, values[0].nbytes) == summers
+                replays += is_wanted and mean.replays > before
+
+        run_until((), [])
+        recordings = mean.recordings
+        run_until((1,), others)
+        assert mean.recordings > recordings and fp.link_sharers(homes[0]) >= 4
+        run_until((), [])
 
 
 def test_structure_is_kept_and_keys_are_matched_by_name():

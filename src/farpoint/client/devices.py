@@ -16,6 +16,8 @@ _DEVICES_MAX = 128
 class Tenant(Protocol):
     def place(self) -> Place: ...
 
+    def current_place(self) -> Place | None: ...
+
     def is_vacated(self) -> bool:
         """Whether its session is closed and no pointer to it lives."""
 

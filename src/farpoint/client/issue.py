@@ -27,6 +27,9 @@ class Tracer(Protocol):
     def uploaded(self, tensor: torch.Tensor, storage: Storage) -> None:
         """The uploads that created `storage` carried this tensor's value."""
 
+    def consulted(self, answer: object, function: Callable[..., object], *args: object) -> None:
+        """Only the thread's own tracer is told of this."""
+
 
 tracers: dict[int, Tracer] = {}
 """By the id of the thread that is recording a plan."""

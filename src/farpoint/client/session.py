@@ -12,7 +12,7 @@ from types import MappingProxyType, TracebackType
 import torch
 
 from farpoint import errors
-from farpoint.client import backend, futures, issue
+from farpoint.client import backend, devices, futures, issue
 from farpoint.client.collector import Collector
 from farpoint.client.courier import Courier, Loop
 from farpoint.client.loop import ThreadLoop
@@ -168,6 +168,15 @@ def share(tensor: torch.Tensor, to: str | None = None, lifetime_s: float = limit
         storage.place, lambda number: ins.Share(number, field, to, float(lifetime_s)), [storage]
     )
     return f"{storage.place.stream.site}/{issue.outcome(storage.place, waiter).names[0]}"
+
+
+def link_sharers(device: torch.device) -> int:
+    """About how many sessions are sending from a site to others, and so share its link.
+
+    It is 1 for a quiet site, and for any other device. Nothing waits.
+    """
+    place = devices.tenant_of(device).current_place() if devices.names_a_site(device) else None
+    return place.stream.caller.link_sharers if place else 1
 
 
 def _seed_all(seed: int) -> None:

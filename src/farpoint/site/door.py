@@ -134,7 +134,7 @@ class Door:
                 )
                 self._end(tenancy, Failure.of(errors.LeaseExpired, message))
             else:
-                tenancy.lease.tick(now)
+                tenancy.lease.tick(now, self.peers.sharers.count)
         for connection, visit in list(self._visits.items()):
             if visit.tenancy is None and now - visit.opened_at > _HELLO_TIMEOUT_S:
                 self._hang_up(connection)

@@ -22,6 +22,7 @@ class Lease:
         self.channel = Channel(message_bytes_max, delivered)
         self.connection: Connection | None = None
         self.attempt = 0
+        self._link_sharers = 1
         self._incarnation = incarnation
         self._beaten_at = now
 
@@ -40,14 +41,16 @@ class Lease:
         self.expires_at = max(self.expires_at, renewal.stamp + LEASE_S)
         self.channel.acknowledge(renewal.ack, now)
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, link_sharers: int) -> None:
+        self._link_sharers = link_sharers
         if now - self._beaten_at >= BEAT_S - TICK_S / 2:
             self._beat(now)
 
     def _beat(self, now: float) -> None:
         if self.connection:
             self._beaten_at = now
-            beat = frames.Beat(now, self.channel.received, self.expires_at - now, self._incarnation)
+            ack, left_s = self.channel.received, self.expires_at - now
+            beat = frames.Beat(now, ack, left_s, self._incarnation, self._link_sharers)
             self.connection.write(frames.framed(beat))
 
 

@@ -18,6 +18,7 @@ _EXTRA_IDLE_S = 10.0
 _SESSIONS_A_LINK = 4
 """A full network gives each connection an equal share, so connections must follow sessions."""
 _LINKS_A_SITE_MAX = 64
+_SAMPLES_SMOOTHED = 8
 
 
 class Delivery(msgspec.Struct, gc=False):
@@ -64,6 +65,24 @@ class _Link:
         self._peers.lose(self, failure)
 
 
+class Sharers:
+    """How many sessions have parcels on their way at a time, as a power of two.
+
+    It is slow to change, since a change can make clients record their plans again.
+    """
+
+    def __init__(self) -> None:
+        self.count = 1
+        self._mean = 0.0
+
+    def sample(self, senders: int) -> None:
+        self._mean += (senders - self._mean) / _SAMPLES_SMOOTHED
+        while self._mean > 1.6 * self.count:
+            self.count *= 2
+        while self._mean < 0.4 * self.count and self.count > 1:
+            self.count //= 2
+
+
 class Peers:
     def __init__(self, network: Network, site_name: str, settle: Outcome) -> None:
         """`settle` is called once for each delivery, when it is made or cannot be."""
@@ -71,6 +90,7 @@ class Peers:
         self._network = network
         self._site_name = site_name
         self._links: dict[str, list[_Link]] = {}
+        self.sharers = Sharers()
 
     @property
     def undelivered(self) -> int:
@@ -89,7 +109,9 @@ class Peers:
                 self._deliver(Delivery(source, other, lead, data, counted_bytes))
 
     def tick(self) -> None:
-        for link in [link for links in self._links.values() for link in links]:
+        every = [link for links in self._links.values() for link in links]
+        self.sharers.sample(len({source for link in every for source in link.sources}))
+        for link in every:
             idle_s = _IDLE_S if link is self._links[link.site][0] else _EXTRA_IDLE_S
             if not link.undelivered and self._network.now() - link.used_at > idle_s:
                 link.caller.end(Failure.of(errors.SiteUnreachable, "the link is idle"))

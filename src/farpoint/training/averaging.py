@@ -15,6 +15,7 @@ from typing import Any, TypeVar, overload
 import torch
 from torch import Tensor
 
+import farpoint as fp
 from farpoint.training import nesting, packing
 
 K = TypeVar("K")
@@ -76,6 +77,24 @@ def mean_of(terms: Sequence[Tensor], weights: Weights) -> Tensor:
     return sum(terms[1:], terms[0]) / (len(terms) if weights is None else sum(weights))
 
 
+def summers_of(homes: Sequence[torch.device], size_bytes: int) -> tuple[int, ...]:
+    """The sites that each add up an equal share and send its mean. None, if all send to all.
+
+    The choice is the one that leaves the most crowded link the least to carry.
+    """
+    sharers = [fp.link_sharers(home) for home in homes]
+    sites, most = len(homes), max(sharers)
+    quietest = sorted(range(sites), key=sharers.__getitem__)
+
+    def load(count: int) -> float:
+        """A summer sends its share to all and the rest once. Any other site sends one whole."""
+        return max(sharers[quietest[count - 1]] * (1 + (sites - 2) / count), most)
+
+    count = min(range(1, sites + 1), key=load)
+    saving_bytes = (most * (sites - 1) - load(count)) * size_bytes
+    return tuple(sorted(quietest[:count])) if saving_bytes > SPLIT_SAVING_BYTES else ()
+
+
 def _checked_weights(weights: Any, keys: list[Any]) -> Weights:
     if weights is None:
         return None
@@ -111,8 +130,8 @@ class _Piece:
 
     bundle: _Bundle
     terms: list[list[Tensor]]
-    """What each site is to add up: the whole piece, or its own share of it."""
-    is_split: bool
+    """What each adding site has: the whole piece, or its own share of it."""
+    summers: tuple[int, ...]
     size_bytes: int
 
 
@@ -154,26 +173,23 @@ def _bundles(columns: list[list[Tensor]]) -> list[_Bundle]:
 def _send(bundle: _Bundle) -> Iterator[_Piece]:
     """Sends one more piece each time that it is resumed."""
     flats = [[tensor.reshape(-1) for tensor in tensors] for tensors in bundle.tensors]
-    sites, first = len(flats), flats[0][0]
+    first, homes = flats[0][0], tuple(own[0].device for own in flats)
     total = sum(flat.shape[0] for flat in flats[0])
-    # A site sends (sites - 1) wholes to all, or 2 * (sites - 1) / sites of one in a split sum.
-    saving_bytes = total * first.itemsize * (sites - 1) * (sites - 2) / sites
-    is_split = saving_bytes > SPLIT_SAVING_BYTES and not first.is_complex()
+    summers = () if first.is_complex() else fp.consult(summers_of, homes, total * first.itemsize)
     longest = total + 1 if first.is_complex() else PIECE_BYTES // first.itemsize
     pieces = [
-        packing.equal_lengths(length, sites if is_split else 1)
+        packing.equal_lengths(length, len(summers) or 1)
         for length in packing.lengths_up_to(total, longest)
     ]
     runs = [packing.recut(own, [length for piece in pieces for length in piece]) for own in flats]
     for piece in pieces:
         shares = [[_joined(next(own)) for own in runs] for _ in piece]
-        if is_split:
-            terms = [
-                [part.to(share[home].device) for part in share] for home, share in enumerate(shares)
-            ]
+        if summers:
+            pairs = zip(summers, shares, strict=True)
+            terms = [[part.to(homes[summer]) for part in share] for summer, share in pairs]
         else:
             terms = exchange(shares[0])
-        yield _Piece(bundle, terms, is_split, sum(piece) * first.itemsize)
+        yield _Piece(bundle, terms, summers, sum(piece) * first.itemsize)
 
 
 def _joined(run: list[Tensor]) -> Tensor:
@@ -182,6 +198,12 @@ def _joined(run: list[Tensor]) -> Tensor:
 
 def _add_up(piece: _Piece, weights: Weights) -> None:
     means = [mean_of(terms, weights) for terms in piece.terms]
-    arrived = exchange(means) if piece.is_split else [[mean] for mean in means]
-    for segments, more in zip(piece.bundle.means, arrived, strict=True):
-        segments += more
+    for site, segments in enumerate(piece.bundle.means):
+        if piece.summers:
+            home, pairs = (
+                piece.bundle.tensors[site][0].device,
+                zip(piece.summers, means, strict=True),
+            )
+            segments += [mean.to(home, copy=summer != site) for summer, mean in pairs]
+        else:
+            segments.append(means[site])

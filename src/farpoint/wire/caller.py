@@ -55,6 +55,7 @@ class Caller:
         self.round_trip_s: float | None = None
         self.stamp = 0.0
         """The site's clock at its latest beat."""
+        self.link_sharers = 1
         self.incarnation: str | None = None
         """The run of the site that accepted the stream."""
         self.predecessor: str | None = None
@@ -202,7 +203,7 @@ class Caller:
                 self.end(frame.failure)
 
     def _beat(self, connection: Connection, beat: frames.Beat, now: float) -> None:
-        self._beaten_at, self.stamp = now, beat.stamp
+        self._beaten_at, self.stamp, self.link_sharers = now, beat.stamp, beat.link_sharers
         self._renewed_at = now + beat.lease_left_s - LEASE_S
         self._is_lagging = (
             beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S

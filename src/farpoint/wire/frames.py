@@ -60,6 +60,8 @@ class Beat(_Frame, tag=2):
     ack: Count
     lease_left_s: float
     incarnation: str
+    link_sharers: Annotated[int, msgspec.Meta(ge=1, le=1 << 32)] = 1
+    """About how many sessions are sending to other sites at a time."""
 
 
 class Renew(_Frame, tag=3):

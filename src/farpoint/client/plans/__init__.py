@@ -8,6 +8,6 @@ replayed only when all that the function could observe equals what two recording
     optimizers  their own code, run on stand-ins     `variant`         which numbers are inputs
 """
 
-from farpoint.client.plans.planned import Plan, PlanWarning, plan
+from farpoint.client.plans.planned import Plan, PlanWarning, consult, plan
 
-__all__ = ["Plan", "PlanWarning", "plan"]
+__all__ = ["Plan", "PlanWarning", "consult", "plan"]

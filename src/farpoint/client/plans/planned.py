@@ -191,6 +191,16 @@ def plan(function: Callable[P, R]) -> Plan[P, R]:
     return Plan(function)
 
 
+def consult(function: Callable[..., R], *args: Any) -> R:
+    """Call `function`. Inside a plan, it is called again before each replay, and a different
+    answer is a new case. It must change nothing, and take and give plain values.
+    """
+    answer = function(*args)
+    if tracer := issue.tracers.get(threading.get_ident()):
+        tracer.consulted(answer, function, *args)
+    return answer
+
+
 def _definition_of(function: Any) -> tuple[str, str]:
     """A callable's first line, and its top-level package if that may be the user's."""
     while isinstance(function, functools.partial):

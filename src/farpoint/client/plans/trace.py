@@ -2,7 +2,7 @@
 
 import functools
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from farpoint.client.plans.call import Call, Origin
 from farpoint.client.plans.source import users_line
-from farpoint.client.plans.tape import TapeWriter
+from farpoint.client.plans.tape import TapeWriter, Unsupported
 from farpoint.client.plans.world import StorageKey, storage_key
 from farpoint.client.storage import Place, Storage
 from farpoint.client.stream import Definition, Note
@@ -136,6 +136,12 @@ class Trace:
             self.uploads[self.slot_of(storage)] = number, layout
         elif pieces > 1:
             self.refuse("it builds and uploads a large tensor. Upload that before the call")
+
+    def consulted(self, answer: object, function: Callable[..., object], *args: object) -> None:
+        try:
+            self._writer.check(self._writer.add(answer, function, *args))
+        except Unsupported as error:
+            self.refuse(f"it consults a function with a {error}. Pass plain values")
 
     def slot_of(self, storage: Storage) -> int:
         key = storage_key(storage)
