@@ -1,11 +1,12 @@
 """A call's arguments, split into what selects a variant and what a replay passes on."""
 
+import argparse
 import enum
 import functools
 import gc
 import types
-from collections import deque
-from collections.abc import Callable, Hashable
+from collections import UserDict, deque
+from collections.abc import Callable, Container, Hashable
 from typing import Any
 
 import numpy as np
@@ -24,7 +25,11 @@ _BATCH_DEPTH_MAX = 4
 
 
 class Arguments:
-    def __init__(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+    def __init__(self, args: tuple[Any, ...], kwargs: dict[str, Any], opens_batches: bool) -> None:
+        self.opens_batches = opens_batches
+        self.batches: dict[int, dict[str, Any]] = {}
+        """By `id`: the attributes of each object that is taken as a dictionary would be."""
+        self._has_repeated_batch = False
         self.key: list[Hashable] = []
         self.pointers: list[Pointer] = []
         self.values: list[Any] = []
@@ -68,6 +73,11 @@ class Arguments:
                 self.values.append(offset)
             self.key += (storage.place.stream.id, layout, known, numbers.get(key), is_moving)
 
+    def shares_a_batch(self, world: World) -> bool:
+        """Whether one can be reached in two ways, so that its identity could matter."""
+        attributes = map(id, self.batches.values())
+        return self._has_repeated_batch or not world.containers.isdisjoint(attributes)
+
     def _add(self, value: Any, depth: int) -> None:
         kind: Any = type(value)
         self.key.append(kind)
@@ -86,6 +96,11 @@ class Arguments:
             self.key.append(frozen(value))
             if isinstance(value, enum.Enum):
                 self.roots.append(kind)
+        elif self.opens_batches and depth < _BATCH_DEPTH_MAX and _is_a_batch(value):
+            self._has_repeated_batch |= id(value) in self.batches
+            self.batches[id(value)] = vars(value)
+            self.roots.append(kind)
+            self._add(vars(value), depth + 1)
         else:
             self.roots.append(value)
             self.key.append(None)
@@ -108,12 +123,17 @@ def assemble(kind: Any, keys: Any, items: list[Any]) -> Any:
     return kind(*items) if kind is slice or hasattr(kind, "_fields") else kind(items)
 
 
-def substitute(value: Any, change: Callable[[Any], Any], depth: int = -1) -> Any:
+def substitute(
+    value: Any, change: Callable[[Any], Any], depth: int = -1, batches: Container[int] = ()
+) -> Any:
     """Apply `change` to the leaves of an argument tuple. Lists and dictionaries change in place."""
+    if id(value) in batches and depth < _BATCH_DEPTH_MAX:
+        substitute(vars(value), change, depth + 1, batches)
+        return value
     items = items_of(value) if depth < _DEPTH_MAX else None
     if items is None:
         return change(value)
-    changed = [substitute(item, change, depth + 1) for item in items]
+    changed = [substitute(item, change, depth + 1, batches) for item in items]
     if all(one is other for one, other in zip(items, changed, strict=True)):
         return value
     if type(value) is list:
@@ -123,6 +143,35 @@ def substitute(value: Any, change: Callable[[Any], Any], depth: int = -1) -> Any
     else:
         return assemble(type(value), None, changed)
     return value
+
+
+def is_plain_dataclass(value: object) -> bool:
+    """Whether all its state is in its attribute dictionary."""
+    return hasattr(type(value), "__dataclass_fields__") and _has_only_attributes(value)
+
+
+def _has_only_attributes(value: object) -> bool:
+    kind = type(value)
+    return (
+        hasattr(value, "__dict__")
+        and kind.__new__ is object.__new__
+        and not any(vars(base).get("__slots__") for base in kind.__mro__)
+    )
+
+
+def _is_a_batch(value: Any) -> bool:
+    """A record of tensors. It is new at each call, and as an object would cost a snapshot."""
+    kind = type(value)
+    if issubclass(kind, UserDict) and _has_only_attributes(value):
+        fields = vars(value).get("data")
+    elif kind in (types.SimpleNamespace, argparse.Namespace) or is_plain_dataclass(value):
+        fields = vars(value)
+    else:
+        return False
+    is_open = items_of(vars(value)) is not None and not issubclass(kind, torch.nn.Module)
+    return is_open and any(
+        type(each) is Pointer or is_local_tensor(each) for each in items_of(fields) or ()
+    )
 
 
 def holds_a_batch(root: Any) -> bool:

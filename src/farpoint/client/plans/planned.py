@@ -59,6 +59,7 @@ class Plan(Generic[P, R]):
     __slots__ = (
         *("__dict__", "__weakref__", "replays", "recordings", "reason", "_function", "_line"),
         *("_repertoire", "_scopes", "_patience", "_busy", "_has_warned", "_tracks_numbers"),
+        "_opens_batches",
     )
 
     def __init__(self, function: Callable[P, R]) -> None:
@@ -77,7 +78,7 @@ class Plan(Generic[P, R]):
         self._patience: dict[Hashable, _Patience] = {}
         self._busy = threading.Lock()
         self._has_warned = False
-        self._tracks_numbers = True
+        self._tracks_numbers = self._opens_batches = True
         watch_optimizers()
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
@@ -117,13 +118,16 @@ class Plan(Generic[P, R]):
             self._scopes.clear()
 
     def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        arguments = Arguments(args, kwargs)
+        arguments = Arguments(args, kwargs, self._opens_batches)
         is_lasting = not any(map(holds_a_batch, arguments.roots))
         key = (threading.current_thread(), *map(id, arguments.roots)) if is_lasting else None
         patience = self._patience.get(key)
         is_paused = patience is not None and patience.calls_to_skip > 0
         if self._repertoire or not is_paused:
             scope, gradients = self._scopes.current(key, arguments.roots)
+            if arguments.batches and arguments.shares_a_batch(scope.world):
+                self._opens_batches = False
+                return self._call(args, kwargs)
             arguments.locate(scope.world, gradients)
             call = Call(scope.world, gradients, arguments, pytorch.ambient())
             if (result := self._repertoire.replay(call, scope)) is not MISS:
@@ -168,6 +172,11 @@ class Plan(Generic[P, R]):
         is_refusal = isinstance(outcome, Refusal)
         patience = remember(self._patience, key, self._patience.get(key, _Patience()), SCOPES_MAX)
         has_run_out = patience.has_run_out(is_refusal=is_refusal)
+        if has_run_out and call.arguments.batches:
+            # As objects they may be assigned to, and only the attributes that are named count.
+            self._opens_batches = False
+            del self._patience[key]
+            return
         if isinstance(outcome, Refusal):
             self.reason = str(outcome)
         elif has_run_out:

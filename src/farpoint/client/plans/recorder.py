@@ -88,12 +88,12 @@ class Recorder:
             watchers.pop(thread, None)
             self._writer.is_open = False
             result = substitute((result, args), _ordinary)[0]
-            substitute(tuple(kwargs.values()), _ordinary)
+            substitute((*kwargs.values(), *arguments.batches.values()), _ordinary)
             self._clean_world()
             for pointer, location in zip(arguments.pointers, originals, strict=True):
                 if _ordinary(pointer)._location == location:
                     pointer._location = location
-        self._check_unchanged(Arguments(args, kwargs))
+        self._check_unchanged(Arguments(args, kwargs, arguments.opens_batches))
         return result, self._trace.refusal or self._finish(described)
 
     def _refuse(self, cause: str) -> None:
@@ -123,7 +123,8 @@ class Recorder:
                 next(numbers)
             return value
 
-        return substitute(args, change), substitute(dict(kwargs), change, 0)
+        batches = self._call.arguments.batches
+        return substitute(args, change, -1, batches), substitute(dict(kwargs), change, 0, batches)
 
     def _describe(self, result: Any) -> Results | None:
         if self._trace.refusal:
@@ -209,6 +210,7 @@ class Recorder:
             self._refuse("it leaves a global PyTorch setting changed. Change that outside")
         if (
             after.key != arguments.key[: len(after.key)]
+            or not are_same(after.roots, arguments.roots)
             or not are_same(after.pointers, arguments.pointers)
             or not are_same(after.values, arguments.values[: len(after.values)])
             or any(each.requires_grad or each.grad is not None for each in after.pointers)

@@ -8,7 +8,7 @@ import torch
 
 from farpoint import errors
 from farpoint.client.plans import pytorch
-from farpoint.client.plans.arguments import assemble, items_of
+from farpoint.client.plans.arguments import assemble, is_plain_dataclass, items_of
 from farpoint.client.plans.call import Call, Origin, Table
 from farpoint.client.plans.casts import Cast
 from farpoint.client.plans.exact import Identity, frozen, is_local_tensor, is_plain
@@ -145,7 +145,7 @@ class Describer:
         if is_local_tensor(value) and not value.requires_grad:
             number = self._observer.number_of(value)
             return Constant(frozen(value), value.clone()) if number is None else OnTape(number)
-        contents = vars(value) if _is_plain_dataclass(value) else value
+        contents = vars(value) if is_plain_dataclass(value) else value
         items = items_of(contents)
         is_shared = id(contents) in self._containers and not isinstance(value, tuple)
         if items is None or is_shared or depth > _DEPTH_MAX:
@@ -182,17 +182,6 @@ class Describer:
     def _refuse(self, cause: str) -> Node:
         self._trace.refuse_function(cause)
         return Constant(None, None)
-
-
-def _is_plain_dataclass(value: object) -> bool:
-    """Whether all its state is in its attribute dictionary."""
-    kind = type(value)
-    return (
-        hasattr(kind, "__dataclass_fields__")
-        and hasattr(value, "__dict__")
-        and kind.__new__ is object.__new__
-        and not any(vars(base).get("__slots__") for base in kind.__mro__)
-    )
 
 
 class _SpentGraph(torch.autograd.Function):

@@ -85,7 +85,11 @@ class Shortcut:
         return holds
 
     def _has_tripped(self) -> bool:
-        return any(list(map(Tripwires.tripped, self._wires or ())))
+        has_tripped = False
+        for wires in self._wires or ():
+            if wires.tripped():
+                has_tripped = True
+        return has_tripped
 
 
 def has_usual_shell(kind: type) -> bool:

@@ -1,5 +1,8 @@
-"""A plan's own assignments cost no snapshot, and leave the one that a new snapshot would be."""
+"""Assignments and new batches cost no snapshot, and leave the one that a new snapshot would be."""
 
+import argparse
+import collections
+import dataclasses
 import random
 import types
 
@@ -105,3 +108,72 @@ def test_random_assignments_among_aliases(device, snapshots, seed):
         return seen
 
     compare(program, is_replayed=False)
+
+
+@dataclasses.dataclass
+class Batch:
+    scans: torch.Tensor
+    rows: torch.Tensor
+    gain: float
+
+    def scaled(self):
+        return self.scans[self.rows] * self.gain
+
+
+class Encoding(collections.UserDict):
+    def scaled(self):
+        return self["scans"][self["rows"]] * self["gain"]
+
+
+@pytest.mark.parametrize("kind", [Batch, Encoding, types.SimpleNamespace, argparse.Namespace])
+def test_a_new_batch_object_costs_no_snapshot(device, snapshots, kind):
+    def program(plan):
+        model, (scans, _) = network(device), dataset(device, 128)
+        scaled = getattr(kind, "scaled", Batch.scaled)
+        step, seen = plan(lambda n, batch, k: model(scaled(batch)).detach() * n + k), []
+        for n in range(20):
+            batch = kind(scans=scans[n + 1 : n + 65], rows=draw_rows(), gain=n / 7)
+            seen += [step(n / 3, batch, k=n / 11), scaled(batch)]
+        return seen
+
+    assert compare(program).replays == 17
+    assert len(snapshots) == 1
+
+
+def _assign_to(batch, _):
+    batch.scans = batch.scans + 1
+
+
+@pytest.mark.parametrize(
+    "function",
+    [_assign_to, lambda batch, _: batch.scans * 2, lambda one, other: one.scans * (one is other)],
+)
+def test_a_batch_that_only_replays_as_an_object(device, function):
+    def program(plan):
+        step, seen = plan(function), []
+        for n in range(40):
+            one = types.SimpleNamespace(scans=torch.randn(2).to(device), name=f"scan {n}")
+            other = one if n % 8 == 7 else types.SimpleNamespace(scans=one.scans, name=one.name)
+            seen += [step(one, other if function.__code__.co_varnames[1] != "_" else 0), one.scans]
+        return seen
+
+    assert compare(program).replays >= 15
+
+
+def test_a_batch_that_is_also_captured(device):
+    def program(plan):
+        x = torch.ones(2, device=device)
+        own = types.SimpleNamespace(scans=x)
+        step = plan(lambda batch: batch.scans * (2 if batch is own else own.scans.numel() * 5))
+        return [step(types.SimpleNamespace(scans=x)) for _ in range(5)], step(own)
+
+    assert compare(program).replays == 3
+
+
+def test_a_function_that_swaps_an_object_among_its_arguments(device):
+    def program(plan):
+        x, layers = torch.ones(2, device=device), [torch.nn.Tanh(), torch.nn.Sigmoid()]
+        step = plan(lambda layers, x: layers.reverse() or x + 1)
+        return [(step(layers, x), layers[0](x)) for _ in range(9)]
+
+    assert "changes its arguments" in compare(program, is_replayed=False).reason
