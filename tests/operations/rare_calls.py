@@ -23,6 +23,7 @@ def _integers_and_factories():
         aten.kaiser_window(8, *options)
         aten.hamming_window(8, *options)
     aten.hamming_window(8, True, 0.5, 0.4)
+    aten._euclidean_dist(torch.rand(3, 4), torch.rand(5, 4))
     torch.fft.fftfreq(6)
     torch.fft.rfftfreq(6)
     aten.range.step(0, 5, 2)

@@ -17,16 +17,18 @@ from farpoint.site.allocator import Allocator
 from farpoint.site.kernel_internals import zeroed_allocations
 allocator = Allocator(has_kernel_threads=True)
 """
+WITHOUT_THE_MODULE = "import sys; sys.modules['farpoint.site._tensor_memory'] = None"
 
 
-def check(script):
-    command = [sys.executable, "-c", START + textwrap.dedent(script)]
+def check(script, before=""):
+    command = [sys.executable, "-c", before + START + textwrap.dedent(script)]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
 
 
-def test_new_memory_is_zeroed_to_its_last_byte_on_any_number_of_threads():
-    check("""
+@pytest.mark.parametrize("before", ["", WITHOUT_THE_MODULE], ids=["native", "without"])
+def test_new_memory_is_zeroed_to_its_last_byte_on_any_number_of_threads(before):
+    script = """
         for threads in (1, 3):
             torch.set_num_threads(threads)
             for size in (1, 100, 65_537, 1_000_003, 40_000_001):
@@ -36,7 +38,9 @@ def test_new_memory_is_zeroed_to_its_last_byte_on_any_number_of_threads():
                         new = torch.empty(size, dtype=torch.uint8)
                     assert new.data_ptr() % 64 == 0 and not new.any()
                     new.fill_(7)
-    """)
+        allocator.trim()
+    """
+    check(script, before)
 
 
 def test_a_tensor_takes_the_hole_that_one_of_its_size_left():

@@ -52,7 +52,7 @@ static struct block *take(size_t pages) {
 __attribute__((constructor)) static void reserve(void) {
     page = sysconf(_SC_PAGESIZE);
     reserved = mmap(0, RESERVED_BYTES, PROT_NONE, UNBACKED, -1, 0);
-    if (reserved == MAP_FAILED) abort();
+    if (reserved == MAP_FAILED) _exit(1);
 }
 
 int posix_memalign(void **result, size_t alignment, size_t bytes) {

@@ -1,5 +1,6 @@
 """The process of `kernel_trials`: it runs each signature once, on junk, between guard pages."""
 
+import contextlib
 import ctypes
 import os
 import resource
@@ -33,7 +34,7 @@ def main() -> None:
     # MKL and oneDNN print their complaints.
     replies = os.fdopen(os.dup(1), "wb", buffering=0)
     os.dup2(2, 1)
-    if kernel_trials.guard_allocator():
+    with contextlib.suppress(ValueError):  # The guard allocator was not built.
         ctypes.c_int.in_dll(ctypes.CDLL(None), "guard_enabled").value = 1
     with torch.inference_mode():
         for _ in range(_TRIALS_MAX):

@@ -77,14 +77,15 @@ def _cdist_backward(a: Arguments) -> None:
     pairs = list(itertools.zip_longest(a.x1.shape[-3::-1], a.x2.shape[-3::-1], fillvalue=1))
     a.require(all(1 in pair or pair[0] == pair[1] for pair in pairs), "x1 and x2 must broadcast")
     batch = [other if one == 1 else one for one, other in reversed(pairs)]
-    a.shaped("grad cdist", (*batch, a.x1.shape[-2], a.x2.shape[-2]))
+    # PyTorch 2.14 renamed grad to grad_output, here and below.
+    a.shaped("grad grad_output cdist", (*batch, a.x1.shape[-2], a.x2.shape[-2]))
 
 
 @rule("_pdist_forward _pdist_backward")
 def _pdist(a: Arguments) -> None:
     a.ranked("self", 2)
-    a.require(a.self.shape[0] or a.grad is None, "self must have a row")
-    a.shaped("grad pdist", (math.comb(a.self.shape[0], 2),))
+    a.require(a.self.shape[0] or a.pdist is None, "self must have a row")
+    a.shaped("grad grad_output pdist", (math.comb(a.self.shape[0], 2),))
 
 
 @rule("_fft_c2c _fft_c2r _fft_r2c")

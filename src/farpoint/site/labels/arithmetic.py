@@ -192,8 +192,10 @@ def distances(call: Call) -> Results:
     if any(len(view.shape) != len(call.shape) for view in call.tensors().values()):
         raise NoRule
     pairs = [*batch, "p", "r"]
-    operands = named(call, x1=[*batch, "p"], x2=[*batch, "r"], grad=pairs, cdist=pairs)
-    return each(call, operands, [[*batch, "p"] if "grad" in call.arguments else pairs], LAYER)
+    # PyTorch 2.14 renamed grad to grad_output.
+    by_pairs = dict.fromkeys(("grad", "grad_output", "cdist"), pairs)
+    operands = named(call, x1=[*batch, "p"], x2=[*batch, "r"], **by_pairs)
+    return each(call, operands, [[*batch, "p"] if "cdist" in call.arguments else pairs], LAYER)
 
 
 def count_of(call: Call, views: Sequence[View]) -> View:
