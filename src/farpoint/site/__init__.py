@@ -8,9 +8,9 @@ The door, which never imports PyTorch:
 
 An executor, in the order in which an instruction passes:
 
-    Process       `executor_process` gives the `executor` its `host`
+    Process       `executor_process` gives the `executor` its `host`, and the `run_queue` clock
     A session     `session` runs the stream, with `arrivals`, `requests` and `replies`
-    Plans         `plans` fuses calls into a `block`, for `compiler/`
+    Plans         `plans` fuses calls into a `block`, for `compiler/`; a `binding` keeps its cells
     A call        `definitions`, then the `interpreter`, with `labels/` and the `generator`
     Its kernel    `kernels` and its parts, `kernel_*`, behind `argument_checks/`
     Memory        a session's `heap`, the site's `ledger` and the process's `allocator`

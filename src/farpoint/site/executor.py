@@ -6,6 +6,7 @@ and `tick`, but never `run_turn`.
 
 import logging
 import operator
+from collections.abc import Callable
 
 import torch
 
@@ -19,17 +20,22 @@ from farpoint.wire.replies import Failure
 _TURN_S = 0.01
 _SAVED_UP_S_MAX = 0.1
 """How far a session that has waited may get ahead of those that kept working."""
+_MEMORY = 0.98
+"""The weight that earlier turns keep, at each turn, in the share of time spent on a core."""
 
 _log = logging.getLogger(__name__)
 _used_s = operator.attrgetter("used_s")
 
 
 class Executor:
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, preempted_s: Callable[[], float] = float) -> None:
+        """`preempted_s` counts the time that other processes have kept this one from a core."""
+        self._preempted_s = preempted_s
         self.sessions: dict[str, Session] = {}
         self._host = host
         self._is_stopping = False
         self._fair_s = 0.0
+        self._recent_worked_s = self._recent_s = _TURN_S
         self._running: Session | None = None
 
     @property
@@ -57,11 +63,13 @@ class Executor:
         if not ready:
             return False
         session = min(ready, key=_used_s)
-        session.used_s = max(session.used_s, self._fair_s - _SAVED_UP_S_MAX)
+        saved_up_s = _SAVED_UP_S_MAX * self._recent_worked_s / self._recent_s
+        session.used_s = max(session.used_s, self._fair_s - saved_up_s)
         self._fair_s = max(self._fair_s, session.used_s)
         if torch.get_num_threads() != session.threads:
             torch.set_num_threads(session.threads)
-        began, self._running = self._host.now(), session
+        preempted_s = self._preempted_s if len(self.sessions) > 1 else float
+        before_s, began, self._running = preempted_s(), self._host.now(), session
         try:
             session.run(began if self._is_stopping else began + _TURN_S)
             if not session.is_ended:
@@ -70,8 +78,16 @@ class Executor:
             self._running = None
             self._abort(session, error)
         self._running = None
-        session.used_s += self._host.now() - began
+        self._charge(session, self._host.now() - began, preempted_s() - before_s)
         return True
+
+    def _charge(self, session: Session, elapsed_s: float, preempted_s: float) -> None:
+        """On a crowded machine most of a turn can be spent off the core, and by chance."""
+        worked_s = max(elapsed_s - preempted_s, 0)
+        session.used_s += worked_s
+        if elapsed_s > 0:
+            self._recent_worked_s = _MEMORY * self._recent_worked_s + worked_s
+            self._recent_s = _MEMORY * self._recent_s + elapsed_s
 
     def tick(self) -> None:
         now = self._host.now()

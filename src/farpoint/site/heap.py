@@ -190,8 +190,9 @@ class Heap:
                     self.prepared.clear()
                 self.size_bytes -= cell.charged_bytes
                 cell.charged_bytes = 0
-                cell.tensor = NOTHING
-                cell.layout = cell.views = cell.ticket = None
+                cell.tensor, cell.layout = NOTHING, None
+                if cell.views or cell.ticket is not None:
+                    cell.views = cell.ticket = None
 
     def clear(self) -> None:
         self.free(self.cells, *self.cells)
