@@ -20,7 +20,7 @@ import torch
 
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
-from farpoint.site import compiler, ledger, monitoring, orders
+from farpoint.site import compiler, ledger, monitoring, orders, run_queue
 from farpoint.site.allocator import Allocator, limit_growth
 from farpoint.site.audit import Audit
 from farpoint.site.executor import Executor
@@ -64,7 +64,7 @@ class _Process:
             store=Store(config.stores, config.run_dir, config.researcher_disk_bytes),
             shares=Shares(ShareFolder(config.run_dir, entries)),
         )
-        self._executor = Executor(self.host)
+        self._executor = Executor(self.host, run_queue.clock_for_this_thread())
 
     def run(self) -> NoReturn:
         scrubber = Scrubber(self.host.store, self.host.config.run_dir)
@@ -108,7 +108,7 @@ class _Process:
                 data = b""
             if not data:
                 self._exit()
-            self._is_tidy = False
+            self._worked_at, self._is_tidy = time.monotonic(), False
             for order in self._reader.feed(data):
                 self._executor.handle(order)
             if len(data) < _READ_BYTES:
