@@ -72,12 +72,14 @@ class Program:
     def scalar(self):
         return self.random.choice(RARE_SCALARS if self.random.random() < 0.02 else SCALARS)
 
-    def other(self, shape):
+    def other(self, shape, writes=False):
         kind = self.random.random()
         if kind < 0.3:
             return self.scalar()
         if 0.45 < kind < 0.6:
             whole = self.tensor(shape)
+            if writes and self.elements > ONE_THREAD_ELEMENTS_MAX:
+                whole = whole.clone()  # As above: PyTorch's own threads would race.
             part = whole[tuple(slice(self.random.choice((1, None))) for _ in shape)]
             return self.random.choice((part, part.expand(shape), self.tensor(part.shape)))
         return self.tensor(() if kind < 0.4 else shape[-1:] if kind < 0.45 else shape)
@@ -96,9 +98,11 @@ class Program:
         return pick.choice(
             (
                 lambda: method(pick.choice(UNARY))(),
-                lambda: method(pick.choice(BINARY))(self.other(shape)),
-                lambda: method(pick.choice(BINARY))(self.other(shape)),
-                lambda: method(pick.choice(BINARY[:2]))(self.other(shape), alpha=self.scalar()),
+                lambda: method(pick.choice(BINARY))(self.other(shape, suffix)),
+                lambda: method(pick.choice(BINARY))(self.other(shape, suffix)),
+                lambda: method(pick.choice(BINARY[:2]))(
+                    self.other(shape, suffix), alpha=self.scalar()
+                ),
                 lambda: self.other(shape) * x,
                 lambda: self.other(shape) + x,
                 lambda: self.scalar() - x,
