@@ -42,6 +42,18 @@ packets silently, and a power loss dropped all that was not synced.
 | ca0fc96 | 3 partitions of 25 s (one of them one-way), 2 of 36 s, 2 power losses (one inside a partition) | 95,217 | 6,898 | Finding 2 |
 | db972ef | The same partitions, 10 power losses | 112,328 | 7,423 | None |
 
+After the store's rewrite for speed, on three such machines at 2a0ad60: two clients of three threads, saves only, with 6 MB
+added to the sizes so that some writes bypass the cache. Only `durable_saves` was judged, and the errors were counted by kind.
+
+| Faults | Acknowledged writes | Reads | Outcome |
+|---|---|---|---|
+| 16 power losses | 13,751 | 7,676 | No violation, no damage, and no error but refused or lost connections and absent names |
+| 10 more, on a disk capped at 600 operations/s | 3,735 | 2,195 | The same |
+
+A second site on the same disk ran with `fsync` disabled, and lost datasets in both runs. The rule had passed that: it
+took "every copy is damaged" for an ordinary loss, and now refuses it. A first attempt was void, because both clients
+crashed on a use after free in the collector's search (fixed in a3bfe0b).
+
 ## Findings
 
 None was a wrong value. `tests/history/test_findings.py` has the smallest cases of 2 to 4.
@@ -118,8 +130,8 @@ lost and took back a site 10 times in 700 steps; its bits were not compared.
    does nothing for a crash, and hangs the new session behind a stopped process. Reporting the overtaken save as
    done would confirm data that never reached the disk. The price: of two live sessions that write one name
    at once, the earlier may get an error; and each name leaves a small file in the run folder until a restart.
-   **Still open:** a dead client's bytes that a cut link delivers after its successor's save carry the later
-   stamp. Only the lease bounds that, and the manual says so.
+   That left a dead client's bytes which a cut link delivers after its successor's save:
+   see [write order](write-order.md).
 6. **A door kept a lost link's parcels.** With every session closed, the sending site stayed 23 and 33 MB above
    its start in two runs, while the counters said 0. A link and its caller are a reference cycle, and a quiet
    door allocates too little to run the collector. It is 5 MB in both after 3309a4e. With no lost link, a door

@@ -28,6 +28,31 @@ still checks the header, and the bytes are then read at the offsets that the hea
 Importing a 4.3 GB `.npy` file into two folders peaked at 314 MB resident, against 264 MB for a file of
 three numbers (sampled every 10 ms). It took 36 s on a busy shared disk.
 
+## Speed
+
+`python -m benchmarks.store imports`, on four cores of a busy 32-core AMD EPYC (Zen 5) virtual machine. Seconds for the whole command,
+of which 1.3 to 1.6 are its start, mostly PyTorch's import. Three runs each, the last two alternating.
+
+| Input | Before | After | Two bare synced copies |
+|---|---|---|---|
+| 2 GB `.npy` | 3.3 to 5.3 | 2.3 to 2.9 | 0.7 to 1.0 |
+| 2 GB safetensors | 2.6 to 3.4 | 2.3 to 2.8 | 0.7 to 0.9 |
+| 60 NIfTI of 240 x 240 x 155 | 6.3 to 7.5 | 3.1 to 3.8 | 0.8 to 1.9 |
+| The same, compressed | 10.1 to 11.5 | 4.1 to 4.4 | 0.8 to 1.1 |
+| 5,000 compressed NIfTI of 28 x 28 x 28 | 6.2 to 6.6 | 3.8 to 4.6 | 0.2 to 0.4 |
+| 12 DICOM series of 150 slices of 512 x 512 | 19.1 to 25.5 | 4.7 to 5.5 | 0.7 to 0.9 |
+| 250 series of 20 slices of 64 x 64 | 9.6 to 28.1 | 4.0 to 5.1 | 0.05 |
+
+Small files spend their time in pydicom's and nibabel's Python, so threads were not tried. Worker processes read the headers and then the
+values, and write records into nameless shared memory. They are spawned, since a fork would inherit the store's locks, so their modules
+load no PyTorch. They start only once the first files show that over a second of work is left.
+
+Large volumes went through float64 three times, and through one transposition that missed the cache. They now stay in float32 wherever
+that changes no value, and are turned plane by plane. The libraries' 119 sample files and three made-up folders, each as four types, with
+and without cropping, gave the same bytes or the same refusal before and after.
+
+Each DICOM header is still parsed twice, and one series is read by one worker.
+
 ## Labels
 
 Matching the id column by content was rejected: if the real column has one typing mistake, a column of

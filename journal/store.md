@@ -1,7 +1,9 @@
 # The store: commit by name
 
 Figures are from a shared 32-core Xeon virtual machine with ext4, under other load, with two store
-folders on one disk. They are single runs unless a range is given.
+folders on one disk. They are single runs unless a range is given. Those marked EPYC are from a 32-core
+AMD EPYC (Zen 5) virtual machine under heavy other load, on four of its cores. [Write order](write-order.md)
+has its own page.
 
 ## The problem
 
@@ -44,7 +46,26 @@ its head too, so a cryptographic hash would buy nothing. The checksum leaves out
 holes are never read, and a backup tool that fills them in changes nothing.
 
 Verification happens at the first open of a run, under a lock, and leaves a note with each copy's inode,
-size and change time. Other sessions see the note. A copy that is swapped or written to changes it.
+size and change time. Other sessions see the note. A copy that is swapped or written to changes it. The
+note was once taken after the reading, which would have blessed a write between the two; now the files must
+be the same before and after.
+
+Each 128 MiB has its own checksum, so that several threads can read one copy, and a scrub can stop anywhere.
+
+| First open of 5 GB, two copies, cache emptied (EPYC, 3 or 4 alternating runs) | Seconds |
+|---|---|
+| One reader a copy, as before | 2.4 to 4.5 |
+| Four, all past the cache | 3.2 to 4.0 |
+| Four, the second copy past the cache (dc234c6) | 2.5 to 3.9 |
+| Four, through the cache | 1.7 to 2.2, once 3.7 |
+| The same, dropping the second copy's pages afterwards: chosen | 1.3 to 1.5, once 3.5 |
+
+I had expected direct reads to win, as `dd` made 4.5 to 6.4 GB/s with them. They lose the kernel's read-ahead.
+The two slow runs were a series' first. Memory that this virtual machine has not touched lately seems to be slow:
+straight after an import of 6 GB, which now leaves nothing in the cache, the first open took 3.7 s, and
+2.8 to 3.0 s after the old import had just filled and emptied it.
+
+The earlier figures, on the Xeon:
 
 | | Time |
 |---|---|
@@ -54,6 +75,45 @@ size and change time. Other sessions see the note. A copy that is swapped or wri
 | Any later open | 0.5 ms |
 | Save 100 KB | 5 to 8 ms |
 | Save 1 GiB; plain writes and syncs of the same bytes | 2.0 s; 3.3 s |
+
+## Damage while a site runs
+
+Sessions map a file for days, and nothing looked at it again.
+
+| Option | Verdict |
+|---|---|
+| Check each chunk as it is read | Kernels read through page faults. It needs `userfaultfd` or fs-verity, which a site cannot count on |
+| Copy into memory | 200 GB |
+| inotify | The event comes after the write, and not at all from another NFS client |
+| `fstat` on each mapped file before anything leaves the executor | Chosen for writes and truncations: Linux changes the time before the bytes |
+| A paced scrub that reads past the cache | Chosen for rot, which changes no time |
+
+The watch uses the modification time and size, not the change time: unlinking an old version, a hard link from a backup and
+`chmod` all move the latter, and would end sessions for nothing. So a writer that puts the old time back between two looks is
+caught only by the next opening or scrub, and a plain `touch` does end sessions. A researcher's own save has open labels, so nothing
+says which values came from it. The whole session ends, as if its executor had crashed. Reading past a truncated end does crash it.
+
+A separate process for the scrub would have cost each site its memory. It is a thread in each executor, one of which holds
+a lock, with a cursor in the run folder.
+
+## Writing
+
+Each chunk was copied into a growing `bytearray` and written to one folder after the other through the cache, and the disks began
+only at `fsync`. From 4 MiB on, each folder now has a thread that writes past the cache while the next chunks fill.
+
+| EPYC, alternating runs | Before | After | Two bare synced copies |
+|---|---|---|---|
+| Import 6 GB from memory, 6 runs | 310 to 394 MB/s | 1,490 to 2,210 MB/s | about 2,500 MB/s |
+| Save 20 MB, 3 runs | 108 to 235 ms | 20 to 22 ms | 12 to 24 ms |
+| Save 1 GB | 645 to 1,060 ms | 420 to 560 ms | 370 to 430 ms |
+| First open just after that save | 88 to 112 ms | 425 to 564 ms | |
+
+The last row is the price: the data is no longer in the cache. Writing the first copy through the cache, in a trial that was
+not committed, saved as fast and opened in 330 to 350 ms against 455 to 590. But a 200 GB import would then push out every scan
+in use, and saves are mostly checkpoints that nobody opens.
+
+A 3 KB save takes 4 ms against 0.8 bare. It has nine syncs in turn, with the audit log's, and no other large part.
+16,000 tiny fields cost 26 µs each to save and 19 µs to open, spread over labels, layouts and tensors.
 
 ## Mapping
 
@@ -65,17 +125,22 @@ dataset's fields, because four checkpoints of 16,384 fields would pass Linux's d
 ## A quota for saves
 
 Without one, a researcher's loop of saves could fill the disks under a whole site. A counter would be a
-second truth to keep whole across crashes, so a save instead adds up its owner's heads: before it writes,
+second truth to keep whole across crashes, so a save at first added up its owner's heads: before it writes,
 to refuse quickly, and again as it commits, under a lock for that owner, so that racing saves cannot share
-the same room. Each sum took 0.08 ms with 2 datasets at the site, 3 ms with 100 and 51 ms with 1,000 (two
-folders, medians of 9, on a busy machine). No counter was built to compare. Saves still being written do
-not count, so several at once can pass the quota until all but those that fit are refused.
+the same room. That read every name at the site, deleted ones too, and each of a Trainer's checkpoints leaves one
+more. With 1,000 names of someone else's, a save took 60 to 68 ms and a listing 95 to 104 (EPYC).
+
+Now the run folder has an empty file for each save, named by its key and charge. It is rebuilt at each start, so it
+needs no syncing, and it can only overstate: the heads are read before any refusal. The same calls take 4 to 7 ms and
+1 ms. Saves still being written do not count, so several at once can pass the quota until all but those that fit
+are refused.
 
 ## What it does not do
 
 - If every disk is rolled back together, nothing is left that knows better.
 - Two copies damaged in different places are not merged.
 - One failed disk fails requests until it is replaced or taken out of the settings.
-- Each deleted name leaves an empty marker for good, and listing visits them all.
-- 200 GB of real bytes, at the cold rate above, would keep a run's first open waiting four minutes.
+- Each deleted name leaves an empty marker for good. A start, a scrub and the steward's listing visit them all.
+- Rot between two scrubs is read unnoticed, unless the file system keeps checksums.
+- 200 GB of real bytes, at the cold rates above, would keep a run's first open waiting one to four minutes.
   Checking chunks on demand would need a hook on page faults.

@@ -26,6 +26,7 @@ from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
 from farpoint.site.durable import make_directory, opened, sync_directory
 from farpoint.site.store._chunks import (
     CHUNK_BYTES,
+    SEGMENT_BYTES,
     Checksummer,
     Checksums,
     bypass_cache,
@@ -127,11 +128,15 @@ class Copies:
         damaged: set[Path] = set()
 
         def verify(segment: int, path: Path) -> None:
-            # Sessions map the first copy, so only its pages are worth the room in the cache. But
-            # the cache may hold good pages over a disk that was found rotten.
-            is_cached = path == paths[0] and path not in suspects
+            # The cache reads ahead, but it may hold good pages over a disk that was found rotten.
+            is_cached = path not in suspects
             if path not in damaged and not is_intact(path, head, size_bytes, segment, is_cached):
                 damaged.add(path)
+            elif path != paths[0]:
+                # Sessions map the first copy, so only its pages are worth their room.
+                with contextlib.suppress(OSError), opened(path) as copy:
+                    start = segment * SEGMENT_BYTES
+                    os.posix_fadvise(copy, start, SEGMENT_BYTES, os.POSIX_FADV_DONTNEED)
 
         jobs = list(itertools.product(segments_in(size_bytes), paths))
         if size_bytes <= CHUNK_BYTES:
