@@ -83,6 +83,9 @@ def test_a_forked_child_cannot_touch_its_parents_session(cluster):
     body = """
     kept, dropped = torch.ones(2, device=site.device), torch.ones(2, device=site.device)
     session.synchronize()
+    # From 3.12, Python itself warns of any fork in a process with threads.
+    import warnings
+    warnings.filterwarnings("ignore", "This process .* is multi-threaded", DeprecationWarning)
     if os.fork() == 0:
         del dropped
         for attempt in (lambda: kept.add_(1), kept.cpu, session.synchronize, other[0].datasets):
