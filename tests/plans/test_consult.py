@@ -4,6 +4,7 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.client.plans.recorder import Recorder
 
 
 def test_a_consulted_function_is_asked_before_each_replay(device):
@@ -24,3 +25,20 @@ def test_consulting_with_a_pointer_runs_op_by_op(device):
     with pytest.warns(fp.PlanWarning, match="plain values"):
         for _ in range(4):
             assert scaled().tolist() == [2, 2]
+
+
+@pytest.mark.filterwarnings("error::farpoint.PlanWarning")
+def test_an_answer_that_changes_during_a_recording_costs_only_that_recording(device, monkeypatch):
+    x, finish, limit = torch.ones(2, device=device), Recorder._finish, sys.getrecursionlimit()
+    scaled = fp.plan(lambda: x * fp.consult(sys.getrecursionlimit))
+
+    def finish_after_a_change(recorder, results):
+        sys.setrecursionlimit(limit + min(scaled.recordings, 3))
+        return finish(recorder, results)
+
+    monkeypatch.setattr(Recorder, "_finish", finish_after_a_change)
+    try:
+        assert [scaled()[0].item() - limit for _ in range(8)] == [0, 1, 2, 3, 3, 3, 3, 3]
+    finally:
+        sys.setrecursionlimit(limit)
+    assert (scaled.replays, scaled.reason) == (3, None)

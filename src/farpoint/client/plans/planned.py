@@ -169,7 +169,7 @@ class Plan(Generic[P, R]):
                     return
             except TooLarge as error:
                 outcome = Refusal(self._line, f"it is too large, with {error}. Plan a part of it")
-        is_refusal = isinstance(outcome, Refusal)
+        is_refusal = isinstance(outcome, Refusal) and not outcome.may_pass
         patience = remember(self._patience, key, self._patience.get(key, _Patience()), SCOPES_MAX)
         has_run_out = patience.has_run_out(is_refusal=is_refusal)
         if has_run_out and call.arguments.batches:

@@ -225,6 +225,9 @@ class Recorder:
             one is not other and is_local_tensor(one) and frozen(one) != frozen(other)
             for one, other in zip(again, writer.values, strict=True)
         ):
+            if any(ask(*args) != answer for answer, ask, args in self._trace.consultations):
+                cause = "what it consults changes during each call. Pass that as an argument"
+                return Refusal(self._line, cause, may_pass=True)
             return Refusal(self._line, "it writes to a CPU tensor. Keep that tensor at a site")
         # An offset counts as movable only once recordings with different ones have agreed.
         writer.sources.update(dict.fromkeys(self._trace.offsets))

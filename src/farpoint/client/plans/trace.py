@@ -34,6 +34,8 @@ class Refusal:
 
     line: str
     cause: str
+    may_pass: bool = False
+    """The next recording may well succeed."""
 
     def __str__(self) -> str:
         return f"{self.line}: {self.cause}"
@@ -88,6 +90,7 @@ class Trace:
         """By slot: the number of the CPU tensor on the tape, and its layout there."""
         self.tickets: dict[int, int] = {}
         self.refusal: Refusal | None = None
+        self.consultations: list[tuple[object, Callable[..., object], tuple[object, ...]]] = []
         self.local_numbers: dict[tuple[int, Layout], int] = {}
         """The CPU tensors on the tape, by address and layout."""
         self.recent_uploads: list[int | None] = []
@@ -138,6 +141,7 @@ class Trace:
             self.refuse("it builds and uploads a large tensor. Upload that before the call")
 
     def consulted(self, answer: object, function: Callable[..., object], *args: object) -> None:
+        self.consultations.append((answer, function, args))
         try:
             self._writer.check(self._writer.add(answer, function, *args))
         except Unsupported as error:
