@@ -38,8 +38,8 @@ come from the bytecode.
 | The same views in a tuple, whose addresses are compared as bytes | 27 µs |
 | The version tags of the 356 dictionaries | 15 µs |
 
-Version tags won, with the identity check for a dictionary whose tag moved. Python 3.12 withdrew them, so there
-the first row applies. The second and third rows were one-line trials and have no commit. Empty hook tables,
+Version tags won, with the identity check for a dictionary whose tag moved. Python 3.13 no longer raises them for
+attributes, so there the first row applies. The second and third rows were one-line trials and have no commit. Empty hook tables,
 about 900 of them, are not probed at all: registering any hook raises one global counter.
 
 A wrong guess: that reading tensors would be the cheap part. `requires_grad` took 31 µs and `.grad` 37 µs for
@@ -65,12 +65,59 @@ makes fresh gradients.
 - Offsets of sliced arguments were inputs from the start. But `deepcopy` of a slice uses its absolute position,
   and two recordings at one offset agree whatever the use. An offset is now fixed until it is seen to move.
 
-## Not done
+## Tripwires
 
-What remains is mostly cache misses on 320 tensors: the first replay after a sleep took 1.2 ms where the
-following ones took 0.47 ms. Pointers could count every access to `grad`, `requires_grad` and their location,
-and a replay could skip those probes while the count stands still. The autograd engine and unbound methods go
-round any such count, and each missed route would be a silently wrong step, so the probes stay.
+The figures in this section and the next are from a busy 32-core AMD EPYC (Zen 5) virtual machine.
+
+The guards were 65 µs of a replay's 114, and more with cold caches: three getters for each of 320 tensors, each a chain
+of cache misses. Pointers could have counted accesses to `grad` and `requires_grad`, but the autograd engine and unbound
+methods go round any such count. Every route does write the same memory, though. So a small C loop compares those words:
+a dictionary's version tag, an object's class, a tensor's gradient, flag and `grad_fn`, and reference counts. It reads
+one word of every object before the next of any, so the misses overlap. A guard runs only when one of its words has changed.
+The guards now take 11 µs, and the least replay 44.
+
+A wrong word would be a silently wrong step, so:
+
+- The tensor's offsets are found on a sample, and every layout must trip on real changes before it is used. One that
+  fails is dropped, and its guard always runs. The plan tests pass on Python 3.11 to 3.13 and PyTorch 2.11, 2.13 and 2.14.
+- An address cannot come back as another object's, since the snapshot holds each class, dictionary and gradient. The
+  other words are values, or tags that are never reused.
+- Only memory that a held object owns is read. The word for a gradient is compared and never followed.
+- A pass is remembered only if no word changed while the guard ran, and is forgotten first, in case of Ctrl-C.
+
+`python -m benchmarks.consortium full --sites 6 --researchers 40 --seconds 10 --settle-s 8` on 5 cores, alternated:
+
+| | All together, steps/s | Slowest | Clients' ms a step |
+|---|---|---|---|
+| Version tags only | 6,702, 6,500, 6,455 | 120, 108, 128 | 0.24, 0.24, 0.25 |
+| All tripwires | 8,438, 8,618, 7,775 | 165, 165, 155 | 0.14, 0.14, 0.15 |
+
+Three earlier pairs gave 16% and 24% more, and 40% less in one where other programs took a third of the cores. The sites
+gain too, presumably from the cache. Raising 160 version counters, at 10 µs, is now the largest item. It could be done
+through the same words, but they are only ever read.
+
+## Snapshots that were taken at every call
+
+Timing plans on untuned inputs showed costs that grew with the model where the job did not. With 200 layers:
+
+| The call | Before | Now |
+|---|---|---|
+| Stores its loss in an attribute | 21 ms | 0.5 ms |
+| Replaces each parameter's `.data` | 22 ms | 2.3 ms |
+| Takes a new dataclass, namespace or `UserDict` of tensors | A snapshot | As a dictionary |
+| Takes a new `OrderedDict` of tensors | 10.5 ms | 6.2 ms, still a snapshot |
+| Follows a switch between `train()` and `eval()` | 23 ms | 18 ms, still a snapshot |
+
+After its own assignments a replay puts the new pointers into the snapshot, if they are alike and share storages exactly as
+the old ones did. A test compares that with a new snapshot at every call of random programs full of aliases.
+
+A batch object is taken as its fields. That is stricter than a snapshot, which lets the function assign to it and ignores
+fields that no code names. So a plan that gets nowhere that way, or can reach the object twice, goes back to snapshots.
+Writing it showed that reordering the objects in a list argument had gone unnoticed.
+
+The rest is linear: about 1.5 µs a parameter with AdamW at 4,000 parameters, 15 µs a parameter group, and 19 ns an item
+of a captured list. Adafactor still runs op by op. It reads two norms for each parameter and works on them in Python's
+doubles, so a replay would need a second copy of its code that matches those bits.
 
 ## What a library reads of the user's objects
 

@@ -62,3 +62,7 @@ recording would save about 0.04 s, and the only defence against state beyond the
 With the caches emptied before each call a replay takes 540 µs at least. That is spread over everything: even
 the test for active modes went from 4 to 36 µs. With AdamW and a schedule at one site, the client's process used
 0.27 ms a step and the site 0.35 ms, at 2,806 steps/s.
+
+On the EPYC machine the same start takes 0.18 s of CPU, spread evenly, and 0.64 s in a fresh process. The imports there are
+PyTorch's own: the first `detach` of a tensor subclass loads `torch.distributed.tensor`, and with it SymPy. Making any
+optimizer loads the same modules, and Dynamo too, so they were left alone. Farpoint does not load Dynamo for this model.

@@ -79,7 +79,7 @@ at, a process with data to read did not run for 2 to 3 ms.
 The benchmark times completions at the client, where the figure is 2.6 to 9 times. With the client's cycle collector
 switched off, as an experiment, it fell from 2.8 to 2.1 at 20 ms and from 6.6 to 1.65 at 40 ms. The rate did not change,
 since the sites have work queued. The collector is also half of the client's CPU at 20 ms: 2.2 against 1.05 ms a step.
-What remains is probably the issuing thread holding the interpreter; that was not confirmed.
+The rest was the issuing thread holding the interpreter. [Both are now gone](collector.md).
 
 ## What bounds the result
 

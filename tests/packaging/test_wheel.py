@@ -10,7 +10,12 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-EXTENSIONS = ("farpoint/site/compiler/_tape.abi3.so", "farpoint/client/_shortcuts.abi3.so")
+EXTENSIONS = (
+    "farpoint/site/compiler/_tape.abi3.so",
+    "farpoint/client/_shortcuts.abi3.so",
+    "farpoint/client/_alive.abi3.so",
+    "farpoint/client/plans/_tripwires.abi3.so",
+)
 
 
 def built_wheel(tmp_path, compiler):

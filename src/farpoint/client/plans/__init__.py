@@ -6,6 +6,8 @@ replayed only when all that the function could observe equals what two recording
     arguments   their structure and layouts          `reach`, `world`  what the code can name
     gradients   the `.grad` of every reachable leaf  `tape`            numbers and CPU tensors
     optimizers  their own code, run on stand-ins     `variant`         which numbers are inputs
+
+`tripwires` spare most of those checks, and `succession` keeps a snapshot through assignments.
 """
 
 from farpoint.client.plans.planned import Plan, PlanWarning, consult, plan
