@@ -76,6 +76,7 @@ def _differences(call):
     # The last round runs the specialised call.
     for _ in range(3):
         kernel, tensors, scalars = call.map_tensors(snapshot).prepare(layouts)
+        addresses = [tensor.data_ptr() for tensor in tensors]
         torch.manual_seed(0)
         with torch.inference_mode():
             results = [tensor for tensor in kernel.run(tensors, scalars) if tensor is not None]
@@ -87,6 +88,9 @@ def _differences(call):
             yield "results"
         if _bits(tensors) != _bits(operands):
             yield "operands"
+        # A block's binding keeps its inputs' addresses from one replay to the next.
+        if [tensor.data_ptr() for tensor in tensors] != addresses:
+            yield "addresses"
 
 
 def test_kernels_give_the_bits_of_pytorch_in_training(harvested, monkeypatch):
