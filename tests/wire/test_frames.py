@@ -135,3 +135,8 @@ def test_a_lead_and_its_bytes_decode_as_the_whole_value(data, number):
     empty = frames.Chunk(number, 0, True, False, frames.NO_BYTES)
     whole = frames.Chunk(number, 0, True, False, memoryview(data))
     assert reader().feed(frames.framed_lead(empty, len(data)) + data) == [whole]
+
+
+def test_every_shape_has_a_contiguous_layout_and_an_absurd_one_stays_too_large():
+    assert Layout.contiguous("uint8", (2, 2**40, 2**40)).span_bytes >= 2**80
+    assert Layout.contiguous("uint8", (0, 2**40, 2**40)).span_bytes == 0

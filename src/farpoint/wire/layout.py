@@ -56,8 +56,10 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, dict
 
     @classmethod
     def contiguous(cls, dtype: str, shape: tuple[int, ...]) -> "Layout":
+        """A stride stops at the limit: such a tensor is empty, or too large for any quota."""
         sizes = [max(size, 1) for size in shape]
-        return cls(dtype, shape, tuple(math.prod(sizes[axis + 1 :]) for axis in range(len(shape))))
+        strides = (math.prod(sizes[axis + 1 :]) for axis in range(len(shape)))
+        return cls(dtype, shape, tuple([min(stride, COUNT_MAX) for stride in strides]))
 
     def has_order_of(self, other: "Layout") -> bool:
         """Equal in shape, and in every stride that addresses anything."""
