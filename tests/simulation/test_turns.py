@@ -16,7 +16,7 @@ from farpoint.site.executor import Executor
 def test_sessions_get_equal_work_however_their_turns_are_interrupted():
     source, clock = random.Random(0), SimpleNamespace(worked_s=0.0, preempted_s=0.0)
     host = SimpleNamespace(now=lambda: clock.worked_s + clock.preempted_s)
-    executor, turns = Executor(host, lambda: clock.preempted_s), [0] * 8
+    executor, turns = Executor(host, lambda: (clock.worked_s, clock.preempted_s)), [0] * 8
 
     def session(number):
         def run(slice_end):
@@ -37,16 +37,16 @@ def test_sessions_get_equal_work_however_their_turns_are_interrupted():
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="the kernel keeps no count")
 def test_the_clock_counts_time_lost_to_a_rival_and_not_sleep():
-    cores, preempted_s = os.sched_getaffinity(0), run_queue.clock_for_this_thread()
+    cores, clock = os.sched_getaffinity(0), run_queue.clock_for_this_thread()
     os.sched_setaffinity(0, {min(cores)})
     try:
         with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as rival:
             try:
-                began, before_s, cpu_s = time.monotonic(), preempted_s(), time.thread_time()
+                began, (cpu_s, preempted_s) = time.monotonic(), clock()
                 time.sleep(0.3)
-                while time.thread_time() < cpu_s + 0.2:
+                while clock()[0] < cpu_s + 0.2:
                     pass
-                assert 0.02 < preempted_s() - before_s < time.monotonic() - began - 0.4
+                assert 0.02 < clock()[1] - preempted_s < time.monotonic() - began - 0.4
             finally:
                 rival.kill()
     finally:

@@ -6,12 +6,11 @@ and `tick`, but never `run_turn`.
 
 import logging
 import operator
-from collections.abc import Callable
 
 import torch
 
 from farpoint import errors
-from farpoint.site import orders
+from farpoint.site import orders, run_queue
 from farpoint.site.host import Host
 from farpoint.site.session import Session
 from farpoint.wire import frames
@@ -21,21 +20,22 @@ _TURN_S = 0.01
 _SAVED_UP_S_MAX = 0.1
 """How far a session that has waited may get ahead of those that kept working."""
 _MEMORY = 0.98
-"""The weight that earlier turns keep, at each turn, in the share of time spent on a core."""
+"""The weight that earlier turns keep, at each turn, in an executor's share of its core."""
 
 _log = logging.getLogger(__name__)
 _used_s = operator.attrgetter("used_s")
 
 
 class Executor:
-    def __init__(self, host: Host, preempted_s: Callable[[], float] = float) -> None:
-        """`preempted_s` counts the time that other processes have kept this one from a core."""
-        self._preempted_s = preempted_s
+    def __init__(self, host: Host, clock: run_queue.Clock = run_queue.stopped) -> None:
+        self._clock = clock
         self.sessions: dict[str, Session] = {}
         self._host = host
         self._is_stopping = False
         self._fair_s = 0.0
-        self._recent_worked_s = self._recent_s = _TURN_S
+        self._recent_kept_s = self._recent_s = _TURN_S
+        self._share = 1.0
+        """The part of recent turns' time that other processes did not take from this one."""
         self._running: Session | None = None
 
     @property
@@ -63,13 +63,12 @@ class Executor:
         if not ready:
             return False
         session = min(ready, key=_used_s)
-        saved_up_s = _SAVED_UP_S_MAX * self._recent_worked_s / self._recent_s
-        session.used_s = max(session.used_s, self._fair_s - saved_up_s)
+        session.used_s = max(session.used_s, self._fair_s - _SAVED_UP_S_MAX * self._share)
         self._fair_s = max(self._fair_s, session.used_s)
         if torch.get_num_threads() != session.threads:
             torch.set_num_threads(session.threads)
-        preempted_s = self._preempted_s if len(self.sessions) > 1 else float
-        before_s, began, self._running = preempted_s(), self._host.now(), session
+        clock = self._clock if len(self.sessions) > 1 else run_queue.stopped
+        before, began, self._running = clock(), self._host.now(), session
         try:
             session.run(began if self._is_stopping else began + _TURN_S)
             if not session.is_ended:
@@ -78,16 +77,21 @@ class Executor:
             self._running = None
             self._abort(session, error)
         self._running = None
-        self._charge(session, self._host.now() - began, preempted_s() - before_s)
+        after, elapsed_s = clock(), self._host.now() - began
+        session.used_s += self._cost_s(elapsed_s, after[0] - before[0], after[1] - before[1])
         return True
 
-    def _charge(self, session: Session, elapsed_s: float, preempted_s: float) -> None:
-        """On a crowded machine most of a turn can be spent off the core, and by chance."""
-        worked_s = max(elapsed_s - preempted_s, 0)
-        session.used_s += worked_s
+    def _cost_s(self, elapsed_s: float, cpu_s: float, preempted_s: float) -> float:
+        """On a crowded machine most of a turn is spent off the core, and by chance.
+
+        A wait for the disk, a GPU or another thread costs what could have been computed meanwhile.
+        """
+        kept_s = max(elapsed_s - preempted_s, 0)
         if elapsed_s > 0:
-            self._recent_worked_s = _MEMORY * self._recent_worked_s + worked_s
+            self._recent_kept_s = _MEMORY * self._recent_kept_s + kept_s
             self._recent_s = _MEMORY * self._recent_s + elapsed_s
+            self._share = self._recent_kept_s / self._recent_s
+        return cpu_s + max(kept_s - cpu_s, 0) * self._share
 
     def tick(self) -> None:
         now = self._host.now()
