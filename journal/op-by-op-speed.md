@@ -1,10 +1,11 @@
 # How fast the client can issue without a plan
 
 **Problem.** The target is half of plain PyTorch's speed on the reference step, and no less than 0.4. **It is missed.**
-`python -m benchmarks.researcher averaging --no-plan --steps 250` gave 23.8, 27.3 and 27.8 steps/s at 40 ms, or 0.16 to
-0.20 times plain, with 36 to 42 ms of client CPU a step. All figures here are from a shared, busy AMD EPYC: trust the ratios.
+In Python alone, `python -m benchmarks.researcher averaging --no-plan --steps 250` gave 23.8, 27.3 and 27.8 steps/s at
+40 ms, or 0.16 to 0.20 times plain. [Native shortcuts](#native-shortcuts) came later. The figures before that section are
+from a shared, busy AMD EPYC: trust the ratios.
 
-## What was tried
+## What was tried in Python
 
 "Bursts" is all of the client's CPU over runs of six steps on four sites, against plain in the same process, as a median that
 leaves out full collections.
@@ -21,7 +22,7 @@ leaves out full collections.
 
 Uploads now take one instruction, where `empty` and `copy_` made three. The reference step has none.
 
-## What bounds it
+## What bounded that
 
 A site's step makes 511 dispatches, 278 of them views, and about 750 calls of the Python device guard.
 
@@ -46,3 +47,40 @@ is still short, so plans remain the answer to speed.
 
 We expected the time to be in our own key building. A dispatch that does nothing but make its result costs 2.7 µs in a
 loop, but the minimal subclass averages 8 µs an operation over a real step, and the profile is flat. The largest single items were the collector and thread switches.
+
+
+## Native shortcuts
+
+On a 32-core AMD EPYC (Zen 5) virtual machine, with collections set aside, a step took 19.5 ms of client CPU against
+plain's 3.8. `perf` with call graphs gave:
+
+| Part | Share |
+|---|---|
+| Our handlers' Python | 22% |
+| `_make_wrapper_subclass` | 10% |
+| The Python device guard, about 3,000 calls a step | 14% |
+| The I/O thread | 13% |
+| PyTorch's dispatch, autograd and the model's own Python | 41% |
+
+| Change, with 20 steps on four sites by turns with plain, median of 15 | Speed against plain |
+|---|---|
+| Python | 0.22 |
+| `_shortcuts.c` answers a cached call or view, and the guard's five busy methods are C functions | 0.29 |
+| No offset for `_make_wrapper_subclass` in place of 0, a static `__torch_dispatch__`, one list a batch | 0.30 |
+| The shortcut encodes the instruction at once, so no lists wait in the queue (kept, a489c40) | 0.325 |
+
+The shortcut reads the Python handler's own cache and passes on whatever it does not find, so it decides nothing. A test
+compares the bytes sent with and without it. The guard's methods are replaced in a copy of its C++ method table, whose
+order a test checks against PyTorch's header. That also ended an abort: no Python runs in the engine's destructors now.
+
+Through `averaging --no-plan --rtt-ms 2`, run alternately on a slower EPYC, it went from 0.19, 0.20 and 0.19 of plain to
+0.25, 0.26 and 0.25. Only 32% of what is left is Farpoint's, so with no cost of ours at all the first machine would reach
+0.47. Getting to 0.4 would take the storages, the queue and the encoding in C as well, each a second copy of its logic.
+
+Not built: kernels registered through PyTorch's stable C interface, which would keep views in C++. Results would be plain
+tensors again, with the price given above.
+
+Wrong guesses: the shortcut was expected to give 0.35, and everything runs at about half the speed of a hot loop, since
+each operation passes through more code than the instruction cache holds (a guess, too). A leak test that counted bytes
+failed on PyTorch 2.14. PyTorch looks `__torch_dispatch__` up by a new string each time, and Python's type cache keeps
+up to 4,096 of them.

@@ -1,0 +1,47 @@
+# A mean over a crowded link
+
+**Problem.** Once replays were cheap, full load stopped being bound by CPU on a fast machine. The 207 users of the
+busiest site got about 85 steps/s and the other 93 got 150 to 260, while that site's executors stood idle for 30% of the
+time. Each of the 207 sent 110 KB to three sites every 50 steps, which fills 1 Gbit/s at 91 steps/s. `fp.average` split a
+sum only when that saved 2 MiB, as if each researcher had the link alone.
+
+## Who adds up
+
+With n sites and a value of size S, a site that adds up the share f of it carries S(1 + (n - 2)f) each way.
+
+| Scheme, four sites | One-way delays | Parcels | Busiest link carries | Its ceiling, steps/s |
+|---|---|---|---|---|
+| All to all | 1 | 12 | 3 S | 91 |
+| Equal shares | 2 | 24 | 1.5 S | 182 |
+| **The quietest sites take the shares** (chosen) | 2 | 6 to 24 | S | 273 |
+
+The bits are the same in all three, so the choice is free to change from one call to the next. The rule is the old one
+with each link's bytes multiplied by the sessions that share it, so a lone researcher is served as before.
+
+Fixed equal shares were tried too: the slowest 1% got 65 steps/s on 20 free cores, bound by CPU again. They need a keyword,
+since averaging at every step cannot afford the second delay, and a researcher cannot know when others will come.
+
+| Full load, seed 41, 30 s, run alternately on a slow 32-thread EPYC | Slowest 1% | Sites' CPU ms a step |
+|---|---|---|
+| All to all (63295ec) | 19.2, 24.2, 25.0 | 2.55, 2.32, 2.31 |
+| Quietest sites (e05603b) | 25.0, 26.7, 29.2 | 2.30, 2.16, 2.12 |
+
+That machine is bound by CPU, so this was meant to show the price, and showed a gain: one summer means half the parcels.
+
+## What counts as crowded
+
+These were weighed on paper only.
+
+| Measure | Why not |
+|---|---|
+| Open sessions | Twenty idle notebooks would halve the rate of one researcher who averages at every step |
+| Parcels' queueing delay | The remedy removes the signal, so the choice would swing |
+| **Sessions with parcels on their way** (chosen) | It stays high after the change. It is smoothed over 2 s and rounded to a power of two |
+
+The rule still assumes 1 Gbit/s. On a faster link it takes the second delay too early, and on a thinner one too late.
+
+## Plans
+
+A recorded mean would keep its first route for good, and in a stampede that is chosen before anyone else has sent. Putting
+the sites' counts among every plan's guards would record all plans again whenever one count moved. `fp.consult` guards the
+decision alone, through the checks that a plan's tape already had, so only a plan whose route changes is recorded again.
