@@ -62,4 +62,9 @@ The campaign runs one thread, allocations up to 16 MB, and operands in separate 
 in very large tensors, races between a kernel's threads and aliased operands are not covered, apart
 from a rule that indices may not lie in what is written. Memory from plain `malloc` is not
 guarded. A crash that remains costs an executor, which the site replaces. Run the campaign again for
-each new PyTorch version: these figures are for 2.13.0 alone.
+each new PyTorch version: the rounds above are for 2.13.0 alone.
+
+That warning came true. PyTorch 2.14 renamed `grad` to `grad_output` in the gradients of `cdist` and
+`pdist`. A check passes over a name that a call lacks, so those two went unchecked, and crashed. A
+comparison of all schemas in 2.11, 2.13 and 2.14 showed no other renaming. With that mended, 740,000
+mutated calls on each of the three found no crash.

@@ -40,7 +40,9 @@ A second at the start of every CNN is too much, so ordinary float32 convolutions
 on every axis, undilated, a stride of at most 2, and a kernel of at most 5, or 3 in three dimensions.
 `python -m tests.operations.convolutions` tests that class. Its first form went up to kernels of 7,
 and 3 of 144,000 calls crashed, all 7x7x7 with stride 2 on a shallow volume. The present class had
-none in 114,000 more, on 1 and 2 threads.
+none in 355,000 more, on 1 to 8 threads, with PyTorch 2.11, 2.13 and 2.14, and with oneDNN held to AVX2.
+The last 240,000 also showed that every element of every result is written, so these results are no
+longer zeroed first.
 
 ## Limits
 

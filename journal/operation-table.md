@@ -34,6 +34,7 @@ Patching `empty*` alone would have missed `log_alpha`. PyTorch's CPU allocator h
 zeroes all it hands out, which covers kernels' scratch space too. Leaving it on is simplest, but on
 4 MB tensors it took `add` from 345 to 543 µs, and a 3D convolution from 13.4 to 14.3 ms. So it is
 on for every call except those of kernels listed as filling their results, with no empty operand.
+An executor zeroes on all its threads (`tensor-memory.md`).
 The mutation campaign (`argument-checks.md`) tests that list with two different junk patterns.
 
 ## A site never resizes an operand

@@ -33,13 +33,13 @@ every operand. Earlier trials had put the best designs that stay in Python or To
 The tape calls MKL's `sgemm_` and vector routines through the symbols that `libtorch_cpu.so` exports,
 with the arguments that PyTorch gives them. It has loops of its own for 14 elementwise formulas,
 copies, a gather, a sum over rows and the NLL loss. `replay-proof.md` says how they are held to the
-same bits. Only the two log-softmax steps of the reference step still go through kernels, at about
-11 µs together.
+same bits. The two log-softmax steps went through kernels at first, at about 11 µs together.
 
 The loss was a surprise. Its two calls took 42 µs of 151, because kernels that are not known to fill
 their results take the careful path, with zeroed memory and checks of the targets.
 
-The CNN gains nothing: pooling, convolution and batch norm take 85% of its time in any design.
+The CNN gained nothing: pooling, convolution and batch norm took 85% of its time. `own-kernels.md`
+has what was done about that, and about MKL's slow paths on AMD.
 
 ## 1,500 intermediates of 4 MB
 
@@ -56,9 +56,12 @@ with `tanh` is then bound by MKL's `tanh` itself, and was 2.8 times plain in a r
 faster. Tiles of 512 to 16,384 elements were tried; 512 was the slowest, and the rest were within
 the noise.
 
-Working in place costs a copy of each tile (a tile that declines must leave its operands intact), so
-the planner does it only when the peak would otherwise pass a plain program's by 5% and 1 MB. If
-that is not enough, large results go back to their kernels.
+Working in place first cost a copy of each tile, since a tile that declines must leave its operands
+intact, so the planner avoided it. On a 32-core AMD EPYC (Zen 5) virtual machine that copy took a
+`relu` chain from 2.18 to 1.30 times plain. Now the result stays in one of two side buffers through the
+chain and is written back once (af6f5e2): 2.25 times, against 2.09 with two planned buffers in the same
+run. So every tiled step works in place. If the arena would still pass a plain program's peak by 5% and
+1 MB, large results go back to their kernels.
 
 On 8 threads:
 
@@ -71,13 +74,33 @@ On 8 threads:
 to any core, and the next kernel, which splits its loop evenly, probably finds its share in another
 core's cache.
 
+## Other chains
+
+`python -m benchmarks.researcher large --link NAME --dtype TYPE`, on the EPYC under heavy other load,
+one run each. Plain PyTorch has two speeds here. When glibc trims its heap after each free it faults
+every result in anew and runs five to eight times slower, which gave ratios of up to 11. For this table
+`MALLOC_TRIM_THRESHOLD_` and `MALLOC_MMAP_THRESHOLD_` were raised to prevent that.
+
+| Chain | 1 thread | 8 threads | Bound by |
+|---|---|---|---|
+| `tanh` | 3.7 | 4.0 | our `tanh` |
+| `relu` | 2.3 | 2.4 | the first-level cache |
+| `relu` in float64, bfloat16 | 3.3, 1.8 | 2.3, 1.8 | the same |
+| A row and a column broadcast | 2.0 | 1.9 | spreading the operand over a tile |
+| `exp` | 1.0 | 0.86 | MKL's `exp`, at 0.6 ns an element |
+| `sigmoid`, `gelu` | 1.25, 1.0 | 0.74, 0.93 | their kernels, which break the chain |
+
+The first native loops for bfloat16 and for broadcasts were slower than the kernels, at 0.35 and about
+0.4 times their speed: the compiler had vectorised neither (2847e2c, mended in 994d7ac and af6f5e2).
+Equal bits say nothing about speed, so time each new loop.
+
 ## What is not gained
 
-- A large chain that is broken by steps with no recipe: 1.2 to 1.5 times on one thread, and 1.0 on 8.
-- Any type but float32, and operands that are broadcast along some axes only.
-- The CNN on 8 threads ran at 0.63 times plain in one run. Its kernels' results are zeroed first, by
-  one thread, which is the likely cause and not a confirmed one.
-- Dead steps are not dropped. The measured workloads were not expected to have any.
+- `sigmoid` and `gelu` have no recipe. PyTorch's `sigmoid` uses one `exp` in its vector loop and another
+  in the tail, so its bits depend on where threads split the loop, and `gelu` goes through oneDNN.
+  On paper a native `sigmoid` would bring that chain to 1.45 times at best.
+- float16, integers, and a broadcast operand that varies along two separate groups of axes.
+- Dead steps are not dropped: one that fails must still report its error. They were not counted.
 
 ## Compiling
 

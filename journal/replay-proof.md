@@ -9,7 +9,7 @@ vector loop and its scalar tail can differ within one kernel.
 
 ## The design
 
-- `recipes.py` guesses instructions from a signature.
+- `recipes.py` guesses instructions from a signature, sometimes in several variants.
 - `proof.py` runs them beside the real kernel, at the same alignment, and any difference leaves the
   step with its kernel. The kernel runs first, so a false signature never reaches native code.
 - At run time an instruction may decline, and the real kernel runs in its place. It declines on any
@@ -46,3 +46,19 @@ proofs duly rejected the formulas that do. No other processor or release of PyTo
 The random programs also showed that PyTorch itself is not repeatable when an in-place call on
 several threads overlaps a strided view of its own destination. It refuses such overlap only for
 dense tensors. Those steps stay with their kernels, and the generator no longer makes them.
+
+## More types, broadcasts and products
+
+With float64, bfloat16, broadcasts, pooling and the routines of `own-kernels.md` added,
+`python -m tests.compiler.campaign` ran about 45,000 programs on a 32-core AMD EPYC (Zen 5) virtual machine. Some
+ran with PyTorch 2.11 and 2.14, with its kernels held to AVX2, and between guard pages. One differed,
+and it was the race above again, through a broadcast view: the reference disagreed with itself.
+
+A product's proof needs more care than a formula's. Two orders of a short sum often give the same bits,
+and MKL treats a result's edges apart, so an edge of one element could pass by luck. Our product is
+therefore offered only when both sides are multiples of 4. Three more trials make every sum a zero, whose
+sign shows how it began. `python -m tests.compiler.random_products` then ran 25,000 shapes on 1 to 8
+threads, each on six new sets of data. Our product passed the proof for 74% of them, and none differed.
+
+A proof of a product or a layer runs at full size, on operands of its own that no quota counts. So
+those recipes stop at operands of 64 MB. A product of 256 x 1024 x 1024 takes 40 ms to prove.
