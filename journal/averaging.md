@@ -46,8 +46,11 @@ a site blocks on the first. Smaller pieces gained nothing at 4 sites and lost at
 
 The last misses the aim of 1.2. That round moves 2.5 GB through TLS, doors and the emulator, for 27 to 28
 CPU-seconds: over 21 free cores to finish at the floor, which the machine did not have. Each site used
-1.45 CPU-seconds of it. It has not been measured with a machine for each site. The first round of a
-session is slower everywhere (1.4 to 3.5 s at 4 sites).
+1.45 CPU-seconds of it. On a 32-core AMD EPYC (Zen 5) virtual machine with cores to spare, the same round
+takes 12 to 13 CPU-seconds and 1.11 times the floor. [Real machines](real-machines.md) lose packets, and miss.
+
+A process's first round takes 0.5 to 0.8 s longer. We blamed the window's ramp. Most of it is PyTorch importing
+`torch.distributed.tensor`, and SymPy with it, at the first operation that it hands to a tensor subclass.
 
 The split costs a second one-way delay, so it is chosen when it saves each link 2 MiB, about what 1 Gbit/s
 carries in 20 ms. The client does not know the links' rate, so on thin links the switch comes late.

@@ -67,6 +67,10 @@ for each. (c) One connection for every four sessions that have parcels on their 
 (4404dad), and only four was tried. With the same seed the third slowest went from 22.5 to 58.8 steps/s, and the total fell
 by a tenth; other commits lie between those two runs.
 
+One connection for each session was tried later, with the emulator, on 10 sites of 60 Mbit/s with 60 researchers. The
+slowest made 45, 35 and 35 steps/s against 40, 27.5 and 30. But the handshakes made the start 1.2 to 1.9 s longer, and
+the machine's cores bound the full load now, so four stayed.
+
 **What is left.** Averaging sends 109 KB to each of three peers every 50 steps, so 1 Gbit/s carries about 17,400 steps/s:
 83 to 88 each at the busiest site. The third slowest gets 70 to 80% of that.
 
@@ -92,6 +96,31 @@ Four sites of 2 cores, with 40 ms between all of them and the client. TCP measur
 
 All were bit-equal. 42.5 is 5.6% under 45, **just outside the target of 5%**. The 1.3 ms a step were not traced; the tunnels
 are the likely cause. At 1 Gbit/s the three gradients take 2.6 ms to leave, and the cap cost 2.1 ms.
+
+Those figures were measured again at d57aa36, on sites of 4 cores with no cap. Each cell has two runs of `fp.average`, and
+then one with the transfers written by hand. All were bit-equal, and within 5% of the targets.
+
+| Round trip | Target | Steps/s | Median step, ms |
+|---|---|---|---|
+| 20 ms | 80 | 81.4, 79.9; 80.8 | 12.2 to 12.3 |
+| 40 ms | 45 | 44.2, 44.1; 43.8 | 22.4 to 22.6 |
+| 80 ms | 23.5 | 22.9, 23.4; 23.0 | 42.4 to 42.5 |
+
+## Averaging 85 MB
+
+`benchmarks.training large --profile`, at d57aa36, with a machine of 4 cores for each site and 40 ms between them. Here the
+cap drops packets, up to 5% of a connection's bytes, where the emulator's only delays them. Bare TCP is a script that sends
+the same bytes from all to all at once, with no TLS and no sums. Times are to the floor.
+
+| Sites, link | Farpoint: median (range) | Bare TCP, after its first round | Emulator |
+|---|---|---|---|
+| 4, 1 Gbit/s | **1.29** (1.23 to 1.37) | 1.06 to 1.11 | 1.09 |
+| 16, 1 Gbit/s | **1.61** (1.41 to 1.87) | 1.17 to 1.33 | 1.11 |
+| 16, 100 Mbit/s | 1.13, one round | | |
+
+Both at 1 Gbit/s miss the aim of 1.2. We guessed that too little was sent ahead to ride out a loss. But 32 or 48 MiB ahead,
+in pieces of 8 or 16, gave 1.8 to 2.3 s at 16 sites against 1.7 to 2.1 as built. Every piece waits for the slowest of 240
+connections twice, where bare TCP waits once in all. That is the likely cause, and was not confirmed.
 
 ## The soak
 
@@ -126,7 +155,3 @@ Everything that breaks is at that site, in this order. The figures are extrapola
 
 A faster link and a larger machine cure the first two. The door is the first limit of the design: it would have to become
 several processes. Each site also lists every peer in its settings, and one client process can use 128 sites at a time.
-
-## Seen and not fixed
-
-When all sites are stopped at the same moment, some doors log tracebacks about dials that are still pending as their loop closes.

@@ -54,7 +54,7 @@ These were patches of a few lines to a copy, and were not committed.
 
 | Option | Result |
 |---|---|
-| `aiofastnet` 1.2.0 in place of uvloop's TLS, in `create_connection` and `create_server` | The sites' CPU fell by 5 to 8% and the median step by 0.05 to 0.15 ms. In `benchmarks.training large` CPU fell by 9 to 14%. The tests of races, failures and trust passed. It is the best option left; its price is a second native library that handles TLS |
+| `aiofastnet` 1.2.0 in place of uvloop's TLS, in `create_connection` and `create_server` | The sites' CPU fell by 5 to 8% and the median step by 0.05 to 0.15 ms. In `benchmarks.training large` CPU fell by 9 to 14%. The tests of races, failures and trust passed. Its price is a second native library that handles TLS |
 | Parcels written to the pipes with `writelines` and `sendmsg`, and a frame reader that joins only the frame that was split | Nothing at 110 KB: 13.2 against 13.0 ms of CPU. In `large`, 4.35 to 5.03 s a round against 4.63 to 5.12 s, and on a quieter machine 3.6 s against 3.9 and 5.2 s. It needs a MessagePack header made by hand |
 | The frame reader's part alone | `large`: 4.60 to 4.81 s against 4.63 to 5.12 s |
 | A timer slack of 1 ns in the emulator | Median step 12.62 against 12.65 ms |
@@ -83,10 +83,6 @@ The rest was the issuing thread holding the interpreter. [Both are now gone](col
 
 ## What bounds the result
 
-- **Rate.** At the quietest time, 800 steps at 20 ms ran at 80.1 and 80.2 steps/s; at other times, 400 steps ran at 72
-  to 79. At 40 and 80 ms, measured only at a busier time, the rates were 41 to 42 and 22.4, which miss by 8% and 5%. The
-  same work costs more CPU the longer the sites sleep between steps: 16, 17 and 21 ms in consecutive runs.
-- **CPU.** The best figure is 1.8 times plain and the usual one 2.2 to 3.8, against a target of 1.5. At 20 ms a site
-  takes about 3 ms a step, of which kernels are 0.3 ms. The rest is six parcels through two Python processes, with
-  about nine reads that may each need a waking. Only executors that hold their own connections, or a door whose data
-  path is native, would remove much of it. The first would move TLS and the peers' leases into processes that compute.
+On that Xeon the rates missed by up to 8%, and CPU was 1.8 to 3.8 times plain against a target of 1.5. The same work
+costs more CPU the longer the sites sleep between steps: 16, 17 and 21 ms in consecutive runs. [The door's data
+path](door-path.md) has what was tried next, and today's bounds.
