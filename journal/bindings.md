@@ -51,4 +51,7 @@ long for each call, so that was left.
 
 PyTorch alone takes 0.23 to 0.39 µs to destroy a tensor of one element among a million, and the executor
 adds about 0.2. The first profile had a surprise: a quarter of the time was a full collection. The first
-order after a quiet second started the idle clean-up before the order ran.
+order after a quiet second started the idle clean-up before the order ran. With that fixed and frees applied
+in runs, alternating runs of `python -m benchmarks.frees bulk` on a busy machine went from 1.04, 1.11 and 0.89
+million frees for each CPU second to 1.79, 1.69 and 1.39. The aim was 2 million. Two thirds of the rest is
+PyTorch's destructors, `free` and the kernel, waiting for memory.

@@ -52,8 +52,35 @@ Commit 477fb1c weighed a replay by its cost, which raised the least window from 
 
 The rate did not move, and those who started first crowded out those still starting, so it was
 taken out. One part stayed: a free now goes round the stream only once its last use has been
-executed, so a deep backlog no longer sends every free twice. The rest of the spread is probably
-the operating system's balancing of 170 executors over 32 cores. That is not confirmed.
+executed, so a deep backlog no longer sends every free twice.
+
+## Fairness: what did help (a 32-core AMD EPYC (Zen 5) virtual machine, with other work on it)
+
+The guess was that the operating system shares 32 cores unevenly among 170 executors. It does not: the
+busiest site's 26 executors each got 7 to 8% of a core, while their sessions' rates ran from 0.7 to 1.1 of
+the mean. The spread was inside each executor. A session was charged its turn's elapsed time, and with so
+small a share, a turn that lost the core cost ten times one that did not. That is fair on average, but
+20 s hold only about 60 such draws for each session.
+
+These runs had 96 researchers and 8 sites on five cores, for 20 s.
+
+| A turn costs | Third slowest over the mean, seeds 1 to 3 | Worst stall | Commit |
+|---|---|---|---|
+| Its elapsed time | 0.68, 0.76, 0.64 | 3.2 s | |
+| That, less the time in the run queue | 0.81, 0.54, 0.77 | 11.0 s | 864ac31 |
+| Its CPU time, plus its other waits times the executor's share of a core (kept) | 0.81, 0.80, 0.79 | 4.0 s | 0a76d3e |
+
+The long stall was probably a wait for the interpreter lock, held by a thread that had itself lost its
+core: that is sleep, and was charged in full. CPU time alone would make waits for the disk or a GPU free.
+On a machine with a core for each executor, the share is 1 and all three are the same. At full size the
+slowest 1% went from 0.77 and 0.79 of the mean to 0.90, in single runs between which averaging also changed.
+
+Two more ideas failed, on 47 researchers. Letting a waiting session save up 3 s in place of 0.1 gave the
+third slowest 0.88 of the mean twice, against 0.93 and 0.90, with stalls of up to 5.4 s. Turns of 50 ms in
+place of 10 gave a mean of 111 steps/s, against 106 and 110.
+
+Start-up is not the executors' work: under a profiler, an executor's first session costs it 0.14 s up to
+its fiftieth step, and each later one 0.02 s.
 
 ## Large values
 

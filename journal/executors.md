@@ -25,6 +25,8 @@ Gathers first stayed outside blocks, since their labels depend on index values. 
 of a replay there. Now a gather is fused if the block has not changed its operands, so that a block
 can still be labelled before it runs.
 
+[A binding](bindings.md) keeps a block's cells from one replay to the next.
+
 **Gradients as outputs.** Each replay of the reference step makes 160 gradients. Fresh ids for them
 would cost 160 pointers, ids, frees and allocations a step. A replay may instead name an existing id
 as an output, when the client knows that nothing else can see the old value, and the site then
