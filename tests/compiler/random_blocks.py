@@ -14,7 +14,7 @@ SMALL_SHAPES += ((12, 7), (3, 8, 20))
 LARGE_SHAPES = ((), (2049,), (70, 96), (96, 70), (300, 256), (76_800,), (5, 12, 700), (132, 500))
 ONE_THREAD_ELEMENTS_MAX = 32_768
 SPECIAL = (0.0, -0.0, 1.0, float("inf"), -float("inf"), 1e-40, -1e-45, 3e38)
-SCALARS = (0.1, -0.7, 0.5, 2.5, 0.0, -0.0, 1.0, 1e-8, 1e-42, 0, 1, -1, 3)
+SCALARS = (0.1, -0.7, 0.5, 2.5, 0.0, -0.0, 1.0, 1e-8, 1e-42, 0, 1, -1, 3, 259, -70_001, 2**25 + 3)
 RARE_SCALARS = (float("nan"), float("inf"), 1e39, 2**60 + 2**36 + 1)
 OTHER_DTYPES = (torch.float64, torch.bfloat16, torch.int64, torch.int32, torch.uint8)
 UNARY = "neg abs relu tanh sqrt exp log sin cos erf sigmoid".split()  # noqa: SIM905
@@ -70,6 +70,9 @@ class Program:
         return flat[start : start + count].view(shape)
 
     def scalar(self):
+        if self.random.random() < 0.2:
+            size = 10 ** self.random.uniform(-3, 9)
+            return self.random.choice((size, -size, round(size), -round(size)))
         return self.random.choice(RARE_SCALARS if self.random.random() < 0.02 else SCALARS)
 
     def other(self, shape, writes=False):

@@ -118,3 +118,27 @@ def test_the_gradients_of_prelu(has_nans, length, threads):  # noqa: F811
     assert opcodes(lambda: backward(*operands, weight)) == ["prelu_backward"]
     gradient, inputs = awkward(3, 2, length).nan_to_num(2, 3, -3)[:, 1], torch.randn(3, length)
     assert opcodes(lambda: backward(gradient, inputs, weight)) == ["prelu_backward"]
+
+
+def test_bfloat16_rounds_an_integer_as_its_kernel_does():
+    x = torch.randn(4096).bfloat16()
+    assert None not in opcodes(
+        lambda: [x + 257, x - 1001, 1001 - x, x * 257, x / 1001, x.add_(257)]
+    )
+    opcodes(lambda: [torch.mul(257, x)])
+
+
+@pytest.mark.parametrize("kind", [int, float])
+def test_the_proofs_scalars_tell_every_rounding_apart(kind):
+    exact = torch.tensor(proof._SCALARS[kind], dtype=torch.float64)
+    single, half = exact.float().double(), exact.bfloat16().double()
+    assert (single != exact).any() and (half < single).any() and (half > single).any()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])
+def test_numbers_that_no_proof_has_tried(dtype):
+    numbers = [sign * 7**power + 2 for power in range(19) for sign in (1, -1)]
+    compare = torch.ops.aten.threshold_backward
+    for number in (*numbers, *(number / 1001 for number in numbers)):
+        x = torch.cat([torch.randn(70) * number, torch.tensor([float(number)])]).to(dtype)
+        opcodes(lambda x=x, n=number: [x + n, x - n, n - x, x * n, x / n, compare(x, x, n)])

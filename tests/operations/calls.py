@@ -69,6 +69,7 @@ class Call:
 
         kinds = {parameter.name: parameter.type for parameter in operation.parameters}
         arguments = {key: encode(value, kinds[key]) for key, value in self.arguments.items()}
+        encode = None  # It calls itself, and that cycle would keep the tensors alive.
         signature = Signature(self.name, arguments, tuple(map(layout_of, tensors)), results)
         return prepare(msgspec.msgpack.encode(signature)), tensors, scalars
 

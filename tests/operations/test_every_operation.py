@@ -1,6 +1,8 @@
 """Every allowed operation, on valid calls and on mutated ones."""
 
 import collections
+import gc
+import weakref
 
 import pytest
 import torch
@@ -112,3 +114,19 @@ def test_the_campaign_finds_faults_when_the_checks_are_off(calls_path):
     names = ["max_pool2d_with_indices_backward.default", "native_layer_norm_backward.default"]
     findings, _ = mutate(calls_path, names, "--mutations=300", "--unchecked")
     assert {item["operation"] for item in findings if "crashed" in item["fault"]} == set(names)
+
+
+def test_no_call_keeps_its_operands_until_the_next_collection(harvested):
+    kept = []
+    gc.disable()
+    try:
+        for call, *_ in harvested[0].values():
+            kernel, tensors, scalars = call.map_tensors(snapshot).prepare()
+            with torch.inference_mode():
+                kernel.run(tensors, scalars)
+            watched = list(map(weakref.ref, tensors))
+            del tensors
+            kept += [call.name] if any(each() is not None for each in watched) else []
+    finally:
+        gc.enable()
+    assert kept == []

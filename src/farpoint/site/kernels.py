@@ -65,6 +65,15 @@ def _take_rows(table: Tensor, indices: list[Tensor]) -> Tensor:
     return table[indices[0]]
 
 
+def _filled(value: object, tensors: Sequence[object], scalars: Sequence[object]) -> object:
+    """Not a closure: one that calls itself is a cycle, and would keep the tensors alive."""
+    if type(value) is Operand:
+        return tensors[value.index]
+    if type(value) is Scalar:
+        return scalars[value.index]
+    return [_filled(item, tensors, scalars) for item in value] if type(value) is list else value
+
+
 class Kernel:
     """One operation with all but its operands' and scalars' values fixed."""
 
@@ -115,15 +124,7 @@ class Kernel:
 
     def arguments(self, tensors: Sequence[object], scalars: Sequence[object]) -> dict[str, Any]:
         """Every argument of the schema by name, with these objects for the placeholders."""
-
-        def fill(value: object) -> object:
-            if type(value) is Operand:
-                return tensors[value.index]
-            if type(value) is Scalar:
-                return scalars[value.index]
-            return [fill(item) for item in value] if type(value) is list else value
-
-        return {name: fill(value) for name, value in self._bound.items()}
+        return {name: _filled(value, tensors, scalars) for name, value in self._bound.items()}
 
     def _run_carefully(
         self, tensors: Sequence[Tensor], scalars: Sequence[int | float]

@@ -48,9 +48,11 @@ _SPECIAL = (0, -0.0, 1, -1, np.inf, -np.inf, np.nan)
 _EXTREMES = {"float32": (1e-40, -1e-45, 3e38), "float64": (1e-310, -5e-324, 1e308)}
 # For a product's bias and its two factors. Each sum is a zero, whose sign shows how it began.
 _ZERO_SUMS = ((-0.0, 0.0, -1.0), (-0.0, 1e-30, -1e-30), (0.0, 1e-30, -1e-30))
+# Each kind has numbers that every narrower type must round, up and down. Its last lies so near a
+# tie in bfloat16 that rounding it once and rounding it through float32 differ.
 _SCALARS: dict[type, Sequence[int | float]] = {
-    float: (0.3, -0.7, 0.0, 1.7, -0.0, 0.5, 1.0, -1.0, 1e-40, -3e9),
-    int: (3, -7, 0, 1, -1, 2**24 + 1),
+    float: (0.3, -0.7, 0.0, 1.7, -0.0, 0.5, 1.0, -1.0, 1e-40, -3e9, 1 + 2**-8 + 2**-30),
+    int: (3, -1001, 0, 1, -1, 257, -7, 2**24 + 1, 2**24 + 2**16 + 1),
 }
 
 
@@ -169,7 +171,8 @@ def _formula_agrees(kernel: Kernel, choice: int) -> bool:
     full = [position for position, layout in enumerate(kernel.operands) if layout.shape]
     usual = _pool(dtype, special=False)
     # The scalars are among the values, for the formulas that compare the two.
-    values = torch.cat([_special(dtype), usual[:6], usual.new_tensor(_SCALARS[float]), usual[6:]])
+    numbers = usual.new_tensor([*_SCALARS[float], *_SCALARS[int]])
+    values = torch.cat([_special(dtype), usual[:6], numbers, usual[6:]])
     axes = [values[: round(GRID_ELEMENTS ** (1 / len(full)))]] * len(full)
     grid = dict(zip(full, torch.meshgrid(*axes, indexing="ij"), strict=True))
 
