@@ -1,42 +1,56 @@
-# GPU sites: built, never run on a GPU, and removed
+# GPU sites: drafted twice, never run on a GPU
 
 The aim was 100 steps/s for 1,500 intermediates of 4 MB a step, on an H200 through a 40 ms link, with
 blocks replayed as CUDA graphs. No GPU could be had, so **there is no figure**, and no kernel or graph of
-this code has ever run on one. Its worst faults would be silent, such as a result that shows another
-session's memory. So `device = "cuda"` is refused, and the code is out of the tree.
+either draft has run on one. The worst faults would be silent, such as a result that shows another
+session's memory. So `device = "cuda"` is refused, and no GPU code is in the tree.
 
-It entered in 1c2963b, and 654e43d is the last commit with all of it: `site/gpu/`,
-`site/compiler/graphs.py`, `tests/gpu/`, a manual page and `--device` options. To take it up, revert
-5d881b0 and 0b36e29, and on a GPU run `pytest tests/gpu` and
-`python -m benchmarks.researcher large --device cuda --steps 1000`.
+The first draft entered in 1c2963b, and 654e43d is the last commit with all of it. It no longer fits the
+interpreter, and a review found the faults below, so it is not a base to build on as it stands. A second
+draft dealt with them, and was not merged. Everything here comes from reading PyTorch's source, or from
+runs with the CPU standing in for the GPU.
 
-## The design
-
-The alternatives here were rejected by reasoning. None was built or measured.
+## What both drafts kept
 
 | Problem | Choice | Rejected |
 |---|---|---|
-| Uploads, arrivals, saves and shares handle host bytes, some on other threads | A storage stays where it was last needed, and a subclass of the interpreter moves it before a call. Only the main thread gives the GPU work | Copying at each of those places: a second version of each, and CUDA calls from the stand-in thread during a capture |
-| New memory must not show old contents, and we know of no switch that makes CUDA's allocator zero it, as the CPU's has | Only kernels on a list, believed to write all of their results, run on the GPU. The rest run on the host | An allocator of our own, which gives up PyTorch's pools for graphs. Zeroing a private pool before each call, which misses reuse inside the call |
-| A bad index is a device-side assertion, which ends the context for all sessions | Check indices, classes and probabilities first. On any lasting CUDA error the executor exits, so sessions get `ObjectLost` | Clamping inside the graph and raising a flag: writes would happen before the error is known |
-| A graph fixes addresses, but outputs are fresh and sessions share runners | Copy inputs onto one shared buffer, and outputs off it. All graphs share one pool | A graph for each set of addresses, which uploads and fresh outputs would keep changing |
-| A graph cannot wait for a check, or take a new scalar | Such calls end a block, and run alone | Splitting blocks again inside the runner |
+| Uploads, arrivals, saves and shares handle host bytes, some on other threads | A subclass of the interpreter moves a storage to the GPU at its first use. Only the main thread gives the GPU work | Copying at each of those places: a second version of each, and CUDA calls from the stand-in thread during a capture |
+| A bad index is a device-side assertion, which ends the context for all of an executor's sessions | Check indices, classes and probabilities first. On any lasting CUDA error the executor exits, so sessions get `ObjectLost` | |
+| A graph fixes addresses, but outputs are fresh | Copy inputs onto one buffer, the dock, and outputs off it | A graph for each set of addresses, which uploads and fresh outputs would keep changing |
 | Clients expect a generator's state to have 5,056 bytes | Zeros, then CUDA's 16 bytes. Each kind of site refuses the other's | A second size in the protocol |
 
-## What was run
+## What was wrong with the first
 
-The tests ran with the CPU standing in for the GPU, a graph replaced by calling its kernels again, and a
-mock generator. Of 31 tests through real sites, 29 passed, and the other two call CUDA themselves. The
-test of a device-side assertion was left out. 2,513 sample calls of 542 operations passed through the GPU
-kernel wrapper. That checks the Python around CUDA and nothing else. In particular it does not check:
+| Fault | The second draft |
+|---|---|
+| CUDA's allocator has no switch to zero memory, so kernels that might leave some unwritten ran on the host, and silently gave the CPU's bits | All arithmetic runs on the GPU. `torch.cuda._gpu_trace` reports each new address, the allocator's running total of requested bytes gives the size, and `cuMemsetD8Async` zeroes it, in a capture too |
+| The client splits composites as the CPU does, so dropout drew other numbers than plain PyTorch on a GPU, and attention and LSTM were refused | The site's beat says that it has a GPU. The client then takes the fused dropout, attention's formula, and an LSTM cell by cell |
+| PyTorch gives batch normalisation to cuDNN above the level that the client sees | The site makes that choice, through `_batch_norm_impl_index` |
+| The client keeps group normalisation's operands channels last, as the CPU does. PyTorch makes them contiguous before CUDA's kernel | The site makes them contiguous |
+| TF32 was forced off, unlike PyTorch's default | CUDA's precision switches travel in the signature, as the CPU's do |
+| Every check of values ended a graph, so each loss and each pooling gradient split the step | A check inside the graph raises a flag and zeroes the bad values. A graph changes only the dock, so a flagged run is disowned, and its steps run again singly to fail as op by op would |
+| No quota counted the shared dock and pool between runs, and memory went back only when every session was idle | Each session has its own, is charged for them, and sheds them before a call is refused. The cache is trimmed on a timer |
+| Fetching a small view moved its whole storage to the host | Only the view's span is copied |
 
-- the list of kernels that fill their results, which was not read from ATen's source. The test that
-  soils free GPU memory before each call is meant to settle it;
-- that the checks cover every device-side assertion;
-- capture, random draws under replay, or recovery from a capture that fails.
+Even so, "equal to plain PyTorch on that GPU" would hold only for a program that sets
+`cudnn.deterministic`, uses attention's math backend, states `foreach` for its optimizer, and accepts the
+CPU's strides and autocast lists. Kernels that add atomically equal nothing, not even themselves.
+The client expects 16-bit statistics from a 16-bit normalisation, where CUDA gives float32, so those
+calls would be errors.
 
-Two weaknesses are known. Fetching a small view moves its whole storage to the host. And an executor
-gives freed GPU memory back only when all its sessions are idle.
+## What a GPU must still settle
+
+With the CPU standing in, the second draft trained a CNN, a U-Net and a Transformer through real sites,
+replayed and op by op, and passed 4,722 sample calls through its kernel wrapper. That checks the Python
+around CUDA and nothing else. It does not check:
+
+- that the allocator's tracer sees every allocation, and that the kernels spared the zeroing fill their
+  results. The test is to hand those kernels memory full of junk;
+- that the checks cover every device-side assertion, or that CUDA's kernels accept the CPU's strides;
+- capture, random draws under replay, or memory going back to the driver.
+
+`connect` is reported to break CUDA's backward pass in its process, so tests must compute the plain
+results in another.
 
 ## PyTorch 2.11
 
