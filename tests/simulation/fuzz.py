@@ -106,6 +106,9 @@ def _layout(layout, rng):
     rank = rng.choice((len(layout.shape), rng.randrange(4)))
     extents = (0, 1, 1, 2, 4, 4, 5, 2**20, 2**31, 2**62)
     shape, stride = (tuple(rng.choices(extents, k=rank)) for _ in range(2))
+    if 0 in shape and math.prod(filter(None, shape)) > COUNT_MAX:
+        # That would not decode, so it becomes the largest that does.
+        shape = tuple(COUNT_MAX if at == shape.index(max(shape)) else 0 for at in range(rank))
     dtype = rng.choice([layout.dtype, rng.choice(list(ITEM_BYTES))])
     return rng.choice(
         [

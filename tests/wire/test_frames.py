@@ -137,6 +137,11 @@ def test_a_lead_and_its_bytes_decode_as_the_whole_value(data, number):
     assert reader().feed(frames.framed_lead(empty, len(data)) + data) == [whole]
 
 
-def test_every_shape_has_a_contiguous_layout_and_an_absurd_one_stays_too_large():
+def test_an_absurd_shape_has_a_contiguous_layout_that_stays_too_large():
     assert Layout.contiguous("uint8", (2, 2**40, 2**40)).span_bytes >= 2**80
-    assert Layout.contiguous("uint8", (0, 2**40, 2**40)).span_bytes == 0
+
+
+@pytest.mark.parametrize("shape", list(itertools.permutations([0, 2**31, 2**62])))
+def test_an_empty_layout_whose_elements_pytorch_could_not_count_is_refused(shape):
+    with pytest.raises(ProtocolError):
+        frames.Decoder(Layout)(frames.encode(["float32", shape, [1, 1, 1]]))

@@ -53,10 +53,13 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, dict
             raise ValueError(
                 f"a tensor at a site has {DIMENSIONS_MAX} axes at most, of up to 2**62 elements"
             )
+        # No quota stops an empty tensor, and PyTorch overflows as it counts the elements.
+        if 0 in self.shape and math.prod(filter(None, self.shape)) > COUNT_MAX:
+            raise ValueError("an empty tensor's other axes may have 2**62 elements at most")
 
     @classmethod
     def contiguous(cls, dtype: str, shape: tuple[int, ...]) -> "Layout":
-        """A stride stops at the limit: such a tensor is empty, or too large for any quota."""
+        """A stride stops at the limit: such a tensor is too large for any quota."""
         sizes = [max(size, 1) for size in shape]
         strides = (math.prod(sizes[axis + 1 :]) for axis in range(len(shape)))
         return cls(dtype, shape, tuple([min(stride, COUNT_MAX) for stride in strides]))
