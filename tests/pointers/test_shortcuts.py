@@ -14,6 +14,7 @@ import torch
 import farpoint as fp
 from farpoint import reference
 from farpoint.client import calls, engine, shortcuts, views
+from farpoint.wire.limits import TICK_S
 
 needs_native = pytest.mark.skipif(not shortcuts.native, reason="installed with no C compiler")
 
@@ -96,6 +97,8 @@ def test_no_path_leaks_references(session, operands):
             with pytest.raises(fp.OperationFailed, match="one device"):
                 x + elsewhere
         session.synchronize()
+        # A backlog's books, such as its overdue frees, are cleared at the stream's next tick.
+        time.sleep(4 * TICK_S)
         gc.collect()
         sys._clear_type_cache()  # It keeps up to 4,096 of the strings that PyTorch looks up.
         return sys.getallocatedblocks(), sys.getrefcount(x), sys.getrefcount(x._location)
