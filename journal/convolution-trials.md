@@ -18,9 +18,9 @@ On a 32-core AMD EPYC (Zen 5) virtual machine, with PyTorch 2.13.0 and a wider s
 | Type | Calls | Faults that the rule let through | Of those, writes |
 |---|---|---|---|
 | bfloat16 | 84,000 | 14 | 5 |
-| float32 | 99,000 | 21 | 7 |
+| float32 | 99,000 | 22 | 7 |
 
-The writes pass the end of a buffer, mostly of oneDNN's scratch space. Eleven of the float32 faults
+The writes pass the end of a buffer, mostly of oneDNN's scratch space. Twelve of the float32 faults
 follow a wild pointer, and so need no guard page to crash. Some calls look harmless: a 1x1 kernel with
 strides (2, 1) on a channels-last input. No short rule covers them, and the next processor has others.
 

@@ -14,7 +14,7 @@ model. MKL's other code paths are no way out, since the bits must be those that 
 Against float64, MKL's result here errs by at most 0.502 units in the last place, or 0.513 from 4 upwards. So it
 is the correctly rounded one unless the true value lies very near the middle of two floats. `_tanh.c`
 computes in doubles, and passes to MKL the values within 1/256 of a unit of the middle (1/32 from 4 up),
-which are under 1% of them. It takes about 0.35 ns an element.
+which are under 1% of them. In the reference step it takes 0.47 ns an element.
 
 Samples cannot prove such a margin, but there are only 2^32 floats. `python -m tests.compiler.every_tanh`
 compares them all in 22 s, and none differs. That holds for one MKL code only. So ours is used only where a
@@ -59,14 +59,13 @@ CNN's block went from 102 to 76 ms, and PReLU's gradient fell to 2% of the U-Net
 
 | Family, small and large | Before, 1 thread | After | Before, 8 threads | After |
 |---|---|---|---|---|
-| MLP | 3.7, 1.0 | 3.5, 1.9 | 1.7, 1.1 | 2.4, 1.9 |
-| CNN | 0.79, 0.79 | 2.0, 1.1 | 0.88, 0.84 | 0.98, 1.15 |
-| U-Net | 1.4, 0.95 | 1.3, 1.1 | 1.0, 0.80 | 1.4, 1.1 |
-| Transformer | 1.2, 1.0 | 1.7, 1.5 | 1.65, 1.05 | 1.55, 1.3 |
-| LSTM | 1.1, 1.2 | 1.1, 0.68 | 1.1, 0.44 | 1.0, 1.0 |
+| MLP | 3.7, 1.0 | 3.5, 2.0 | 1.7, 1.1 | 2.9, 2.1 |
+| CNN | 0.79, 0.79 | 1.5, 1.3 | 0.88, 0.84 | 1.2, 1.2 |
+| U-Net | 1.4, 0.95 | 1.15, 1.1 | 1.0, 0.80 | 1.5, 1.1 |
+| Transformer | 1.2, 1.0 | 2.0, 1.4 | 1.65, 1.05 | 1.6, 1.25 |
+| LSTM | 1.1, 1.2 | 1.2, 1.1 | 1.1, 0.44 | 1.1, 0.99 |
 
-Single figures swing by a third, the small models' most. The rounds last a second and take turns with plain PyTorch, so the site is idle long enough to give
-its memory back, and faults it in again in each round. The large LSTM suffers most from that.
+"After" also has the changes of `tensor-memory.md`. Single figures swing by a third, the small models' most.
 
 What remains is oneDNN's convolutions (60 to 80% of the CNN and the U-Net) and its LSTM (98%), and dropout, whose draws are
 serial: 22% of the large Transformer on one thread, and 55% on eight.

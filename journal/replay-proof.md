@@ -54,11 +54,16 @@ With float64, bfloat16, broadcasts, pooling and the routines of `own-kernels.md`
 ran with PyTorch 2.11 and 2.14, with its kernels held to AVX2, and between guard pages. One differed,
 and it was the race above again, through a broadcast view: the reference disagreed with itself.
 
+Those programs missed a wrong value, which a review found. In bfloat16 PyTorch rounds a number before it adds it, but not
+before it multiplies, and the proof chooses between the two. Every integer that it tried was exact in bfloat16 once it was a
+float, and so were the programs', so `x + 257` replayed with other bits (from 2847e2c until 22caa9f). A test now checks that the proof's
+scalars tell the roundings apart, and the programs draw scalars of any size. 15,600 more showed no difference.
+
 A product's proof needs more care than a formula's. Two orders of a short sum often give the same bits,
 and MKL treats a result's edges apart, so an edge of one element could pass by luck. Our product is
 therefore offered only when both sides are multiples of 4. Three more trials make every sum a zero, whose
 sign shows how it began. `python -m tests.compiler.random_products` then ran 25,000 shapes on 1 to 8
-threads, each on six new sets of data. Our product passed the proof for 74% of them, and none differed.
+threads, each on six new sets of data. Our product passed the proof for 75% of them, and none differed.
 
 A proof of a product or a layer runs at full size, on operands of its own that no quota counts. So
 those recipes stop at operands of 64 MB. A product of 256 x 1024 x 1024 takes 40 ms to prove.

@@ -19,6 +19,10 @@ figure had also included the upload of the state, which takes 29 MB for a moment
 - glibc serves small objects from the hole that a large tensor left, and the next tensor no longer fits.
 - A block held its input, its output and two planned buffers, which is one more than a plain program.
 - New memory was zeroed by one thread, and blocks above 32 MB were mapped and faulted in at each call.
+- The last was found late. A kernel with a value check kept its operands until the next collection, through a closure that
+  called itself. An LSTM's site grew by 40 MB a step, to 1.6 GB, and now stays at 350 MB (22caa9f). We had blamed its page
+  faults on trims between the benchmark's rounds, until their addresses were seen to climb. A test now runs every
+  operation with the collector off.
 
 ## Designs
 
@@ -29,16 +33,16 @@ tensor is seen to pass through both. PyTorch's interface for allocators is C++, 
 |---|---|---|
 | Try `malloc` first, since `posix_memalign` passes over a hole of the exact size | 1658903 | No clear gain. We had the cause half wrong: the holes are split before anyone asks |
 | Blocks of 256 KB to 256 MB in a region of their own, best fit, on huge pages | 006e759 | Peaks became steady |
-| The same on ordinary pages (chosen) | 994d7ac | The same median speed. With huge pages the worst rounds were 0.64 and 0.82 times plain, against 0.97 and 0.96: after a trim they are slow to fault in on a virtual machine |
+| The same on ordinary pages (chosen) | 994d7ac | The same median speed. With huge pages the worst rounds were 0.64 and 0.82 times plain, against 0.97 and 0.96: they are slow to fault in on this virtual machine. That was measured before the leak was mended, which will have widened the gap |
 
-With and without the module, by turns, twice:
+With and without the module, by turns:
 
 | | Without | With |
 |---|---|---|
 | Peak of the `relu` chain, as a plan | 41, 43 MB | 18, 20 MB |
 | The same, op by op | 39, 52 MB | 14, 15 MB |
 | Peak of the `sigmoid` chain, as a plan | 67, 64 MB | 25, 25 MB |
-| Large LSTM on 8 threads, against plain | 0.66, 0.43 | 0.94, 0.96 |
+| Large LSTM on 8 threads, a step | 20.7, 22.8, 21.2 ms | 17.8, 18.4, 18.8 ms |
 
 ## What is left
 
