@@ -42,7 +42,8 @@ on every axis, undilated, a stride of at most 2, and a kernel of at most 5, or 3
 and 3 of 144,000 calls crashed, all 7x7x7 with stride 2 on a shallow volume. The present class had
 none in 355,000 more, on 1 to 8 threads, with PyTorch 2.11, 2.13 and 2.14, and with oneDNN held to AVX2.
 The last 240,000 also showed that every element of every result is written, so these results are no
-longer zeroed first.
+longer zeroed first. That also let their calls skip the check of their results' layouts, which a review caught:
+the thread count picks the library, and so the layout. Convolutions now keep that check.
 
 ## Limits
 

@@ -1,5 +1,7 @@
 """What `prepare` refuses, and what `Kernel.run` promises the heap."""
 
+import contextlib
+
 import msgspec
 import pytest
 import torch
@@ -11,6 +13,7 @@ from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Constant, Operand, Scalar, Signature
 from farpoint.wire.tensors import layout_of
 from tests.operations.calls import Call, raw_bytes
+from tests.operations.convolutions import convolution
 
 VECTOR = Layout.contiguous("float32", (4,))
 SELF = {"self": Operand(0)}
@@ -157,3 +160,19 @@ def test_least_squares_starts_from_free_pivots_whatever_memory_held():
         del junk
         solution, _, rank, _ = Call("linalg_lstsq.default", arguments).run()
         assert rank == 1 and solution.view(-1).tolist() == pytest.approx([0, 2])
+
+
+def test_a_convolutions_layout_is_checked_though_another_thread_count_gave_it():
+    """One thread gets PyTorch's own kernel, and two get oneDNN's, which keeps channels last."""
+    call = convolution([(2, 8, 6, 6, 6), (2, 8, 1, 1, 1)], torch.float32, True, stride=[1])
+    before = torch.get_num_threads()
+    try:
+        torch.set_num_threads(1)
+        (expected,) = map(layout_of, call.run_in_pytorch())
+        for _ in range(CALLS_BEFORE_SPECIALISING + 2):
+            call.run((expected,))
+        torch.set_num_threads(2)
+        with contextlib.suppress(OperationFailed):
+            assert layout_of(call.run((expected,))[0]) == expected
+    finally:
+        torch.set_num_threads(before)

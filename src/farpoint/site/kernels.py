@@ -109,7 +109,9 @@ class Kernel:
         self._may_resize = bool(self.written) and (has_out or not operation.elementwise)
         # An empty operand sends many kernels down an early return that writes nothing.
         self._fills = operation.fills_results and all(item.elements for item in self.operands)
-        if operation.packet.startswith("convolution"):
+        self._is_convolution = operation.packet.startswith("convolution")
+        """Then its library, and so its results' layouts, depend on the session's thread count."""
+        if self._is_convolution:
             # Only the ordinary ones have been tested in their thousands, and only on oneDNN.
             is_tested = not (self.needs_trial or signature.switches)
             self._fills = self._fills and is_tested and self.operands[0].dtype == "float32"
@@ -158,7 +160,7 @@ class Kernel:
             and untouched
             and self.results is not None
             and self._fills
-            and not (self.checks_values or self.needs_trial)
+            and not (self.checks_values or self._is_convolution)
         ):
             function = self._source.fastest_function(tensors, scalars)
             if self._takes_rows():
