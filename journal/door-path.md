@@ -63,6 +63,15 @@ the mapped ledger can wait for the disk.
 
 ## What bounds the result
 
+Which target is missed depends on the machine, since machines differ more in plain PyTorch than in waking and copying.
+These runs of `benchmarks.researcher averaging` include the same period's changes to client and executor.
+
+| At 20, 40 and 80 ms | Steps/s (targets 80, 45, 23.5) | CPU to plain (1.5) |
+|---|---|---|
+| The busy Zen 5, plain at 220 to 255 steps/s; e79384f, one run with `fp.average` and one by hand | 86 to 89, 46.0 to 46.6, 23.6 to 23.8 | 1.4 to 1.8, 1.9 to 2.1, 2.1 to 2.4 |
+| A quiet EPYC, plain at 82 to 104; e082341, three runs | 68 to 74, 41.5 to 41.7, 22.4 to 22.5 | 1.4 to 1.8, 1.6 to 1.7, 1.8 to 2.0 |
+| The same, in turn; 2d76ef2 | 74 to 75, 41.8 to 42.8, 22.6 to 22.7 | 1.2 to 1.3, 1.2 to 1.4, 1.2 to 1.4 |
+
 The kernel and the cipher are half of a door's time, and no change to its Python removes them. A native data path could
 at best halve the door, and would be a second implementation of the channel. Executors with connections of their own
 would save the pipe and two of a site's five wakings, but would put TLS and the peers' leases in processes that compute.
