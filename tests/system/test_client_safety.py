@@ -101,3 +101,19 @@ def test_a_forked_child_cannot_touch_its_parents_session(cluster):
     """
     with start_client(cluster, body.replace("PROFILE", repr(str(cluster.profile())))) as client:
         assert client.communicate(timeout=100) == ("refused\n" * 4 + "3.0\n[2.0, 2.0]\n", "")
+
+
+def test_a_finalizer_that_uses_a_pointer_as_python_exits_gets_an_error(cluster):
+    body = """
+    class Logger:
+        def __del__(self):
+            try:
+                self.loss.detach()
+            except fp.ObjectLost:
+                print("refused")
+
+    logger = Logger()
+    logger.loss = torch.ones(2, device=site.device).detach()
+    """
+    with start_client(cluster, body) as client:
+        assert (*client.communicate(timeout=100), client.returncode) == ("refused\n", "", 0)

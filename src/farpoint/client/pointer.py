@@ -1,6 +1,7 @@
 """A pointer: a `torch.Tensor` whose storage is at a site."""
 
 import copy
+import sys
 from collections.abc import Callable
 from typing import Any, ClassVar, NoReturn, SupportsIndex
 
@@ -39,6 +40,9 @@ class Pointer(torch.Tensor):
     ) -> Any:
         handler = handlers.get(id(func))
         if handler is None:
+            # PyTorch aborts the process if a subclass gives it a tensor at that stage.
+            if sys.is_finalizing():
+                raise errors.ObjectLost("the session is closed, since Python is exiting")
             _handled.append(func)
             handler = handlers[id(func)] = Pointer.handler_for(func)
         return handler(Pointer, func, types, args, kwargs)

@@ -16,7 +16,7 @@ from farpoint.client import backend, devices, futures, issue
 from farpoint.client.collector import Collector
 from farpoint.client.courier import Courier, Loop
 from farpoint.client.loop import ThreadLoop
-from farpoint.client.pointer import Pointer, location_of, point_at
+from farpoint.client.pointer import Pointer, handlers, location_of, point_at
 from farpoint.client.site import Site, checked_name
 from farpoint.client.storage import Place, Storage
 from farpoint.client.stream import Stream, Waiter
@@ -209,5 +209,6 @@ def _disown_after_fork() -> None:
         session._courier.disown(failure)
 
 
+atexit.register(handlers.clear)  # so that a late finalizer's operation is refused
 atexit.register(_close_all)
 os.register_at_fork(after_in_child=_disown_after_fork)
