@@ -1,4 +1,5 @@
 import sys
+import types
 
 import pytest
 import torch
@@ -42,3 +43,39 @@ def test_an_answer_that_changes_during_a_recording_costs_only_that_recording(dev
     finally:
         sys.setrecursionlimit(limit)
     assert (scaled.replays, scaled.reason) == (3, None)
+
+
+def _raised_or_seven(is_high):
+    return 7 if is_high else [][0]
+
+
+ANSWERS = {
+    "list": (lambda is_high: [is_high], 2),
+    "dictionary": (lambda is_high: {"high": is_high}, 2),
+    "equal tuples": (lambda is_high: (-0.0 if is_high else 0.0,), 2),
+    "object": (lambda is_high: types.SimpleNamespace(high=is_high), 0),
+    "exception": (_raised_or_seven, 0),
+}
+
+
+def _ask(name):
+    return ANSWERS[name][0](sys.getrecursionlimit() > 3000)
+
+
+@pytest.mark.filterwarnings("ignore::farpoint.PlanWarning")
+@pytest.mark.parametrize("name", ANSWERS)
+def test_any_outcome_is_guarded_exactly_or_runs_op_by_op(name):
+    def function():
+        try:
+            return repr(fp.consult(_ask, name))
+        except IndexError:
+            return "raised"
+
+    plan, usual = fp.plan(function), sys.getrecursionlimit()
+    try:
+        for limit in (2000, 2000, 2000, 2000, 4000):
+            sys.setrecursionlimit(limit)
+            assert plan() == function()
+    finally:
+        sys.setrecursionlimit(usual)
+    assert plan.replays == ANSWERS[name][1]

@@ -204,8 +204,15 @@ def consult(function: Callable[..., R], *args: Any) -> R:
     """Call `function`. Inside a plan, it is called again before each replay, and a different
     answer is a new case. It must change nothing, and take and give plain values.
     """
-    answer = function(*args)
-    if tracer := issue.tracers.get(threading.get_ident()):
+    tracer = issue.tracers.get(threading.get_ident())
+    try:
+        answer = function(*args)
+    except Exception as error:
+        # The plan's function may catch it, and so depend on an outcome that is no plain value.
+        if tracer:
+            tracer.consulted(error, function, *args)
+        raise
+    if tracer:
         tracer.consulted(answer, function, *args)
     return answer
 

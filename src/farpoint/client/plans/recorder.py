@@ -20,7 +20,7 @@ from farpoint.client.plans.numbers import track, untracked
 from farpoint.client.plans.observer import Observer
 from farpoint.client.plans.results import Describer, Node, Results
 from farpoint.client.plans.stepping import OptimizerStep, StepWatcher, watchers
-from farpoint.client.plans.tape import Tape, TapeWriter
+from farpoint.client.plans.tape import Tape, TapeWriter, deeply_frozen
 from farpoint.client.plans.trace import MovingStorage, Refusal, Trace
 from farpoint.client.plans.watches import MISSING, are_same
 from farpoint.client.plans.world import location_of
@@ -225,7 +225,7 @@ class Recorder:
             one is not other and is_local_tensor(one) and frozen(one) != frozen(other)
             for one, other in zip(again, writer.values, strict=True)
         ):
-            if any(ask(*args) != answer for answer, ask, args in self._trace.consultations):
+            if not all(_gives(*each) for each in self._trace.consultations):
                 cause = "what it consults changes during each call. Pass that as an argument"
                 return Refusal(self._line, cause, may_pass=True)
             return Refusal(self._line, "it writes to a CPU tensor. Keep that tensor at a site")
@@ -235,6 +235,13 @@ class Recorder:
         return Recording(
             self._trace, writer.tape, list(writer.sources), self._steps.taken, sources, results
         )
+
+
+def _gives(answer: object, ask: Callable[..., object], args: tuple[object, ...]) -> bool:
+    try:
+        return deeply_frozen(ask(*args)) == answer
+    except Exception:
+        return False
 
 
 def _ordinary(value: Any) -> Any:

@@ -91,6 +91,17 @@ def form_of(tensor: torch.Tensor) -> Hashable:
     return tensor.dtype, tensor.shape, tensor.stride(), flags
 
 
+def deeply_frozen(value: Any) -> Hashable:
+    """Like `frozen`, but also for the contents of tuples, lists and dictionaries."""
+    if is_plain(value) or is_local_tensor(value):
+        return frozen(value)
+    if (items := items_of(value)) is None:
+        raise Unsupported(type(value).__name__)
+    kind: Any = type(value)
+    keys = tuple(map(frozen, value)) if kind is dict else None
+    return kind, keys, tuple(map(deeply_frozen, items))
+
+
 def _builder(value: Any, described: list[Hashable]) -> Builder:
     if type(value) is Value:
         described.append(value)

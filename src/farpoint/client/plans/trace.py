@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from farpoint.client.plans.call import Call, Origin
 from farpoint.client.plans.source import users_line
-from farpoint.client.plans.tape import TapeWriter, Unsupported
+from farpoint.client.plans.tape import TapeWriter, Unsupported, deeply_frozen
 from farpoint.client.plans.world import StorageKey, storage_key
 from farpoint.client.storage import Place, Storage
 from farpoint.client.stream import Definition, Note
@@ -141,11 +141,11 @@ class Trace:
             self.refuse("it builds and uploads a large tensor. Upload that before the call")
 
     def consulted(self, answer: object, function: Callable[..., object], *args: object) -> None:
-        self.consultations.append((answer, function, args))
         try:
-            self._writer.check(self._writer.add(answer, function, *args))
+            self.consultations.append((deeply_frozen(answer), function, args))
+            self._writer.check(self._writer.add(answer, function, *args), deeply_frozen)
         except Unsupported as error:
-            self.refuse(f"it consults a function with a {error}. Pass plain values")
+            self.refuse(f"what it consults takes or gives a {error}. Use plain values")
 
     def slot_of(self, storage: Storage) -> int:
         key = storage_key(storage)
