@@ -9,6 +9,7 @@ import types
 import pytest
 import torch
 
+import farpoint as fp
 from farpoint.client.plans import reach
 from farpoint.client.plans.scopes import Scopes
 from tests.plans.twins import compare, dataset, draw_rows, network, trainer
@@ -177,3 +178,18 @@ def test_a_function_that_swaps_an_object_among_its_arguments(device):
         return [(step(layers, x), layers[0](x)) for _ in range(9)]
 
     assert "changes its arguments" in compare(program, is_replayed=False).reason
+
+
+def test_an_assigned_pointer_of_another_session_renews_no_id_of_this_one(cluster, device):
+    with cluster.connect() as other:
+        weights = [torch.full((2,), float(index), device=device) for index in range(40)]
+        strangers = [torch.ones(2, device=other.sites["site-00"].device) for _ in weights]
+        state, weight = types.SimpleNamespace(last=strangers[0]), weights[20]
+
+        @fp.plan
+        def step(stranger):
+            state.last = stranger
+            return weight * 2
+
+        assert [step(each).tolist() for each in strangers[1:]] == [[40, 40]] * 39
+        assert step.replays == 37

@@ -88,3 +88,23 @@ def test_a_view_that_is_thawed_through_its_base(device):
         return results, step()
 
     assert compare(program, is_replayed=False).replays == 4
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda weight, _: weight.grad.requires_grad_(),
+        lambda _, hidden: hidden.detach_(),
+        lambda _, hidden: hidden.detach_().requires_grad_(),
+    ],
+)
+def test_the_flags_of_a_gradient_and_of_a_result_are_guarded(device, change):
+    def program(plan):
+        weight = torch.ones(4, device=device, requires_grad=True)
+        hidden, weight.grad = weight * 2, torch.ones(4, device=device)
+        step = plan(lambda: weight.grad.detach() * (weight.grad.requires_grad + hidden.is_leaf))
+        results = [step() for _ in range(6)]
+        change(weight, hidden)
+        return results, step()
+
+    assert compare(program).replays == 4

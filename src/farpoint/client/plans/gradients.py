@@ -1,32 +1,55 @@
 """The `.grad` of every leaf in a world, as one call finds them."""
 
+import functools
 import operator
 import sys
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable
+
+import torch
 
 from farpoint.client.plans import pytorch, tripwires
 from farpoint.client.plans.tripwires import Shortcut
-from farpoint.client.plans.world import StorageKey, World, location_of, storage_key
-from farpoint.client.pointer import Pointer
+from farpoint.client.plans.world import (
+    StorageKey,
+    World,
+    location_of,
+    requires_grad_of,
+    storage_key,
+)
+from farpoint.client.pointer import Location, Pointer
 from farpoint.client.storage import Storage
 
 grad_of = operator.attrgetter("grad")
 
 
+@functools.cache
+def _references_of_a_leaf() -> int:
+    """What being a leaf's gradient adds to a pointer's two counts."""
+    with pytorch.plain_access():
+        leaf = torch.zeros((), device="cpu")
+        gradient = torch.Tensor._make_subclass(Pointer, leaf.clone())
+        before = sys.getrefcount(gradient) + pytorch.use_count(gradient)
+        leaf.grad = gradient
+        return sys.getrefcount(gradient) + pytorch.use_count(gradient) - before
+
+
 class Gradients:
-    def __init__(self, world: World) -> None:
+    def __init__(self, world: World, fresh: dict[int, Pointer] | None = None) -> None:
+        """`fresh` alone holds the gradients that these leaves are about to be given."""
         self.of_leaves: list[Pointer | None] = list(map(grad_of, world.leaves))
+        for leaf in (fresh := fresh or {}):
+            self.of_leaves[leaf] = fresh[leaf]
         self.pointers: list[Pointer] = []
         self.pointer_numbers: dict[int, int] = {}
         self.storages: list[Storage] = []
         """Those that the world lacks."""
         self.storage_numbers: dict[StorageKey, int] = {}
-        self.are_apart = True
-        """Whether none shares a storage with the world."""
+        self._were_apart = True
+        self._locations: list[Location] = []
+        self._flags: list[bool] = []
         self.fingerprint = world.fingerprints.of([self._note(one, world) for one in self.of_leaves])
         self.held: dict[object, list[tuple[int, ...]]] = {}
         """By a variant's serial number: the ids to replay it with, for each of its sites."""
-        self._locations = list(map(location_of, self.pointers))
         self._own: list[Pointer] = []
         self._own_parts: list[object] = []
         self._least_references = 0
@@ -36,12 +59,26 @@ class Gradients:
         layouts = tripwires.layouts()
         self._same_gradients = Shortcut((world.leaves, layouts.gradient))
         self._same_locations = Shortcut((self.pointers, layouts.attributes))
+        self._same_flags = Shortcut((self.pointers, layouts.autograd))
         self._same_references = Shortcut()
+        if fresh:
+            self._mark_unshared(list(fresh.values()))
 
     def is_current(self) -> bool:
-        return self._same_gradients.holds(self._are_gradients_same) and self._same_locations.holds(
-            self._are_locations_same
+        return (
+            self._same_gradients.holds(self._are_gradients_same)
+            and self._same_locations.holds(self._are_locations_same)
+            and self._same_flags.holds(self._are_flags_same)
         )
+
+    def are_apart_from(self, world: World) -> bool:
+        """Whether none has shared a storage with it, before or after its assignments."""
+        return self._were_apart and self.storage_numbers.keys().isdisjoint(
+            world.storage_numbers.keys()
+        )
+
+    def _are_flags_same(self) -> bool:
+        return list(map(requires_grad_of, self.pointers)) == self._flags
 
     def _are_gradients_same(self) -> bool:
         return all(map(operator.is_, map(grad_of, self._leaves), self.of_leaves))
@@ -53,13 +90,12 @@ class Gradients:
     def has_moved(self) -> bool:
         return list(map(location_of, self.pointers)) != self._locations
 
-    def mark_unshared(self, leaves: Iterable[int]) -> None:
-        """Only the leaves and this object refer to these leaves' gradients now."""
+    def _mark_unshared(self, own: list[Pointer]) -> None:
         # No local variable may name one of them: its reference would be counted.
-        own = [one for one in map(self.of_leaves.__getitem__, leaves) if one is not None]
         self._own = own
         self._own_parts = [*own, *map(location_of, own), *[one._location[0] for one in own]]
-        self._least_references = self._count_references()
+        # Each will be held by its leaf, in place of `fresh`.
+        self._least_references = self._count_references() + len(own) * (_references_of_a_leaf() - 1)
         layouts = tripwires.layouts()
         self._same_references = Shortcut(
             (self._own_parts, layouts.references), (own, layouts.tensor_references)
@@ -82,14 +118,16 @@ class Gradients:
         number = self.pointer_numbers.setdefault(id(gradient), len(self.pointers))
         if number == len(self.pointers):
             self.pointers.append(gradient)
-        storage, layout, offset = gradient._location
+            self._locations.append(gradient._location)
+            self._flags.append(gradient.requires_grad)
+        storage, layout, offset = self._locations[number]
         key = storage_key(storage)
         captured = world.storage_numbers.get(key)
-        self.are_apart &= captured is None
+        self._were_apart &= captured is None
         if captured is None and key not in self.storage_numbers:
             self.storage_numbers[key] = len(self.storages)
             self.storages.append(storage)
         return (
-            (number, world.pointer_numbers.get(id(gradient)), gradient.requires_grad),
+            (number, world.pointer_numbers.get(id(gradient)), self._flags[number]),
             (captured, self.storage_numbers.get(key), layout, offset),
         )

@@ -208,8 +208,7 @@ class _Walk:
         if is_local_tensor(value):
             self._world.local_tensors.append(value)
         elif type(value) in ARRAYS and opaque.is_small(value):
-            self._world.arrays.append(value)
-            self._tokens.append(frozen(value))
+            self._tokens.append(self._world.add_array(value))
         elif type(value) in ARRAYS:
             self._world.obstacle = "it can reach a large array that is no tensor"
         else:

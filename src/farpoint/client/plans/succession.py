@@ -12,9 +12,12 @@ from farpoint.client.plans.world import World, form_of_pointer, storage_key
 from farpoint.client.pointer import Pointer
 from farpoint.client.storage import Storage
 
+Renewals = dict[object, dict[int, int]]
+"""By stream, since each session counts its own: the new id for each replaced storage's."""
 
-def follow(world: World, results: Results, assigned: list[Any]) -> dict[int, int] | None:
-    """`assigned` are the values of the stores. Gives the new id for each replaced storage's.
+
+def follow(world: World, results: Results, assigned: list[Any]) -> Renewals | None:
+    """`assigned` are the values of the stores.
 
     With None, the world is as it was, and so stale.
     """
@@ -34,7 +37,9 @@ def follow(world: World, results: Results, assigned: list[Any]) -> dict[int, int
     storages = _storages(world, pointers)
     if storages is None or len(set(map(id, pointers.values()))) < len(pointers):
         return None
-    ids = {world.storages[number].id: new.id for number, new in storages.items()}
+    ids: Renewals = {}
+    for number, new in storages.items():
+        ids.setdefault(new.place.stream, {})[world.storages[number].id] = new.id
     for (watch, position, _), new in zip(results.stores, assigned, strict=True):
         world.watches[watch].values[position] = new
     world.replace(pointers, storages, successors)

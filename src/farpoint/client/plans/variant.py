@@ -57,11 +57,6 @@ class Variant:
             and results.kept_slots.isdisjoint(results.gradient_slots)
         )
         self._assigns = bool(results.stores or results.moves)
-        self._keeps_no_gradient = (
-            not results.names_old_gradients
-            and results.kept_slots.isdisjoint(results.gradient_slots)
-            and not any(_is_of_a_gradient(trace.slots[slot]) for slot in results.kept_slots)
-        )
         self._uploaded = dict(trace.uploads.values())
 
     def is_lost(self) -> bool:
@@ -94,11 +89,17 @@ class Variant:
                 _roll_back(undo)
             raise
         pytorch.increment_versions([*binding.written, *map(call.pointer, self._written_elsewhere)])
-        result, assigned = self._leave_results(materials, with_gradients=reused is None)
-        # Its references must not be counted among those to the new gradients.
-        del materials
+        result, assigned = self._leave_results(materials)
         if reused is None:
-            scope.gradients = self._remember_ids(call, binding, held)
+            fresh = {leaf: node.build(materials) for leaf, node in self._results.gradients}
+            # Its references must not be counted among those to the new gradients.
+            del materials
+            try:
+                scope.gradients = self._remember_ids(call, binding, held, fresh)
+            finally:
+                # Only after the count, since from here on another thread can hold one.
+                for leaf, gradient in fresh.items():
+                    call.world.leaves[leaf].grad = gradient
         elif not (self._ignores_gradients and call.gradients.pointers):
             scope.gradients = call.gradients
         if self._assigns:
@@ -110,20 +111,22 @@ class Variant:
         world, gradients = scope.world, scope.gradients
         scope.is_torn = True
         with pytorch.plain_access():
-            ids = succession.follow(world, self._results, assigned)
-        if ids is None:
+            renewals = succession.follow(world, self._results, assigned)
+        if renewals is None:
             return
+        tables = [renewals.get(program.place.stream, {}) for program in self._programs]
 
         def renewed(held: list[tuple[int, ...]] | None) -> Any:
             return held and [
-                own if ids.keys().isdisjoint(own) else tuple(map(ids.get, own, own)) for own in held
+                own if ids.keys().isdisjoint(own) else tuple(map(ids.get, own, own))
+                for ids, own in zip(tables, held, strict=True)
             ]
 
         for variant, binding in scope.bindings.items():
             assert isinstance(variant, Variant)
             binding.held = renewed(binding.held) if variant is self else None
             binding.written = variant._written_in(world)
-        if gradients and gradients.are_apart and self._keeps_no_gradient:
+        if gradients and gradients.are_apart_from(world):
             held = renewed(gradients.held.get(self._token))
             gradients.held = {} if held is None else {self._token: held}
         else:
@@ -159,7 +162,7 @@ class Variant:
         return held if call.gradients.is_unshared() else None
 
     def _remember_ids(
-        self, call: Call, binding: Binding, ids: list[tuple[int, ...]]
+        self, call: Call, binding: Binding, ids: list[tuple[int, ...]], fresh: dict[int, Pointer]
     ) -> Gradients | None:
         """Gives the gradients that the next call will find, if the ids depend on them."""
         if self._ignores_gradients:
@@ -169,8 +172,7 @@ class Variant:
         if self._results.gradients:
             if not self._can_refill_gradients:
                 return None
-            gradients = Gradients(call.world)
-            gradients.mark_unshared(leaf for leaf, _ in self._results.gradients)
+            gradients = Gradients(call.world, fresh)
         gradients.held[self._token] = ids
         return gradients
 
@@ -213,9 +215,7 @@ class Variant:
                     replay.first_ticket = first_ticket
             courier.submit(unsent)
 
-    def _leave_results(
-        self, materials: Materials, *, with_gradients: bool
-    ) -> tuple[Any, list[Any]]:
+    def _leave_results(self, materials: Materials) -> tuple[Any, list[Any]]:
         """The function's result, and the values that it assigned."""
         results, world = self._results, materials.call.world
         assigned = []
@@ -224,9 +224,6 @@ class Variant:
             world.watches[watch].write(position, assigned[-1])
         for number, node in results.moves:
             world.pointers[number].data = node.build(materials)
-        if with_gradients:
-            for leaf, node in results.gradients:
-                world.leaves[leaf].grad = node.build(materials)
         return results.returned.build(materials), assigned
 
 

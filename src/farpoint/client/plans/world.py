@@ -33,7 +33,7 @@ from farpoint.client.pointer import Location, Pointer
 from farpoint.client.storage import Storage
 
 location_of = operator.attrgetter("_location")
-_requires_grad = operator.attrgetter("requires_grad")
+requires_grad_of = operator.attrgetter("requires_grad")
 
 _SHELL = "an object's class or __dict__"
 
@@ -45,12 +45,8 @@ def storage_key(storage: Storage) -> StorageKey:
     return storage.id, storage.place.stream
 
 
-def _shells_of(objects: list[Any]) -> list[Any]:
-    return [*map(type, objects), *map(vars, objects)]
-
-
-def _have_shells(objects: list[Any], shells: list[Any]) -> bool:
-    return are_same(_shells_of(objects), shells)
+def _have_shells(objects: list[Any], classes: list[type], dictionaries: list[Any]) -> bool:
+    return are_same([*map(type, objects), *map(vars, objects)], classes + dictionaries)
 
 
 def form_of_pointer(pointer: Pointer) -> Hashable:
@@ -87,7 +83,7 @@ class World:
     """Something reachable that no guard can cover."""
     looks_at_types: bool = False
     is_complete: bool = True
-    """False if an error ended the snapshot, which must then be taken again."""
+    """False if an error or another thread's change spoilt the snapshot, which is taken again."""
 
     _tables: dict[int, tuple[dict[Any, Any], list[Watch]]] = field(default_factory=dict)
     """By `id`: the dictionaries whose watches are read only once they have been written."""
@@ -108,7 +104,10 @@ class World:
     _contents: list[Hashable] = field(default_factory=list)
     _hook_tables: list[dict[Any, Any]] = field(default_factory=list)
     _objects: list[Any] = field(default_factory=list)
-    _shells: list[Any] = field(default_factory=list)
+    _shells: tuple[list[type], list[Any]] = field(default_factory=lambda: ([], []))
+    _hook_count: int = field(default_factory=lambda: getattr(*pytorch.HOOK_COUNTER))
+    _graph_numbers: list[int] = field(default_factory=list)
+    """Of the pointers that are no leaves."""
     _leaf_numbers: dict[int, int] = field(default_factory=dict)
     _leaves_and_bases: list[Any] = field(default_factory=list)
     _bare_watches: dict[int, tuple[int, Watch]] = field(default_factory=dict)
@@ -119,17 +118,28 @@ class World:
 
     def add_pointer(self, pointer: Pointer, *, follows_grad: bool) -> Hashable:
         """Gives its part of the fingerprint."""
-        storage, position = pointer._location[0], len(self.pointers)
+        location, position = pointer._location, len(self.pointers)
+        storage, requires_grad, is_leaf = location[0], pointer.requires_grad, pointer.is_leaf
         self.pointer_numbers[id(pointer)] = position
         self.pointers.append(pointer)
+        self.locations.append(location)
         number = self.storage_numbers.setdefault(storage_key(storage), len(self.storages))
         if number == len(self.storages):
             self.storages.append(storage)
         self.storage_uses[number] += 1
-        if follows_grad and pointer.is_leaf:
+        if not is_leaf:
+            self._graph_numbers.append(position)
+        elif follows_grad:
             self._leaf_numbers[position] = len(self.leaves)
             self.leaves.append(pointer)
-        return storage.place.stream.id, number, form_of_pointer(pointer)
+            self._flags.append(requires_grad)
+        return storage.place.stream.id, number, *location[1:], requires_grad, is_leaf
+
+    def add_array(self, array: Any) -> Hashable:
+        """Gives its part of the fingerprint."""
+        self.arrays.append(array)
+        self._contents.append(frozen(array))
+        return self._contents[-1]
 
     def can_replace(self, number: int, new: Pointer) -> bool:
         """Whether neither pointer has attributes, hooks or a base that would need guards."""
@@ -237,6 +247,8 @@ class World:
         """An object's class and its `__dict__`, which can both be assigned."""
         if has_dictionary and tripwires.has_usual_shell(type(target)):
             self._objects.append(target)
+            self._shells[0].append(type(target))
+            self._shells[1].append(vars(target))
             return
         for part in (type, vars) if has_dictionary else (type,):
             self.watch_call(_SHELL, functools.partial(part, target))
@@ -251,17 +263,12 @@ class World:
         self.probe_attribute(*pytorch.HOOK_COUNTER)
         self._expected = list(self._probe())
         self._sizes, self._bare_sizes = list(map(len, self._sized)), list(map(len, self._bare))
-        self._shells = _shells_of(self._objects)
+        have_shells = functools.partial(_have_shells, self._objects, *self._shells)
         # The probes cover these two otherwise. A recording reads them for the function's effects.
         self.watches += [
             Reading(functools.partial(any, self._hook_tables), ["a module's hooks"], [False], None),
-            Reading(
-                functools.partial(_have_shells, self._objects, self._shells), [_SHELL], [True], None
-            ),
+            Reading(have_shells, [_SHELL], [True], None),
         ]
-        self.locations = list(map(location_of, self.pointers))
-        self._flags = list(map(_requires_grad, self.leaves))
-        self._contents = list(map(frozen, self.arrays))
         layouts = tripwires.layouts()
         if self._tables and layouts.entries:
             tables, watches = zip(*self._tables.values(), strict=True)
@@ -274,6 +281,11 @@ class World:
             Shortcut((self.pointers, layouts.attributes)),
             Shortcut((self._leaves_and_bases, layouts.autograd)),
         )
+        # The probes and wires start from now, and the fingerprint is of what the walk saw.
+        if self._hook_count != getattr(*pytorch.HOOK_COUNTER) or not all(
+            map(Watch.is_same, self.watches)
+        ):
+            self.is_complete = False
 
     def is_current(self) -> bool:
         shells, attributes, flags = self._shortcuts
@@ -286,6 +298,7 @@ class World:
                 and shells.holds(self._are_shells_same)
                 and attributes.holds(self._are_pointers_same)
                 and flags.holds(self._are_flags_same)
+                and (not self._graph_numbers or self._are_graphs_kept())
                 and (not self.arrays or self._are_arrays_same())
                 and (not self._absent or all(attribute_of(*one) is MISSING for one in self._absent))
             )
@@ -297,7 +310,10 @@ class World:
         return not (self._are_flags_same() and self._are_arrays_same())
 
     def _are_flags_same(self) -> bool:
-        return list(map(_requires_grad, self.leaves)) == self._flags
+        return list(map(requires_grad_of, self.leaves)) == self._flags
+
+    def _are_graphs_kept(self) -> bool:
+        return not any(self.pointers[number].is_leaf for number in self._graph_numbers)
 
     def _are_arrays_same(self) -> bool:
         return list(map(frozen, self.arrays)) == self._contents
@@ -309,7 +325,7 @@ class World:
         )
 
     def _are_shells_same(self) -> bool:
-        return _have_shells(self._objects, self._shells)
+        return _have_shells(self._objects, *self._shells)
 
     def _are_tables_same(self) -> bool:
         if self._table_wires is None:

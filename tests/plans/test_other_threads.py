@@ -1,0 +1,70 @@
+"""Another thread's turn can come inside a plan's own bookkeeping. These tests put it there."""
+
+import types
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import farpoint as fp
+from farpoint.client.plans.gradients import Gradients
+from farpoint.client.plans.world import World
+from tests.plans.twins import dataset, draw_rows, network, trainer
+
+
+def _double(module, inputs, output):
+    return output * 2
+
+
+CHANGES = {
+    "attribute": lambda state: setattr(state.layer, "negative_slope", 0.25),
+    "class": lambda state: setattr(state.layer, "__class__", nn.Tanh),
+    "data": lambda state: setattr(state.x, "data", state.x * 3),
+    "flag": lambda state: state.x.requires_grad_(),
+    "hook": lambda state: state.layer.register_forward_hook(_double),
+    "item": lambda state: state.factors.__setitem__(0, 2.0),
+    "length": lambda state: state.factors.append(2.0),
+    "array": lambda state: state.array.fill(2),
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_during_a_snapshot_is_seen_by_the_next_call(device, monkeypatch, name):
+    x, seal = -torch.ones(2, device=device), World.seal
+    state = types.SimpleNamespace(layer=nn.LeakyReLU(0.5), x=x, factors=[1.0], array=np.ones(1))
+
+    def function():
+        factor = sum(state.factors) + state.array.tolist()[0] + state.x.requires_grad
+        return state.layer(state.x).detach() * factor
+
+    def seal_after_a_change(world, tokens):
+        monkeypatch.undo()
+        CHANGES[name](state)
+        seal(world, tokens)
+
+    plan = fp.plan(function)
+    before = [plan().tolist() for _ in range(4)]
+    monkeypatch.setattr(World, "seal", seal_after_a_change)
+    state.factors = [1.0]
+    plan()
+    assert plan.replays == 3
+    assert [plan().tolist() for _ in range(4)] == [function().tolist()] * 4 != before
+
+
+def test_a_gradient_taken_during_a_replay_keeps_its_value(device, monkeypatch):
+    model, count, taken = network(device), Gradients._count_references, []
+    step = fp.plan(trainer(model, torch.optim.SGD(model.parameters(), 0.1), *dataset(device)))
+
+    def count_after_taking(gradients):
+        monkeypatch.undo()
+        taken.extend((model[0].bias.grad, model[0].bias.grad.tolist()))
+        return count(gradients)
+
+    monkeypatch.setattr(Gradients, "_count_references", count_after_taking)
+    for _ in range(10):
+        step(draw_rows())
+    assert taken[0].tolist() == taken[1]
+    last_id = model[0].bias.grad._location[0].id
+    step(draw_rows())
+    assert model[0].bias.grad._location[0].id == last_id, "those that nobody holds are refilled"
