@@ -74,3 +74,14 @@ def test_random_programs_of_writes_draws_and_transfers(devices, seed):
         return [step(data[start : start + 8]) for start in range(6)], state, data
 
     assert compare(program).replays == 4
+
+
+def test_a_mean_under_a_name_of_its_own_with_a_changing_number(devices):
+    mean = fp.average
+
+    def program(plan):
+        values = [torch.randn(4).to(device) for device in devices]
+        step = plan(lambda shift: mean(values)[0] + shift)
+        return [step(number / 7) for number in range(8)]
+
+    assert compare(program).replays >= 4

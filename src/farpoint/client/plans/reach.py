@@ -236,10 +236,11 @@ class _Walk:
         if draws := opaque.UNTRACEABLE_DRAWS & names.of_attributes.union(names.of_globals):
             self._world.obstacle = f"it can draw random numbers locally, with {min(draws)}"
         self._names |= names.of_attributes | _REFLECTION.intersection(names.of_globals)
-        self._world.looks_at_types |= "type" in names.of_globals
+        # Farpoint's own code takes types only to rebuild containers and to word errors.
+        is_the_users = not module.startswith("farpoint.")
+        self._world.looks_at_types |= is_the_users and "type" in names.of_globals
         if names.calls_a_type:
-            # Farpoint's own code does that only to rebuild containers.
-            self._calls_any_type |= not module.startswith("farpoint.")
+            self._calls_any_type |= is_the_users
             self._self_constructing.add(function.__qualname__.rpartition(".")[0])
         self._pending += self._world.watch_attributes(function, ["__defaults__", "__kwdefaults__"])
         self._world.probe_attribute(function, "__code__")
