@@ -1,5 +1,6 @@
 """Real TLS connections on one loop, over loopback."""
 
+import errno
 import random
 import socket
 import struct
@@ -196,3 +197,29 @@ def test_a_loop_has_work_from_a_post_until_it_closes():
     loop.run()
     loop.close()
     assert [*seen, loop.has_work()] == [False, True, True, False]
+
+
+def test_an_address_that_never_answers_does_not_hide_the_next(bench, monkeypatch):
+    def look_up(host, port, flags, **_):
+        if flags & socket.AI_NUMERICHOST:
+            raise socket.gaierror
+        places = [silent.getsockname(), (HOST, port)]
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", place) for place in places]
+
+    with reserve_port() as silent:
+        silent.listen()
+        monkeypatch.setattr(socket, "getaddrinfo", look_up)
+        bench.addresses["north"] = Address("north.test", bench.port)
+        bench.network.dial("north", bench.dialled)
+        near, _ = bench.pair()
+        assert list(bench.dialled.data) == [near]
+
+
+def test_a_send_error_that_leaves_the_socket_open_still_ends_the_connection(bench):
+    def no_buffers(_):
+        raise OSError(errno.ENOBUFS, "No buffer space available")
+
+    near, _ = bench.pair()
+    near._drain = no_buffers
+    near.write(b"lost")
+    bench.run(lambda: near in bench.dialled.endings)

@@ -1,5 +1,6 @@
 """A stream socket on the loop: writes never block, and the handler gets what is read."""
 
+import contextlib
 import itertools
 import socket
 from collections import deque
@@ -125,6 +126,9 @@ class Endpoint:
             # The next read reports it, after anything that the other end said last.
             self._send_error = self._send_error or error
             self._queue.clear()
+            # Not every error makes the socket readable, and a gap must end the connection.
+            with contextlib.suppress(OSError):
+                sock.shutdown(socket.SHUT_RD)
         if is_blocked != self._is_blocked:
             self._is_blocked = is_blocked
             self._loop.watch(sock.fileno(), READ | WRITE if is_blocked else READ, self)

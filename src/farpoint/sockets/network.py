@@ -7,6 +7,7 @@ import socket
 import ssl
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -40,10 +41,14 @@ class TlsNetwork:
         self._context = context
         self._addresses = addresses
         self._workspace = Workspace()
+        self._dials: Counter[str] = Counter()
 
     def dial(self, site: str, handler: Handler) -> Connection:
         dial = _Dial(self._loop, self._workspace, handler)
-        self._loop.later(0, lambda: dial.start(self._context, site, self._addresses.get(site)))
+        address, turn = self._addresses.get(site), self._dials[site]
+        if address:
+            self._dials[site] += 1
+        self._loop.later(0, lambda: dial.start(self._context, site, address, turn))
         return dial
 
     def answer(self, sock: socket.socket, context: ssl.SSLContext, handler: Handler) -> None:
@@ -55,13 +60,14 @@ class TlsNetwork:
 class _Dial(TlsConnection):
     """Tries each of a name's addresses in turn, until one answers."""
 
-    def start(self, context: ssl.SSLContext, site: str, address: Address | None) -> None:
+    def start(self, context: ssl.SSLContext, site: str, address: Address | None, turn: int) -> None:
+        """Each `turn` begins at the next address, since one that drops packets gives no error."""
         if address is None:
             message = f"{site} is not among its peers: ask the steward to add it under [peers]"
             self._lose(Failure.of(errors.SiteUnreachable, message))
             return
         self._context, self._site, self._address = context, site, address
-        self._was_refused = False
+        self._turn, self._was_refused = turn, False
         self._candidates = _resolve(address, socket.AI_NUMERICHOST)
         if self._candidates:
             self._try_next()
@@ -69,7 +75,9 @@ class _Dial(TlsConnection):
             threading.Thread(target=self._look_up, name="farpoint-dns", daemon=True).start()
 
     def _look_up(self) -> None:
-        self._candidates = _resolve(self._address, 0)
+        found = _resolve(self._address, 0)
+        first = self._turn % max(len(found), 1)
+        self._candidates = found[first:] + found[:first]
         self._loop.post(self._try_next)
 
     def _try_next(self) -> None:
