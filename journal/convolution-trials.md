@@ -47,6 +47,7 @@ the thread count picks the library, and so the layout. Convolutions now keep tha
 
 ## Limits
 
+- The class holds only at full precision, so a call that lets oneDNN lower it gets a trial (`site-review.md`).
 - The class is fitted too, on one processor and one PyTorch, though now on the safe side.
 - A call that only reads a little past a buffer is refused, though plain PyTorch usually survives it.
 - A trial's memory, as much as the call's own, is charged to no quota, and its executor waits for it.

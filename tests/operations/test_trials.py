@@ -3,11 +3,13 @@
 import subprocess
 import sys
 
+import msgspec
 import pytest
 import torch
 
 from farpoint.errors import OperationFailed
-from farpoint.site import kernel_trials
+from farpoint.site import kernel_trials, kernels
+from farpoint.wire.signature import Switches
 from tests.operations.calls import raw_bytes
 from tests.operations.convolutions import convolution
 
@@ -48,6 +50,17 @@ def test_a_faulty_convolution_is_refused_or_right(name):
         assert "leaves its buffers" in str(error)
     else:
         assert list(map(raw_bytes, results)) == list(map(raw_bytes, call.run_in_pytorch()))
+
+
+@pytest.mark.parametrize("precision", ["bf16", "tf32"])
+def test_an_ordinary_convolution_gets_a_trial_if_it_may_run_in_low_precision(precision):
+    call = convolution([(2, 3, 9, 9), (4, 3, 3, 3)], torch.float32, stride=[1])
+    plain, tensors, _ = call.prepare()
+    signature = msgspec.structs.replace(plain.signature, switches=Switches(conv=precision))
+    lowered = kernels.prepare(msgspec.msgpack.encode(signature))
+    assert lowered.needs_trial and not plain.needs_trial
+    # Sums of ones are exact in any precision.
+    assert lowered.run(tensors, ())[0].equal(*call.run_in_pytorch())
 
 
 def test_a_trial_passes_a_sound_convolution_after_its_process_was_lost():

@@ -16,7 +16,7 @@ import msgspec
 
 from farpoint.errors import OperationFailed
 from farpoint.site.argument_checks.arguments import LOW_PRECISION_TYPES, Arguments
-from farpoint.wire.signature import Signature
+from farpoint.wire.signature import Signature, Switches
 
 PASSED = b"+\n"
 _ORDINARY_TAPS_MAX = {1: 5, 2: 5, 3: 3}
@@ -24,12 +24,15 @@ _ORDINARY_TAPS_MAX = {1: 5, 2: 5, 3: 3}
 _FAULTS = (-signal.SIGSEGV, -signal.SIGBUS, -signal.SIGABRT, -signal.SIGFPE, -signal.SIGILL)
 
 
-def is_risky(a: Arguments) -> bool:
+def is_risky(a: Arguments, switches: Switches | None) -> bool:
     """Whether this is a convolution outside the class in which no fault has been found."""
     if a.operation not in ("convolution", "convolution_backward"):
         return False
     if a.input.dtype != "float32":
         return a.input.dtype in LOW_PRECISION_TYPES
+    # oneDNN may then choose its kernels of low precision, where the processor has them.
+    if switches and switches.conv in ("bf16", "tf32"):
+        return True
     kernel, sizes = set(a.weight.shape[2:]), a.input.shape[2:]
     if any(len(set(option)) != 1 for option in (kernel, a.stride, a.padding)):
         return True

@@ -102,7 +102,9 @@ class Kernel:
             )
         described = self.arguments(self.operands, self.scalar_kinds)
         self._check_values = argument_checks.check_signature(operation, described)
-        self.needs_trial = kernel_trials.is_risky(Arguments(operation.packet, described))
+        self.needs_trial = kernel_trials.is_risky(
+            Arguments(operation.packet, described), signature.switches
+        )
         self._refusals: dict[int, str | None] = {}
         """By thread count."""
         self.checks_values = self._check_values is not None
