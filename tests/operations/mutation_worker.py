@@ -137,6 +137,14 @@ def run_cases(name, makers, progress, guard):
         progress[0] += 1
 
 
+def is_refused_by_its_trial(call, refusal=kernel_trials.refusal):
+    kernel = call.prepare()[0]
+    try:
+        return kernel.needs_trial and bool(refusal(kernel.signature, 1))
+    except OperationFailed:
+        return True
+
+
 def run_operation(name, makers, guard):
     progress = np.frombuffer(mmap.mmap(-1, 16), np.int64)
     for _ in range(CRASHES_PER_OPERATION_MAX):
@@ -154,7 +162,7 @@ def run_operation(name, makers, guard):
             break
         fault = "slow" if code == -signal.SIGPROF else f"crashed ({code})"
         call = build(makers[progress[0]])
-        if call is None or not call.prepare()[0].needs_trial:
+        if call is None or not is_refused_by_its_trial(call):
             report(name, call or Call(name, {}), fault)
         progress[0] += 1
     print(json.dumps({"operation": name, "cases": int(progress[0]), "ran": int(progress[1])}))
@@ -170,7 +178,7 @@ def main():
     options = parser.parse_args()
     if options.unchecked:
         argument_checks.check_signature = lambda operation, arguments: None
-    # This process is a trial itself. Where one would be needed, a crash stands for its refusal.
+    # Trials are slow, so a call gets its trial only after it has crashed here.
     kernel_trials.refusal = lambda signature, threads: None
     warnings.simplefilter("ignore")
     torch.set_num_threads(1)
