@@ -28,19 +28,23 @@ saves takes one round trip each.
 ## A client that wakes
 
 A frozen client would ask again and win. That is linearizable, since its call had not returned, but it undoes its
-successor's work. So a retry says how long the call has waited, and is refused if the other write was certainly
-issued later.
+successor's work. So each attempt says when its call began, by the site's clock, and is refused if the last write's began
+over half a second later. The client knows that clock from the quickest of its recent beats, so no delay of the write
+changes the figure. The price is that writes within half a second and a one-way delay of each other go in either order.
 
-My first rule compared the other's *arrival* with that time. On paper it refused the wrong party: when both are
-behind a cut and the dead client's bytes land first, the successor looks overtaken. The other's stamp is a lower bound
-on when it was issued, so that is compared instead. The price is that writes within a beat and a round trip of each other
-go in either order. So does a woken client's retry that is itself held back past a later write's stamp.
+Two earlier rules had the site work that time out, as the attempt's arrival less what the client said that it had waited.
+
+- The first compared it with the other write's *arrival*. On paper it refused the wrong party: when both are behind a cut
+  and the dead client's bytes land first, the successor looks overtaken.
+- The second compared it with the other's stamp (94028c3). A retry that a second cut held back then looked young, and undid an
+  acknowledged save, even after its client's death. A successor behind a cut had an old stamp, and was undone too.
+  `tests/history/test_findings.py` has both.
 
 ## Checks
 
 - The model now forgets unconfirmed saves once a later one is confirmed, and some runs end with a death behind a cut.
   Ordering by arrival is one of the planted bugs that the seeds must catch.
 - The history checker catches a forged history in which the dead client's save lands last. The fault run does not
-  produce that case itself: its cuts are by researcher, and a successor has another name.
+  produce that case itself: its cuts are by researcher, and a successor has another name. `test_late_bytes.py` does.
 - A stale stamp is an exception on the disk thread, and the simulation at once reported a leak. The future, its error
   and the waiting frame were a cycle, which kept the operands of any failed save until a collection.

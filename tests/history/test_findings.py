@@ -1,5 +1,6 @@
 """The smallest cases of what fault runs have found."""
 
+import contextlib
 import gc
 import time
 
@@ -8,6 +9,8 @@ import torch
 
 import farpoint as fp
 from farpoint.site import orders
+from tests.races.test_writes import WRITES, save, saved
+from tests.simulation.client import Died
 from tests.simulation.conftest import ada, world
 from tests.simulation.scenes import ones
 from tests.system.helpers import MB, start_client, within
@@ -142,3 +145,50 @@ def test_a_lost_link_keeps_none_of_its_parcels(world, ada):
     world.run(30)
     assert link.caller.is_ended
     assert not link.undelivered
+
+
+@pytest.mark.parametrize("dies", [True, False])
+@pytest.mark.parametrize("write", WRITES)
+def test_a_second_attempt_that_is_held_back_too_cannot_undo_a_later_save(world, ada, write, dies):
+    save(ada, 1)
+    x, successor = ones(ada), world.connect("ada#2")
+    ones(successor)
+    answered = ada.site("a")._last_write
+
+    def cut_once_refused():
+        if ada.site("a")._last_write == answered:
+            return world.after(0.0005, cut_once_refused)
+        world.cut("ada", "a", 5)
+        return world.after(0.5, lambda: dies and ada.crash(silently=True))
+
+    world.cut("ada", "a", 4)
+    world.after(2, lambda: save(successor, 2))
+    world.after(4, cut_once_refused)
+    with contextlib.suppress(Died, fp.OperationFailed):
+        WRITES[write](ada.site("a"), x)
+    world.run(10)
+    assert saved(successor) == 2
+
+
+@pytest.mark.parametrize("first_healed", ["ada", "ada#2"])
+def test_of_two_saves_behind_cuts_the_one_issued_later_stays(world, ada, first_healed):
+    save(ada, 1)
+    x, successor = ones(ada), world.connect("ada#2")
+    y = ones(successor) * 2
+    world.run(1)
+    for name in ("ada", "ada#2"):
+        world.cut(name, "a", 8 if name == first_healed else 9)
+    world.after(4, lambda: successor.site("a").save("w", {"x": y}, overwrite=True))
+    with contextlib.suppress(fp.OperationFailed):
+        WRITES["save"](ada.site("a"), x)
+    world.run(10)
+    assert saved(successor) == 2
+
+
+@pytest.mark.parametrize("cut_after_s", [0, 0.01, 0.02, 0.03, 0.05])
+def test_a_cut_never_makes_a_save_look_older_than_the_one_before(world, ada, cut_after_s):
+    x, other = ones(ada), world.connect("ada#2")
+    save(other, 2)
+    world.after(cut_after_s, lambda: world.cut("a", "ada", 20, one_way=True))
+    WRITES["save"](ada.site("a"), x)
+    assert saved(ada) == 1

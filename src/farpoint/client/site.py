@@ -157,7 +157,8 @@ class Site:
         def attempt(number: int) -> ins.Request:
             answered_on, answered_at = self._last_write
             stamp = max(stream.caller.stamp, answered_at if answered_on == stream.id else 0.0)
-            return replace(write, request=number, stamp=stamp, waited_s=now() - began_s)
+            began_at = began_s + stream.caller.clock_lead_s
+            return replace(write, request=number, stamp=stamp, began_at=began_at)
 
         while True:
             answer = issue.outcome(place, issue.request(place, attempt, storages, note))

@@ -132,7 +132,7 @@ class Requests:
 
     def _write(self, write: ins.Save | ins.Delete) -> Waiting[bool]:
         """False if the client must ask again, with a fresh stamp."""
-        timing = Timing(write.stamp, self.received_at, write.waited_s)
+        timing = Timing(write.stamp, self.received_at, write.began_at)
         try:
             if isinstance(write, ins.Save):
                 yield from self._save(write, timing)

@@ -4,6 +4,7 @@ It renews the lease, and dials afresh whenever the connection breaks or goes qui
 good, on a refusal or after a whole lease of silence.
 """
 
+import math
 import secrets
 from typing import Protocol
 
@@ -23,6 +24,7 @@ _PATIENT_REDIAL_S = 3.0
 _URGENT_AFTER_S = LEASE_S - 6
 _DIAL_TIMEOUT_S = 10.0
 _HANG_UPS_MAX = 5
+_CLOCK_DRIFT_MAX = 0.001
 
 
 class Owner(Protocol):
@@ -55,6 +57,8 @@ class Caller:
         self.round_trip_s: float | None = None
         self.stamp = 0.0
         """The site's clock at its latest beat."""
+        self.clock_lead_s = -math.inf
+        """How far the site's clock is ahead of ours, less the delay of the quickest recent beat."""
         self.link_sharers = 1
         self.incarnation: str | None = None
         """The run of the site that accepted the stream."""
@@ -203,6 +207,8 @@ class Caller:
                 self.end(frame.failure)
 
     def _beat(self, connection: Connection, beat: frames.Beat, now: float) -> None:
+        drift_s = (now - self._beaten_at) * _CLOCK_DRIFT_MAX
+        self.clock_lead_s = max(self.clock_lead_s - drift_s, beat.stamp - now)
         self._beaten_at, self.stamp, self.link_sharers = now, beat.stamp, beat.link_sharers
         self._renewed_at = now + beat.lease_left_s - LEASE_S
         self._is_lagging = (

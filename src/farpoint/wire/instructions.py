@@ -157,8 +157,8 @@ class Save(_Instruction, tag=12):
     overwrite: bool
     stamp: float = 0.0
     """The latest reading of the site's clock that the client had. It orders writes of a name."""
-    waited_s: float = 0.0
-    """Since the first attempt."""
+    began_at: float = 0.0
+    """What that clock read, at the least, when the client's call began."""
 
 
 class Open(_Instruction, tag=13):
@@ -179,7 +179,7 @@ class Delete(_Instruction, tag=15):
     request: Count
     name: Name
     stamp: float = 0.0
-    waited_s: float = 0.0
+    began_at: float = 0.0
 
 
 class Share(_Instruction, tag=16):

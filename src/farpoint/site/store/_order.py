@@ -3,7 +3,8 @@
 A write carries a stamp: a reading of the site's clock that its client had heard before sending it.
 It goes ahead only if the name's last write reached the site before that. A client that is still
 waiting then asks again with a fresh stamp. One that has died or given up cannot, however late its
-bytes arrive.
+bytes arrive. Every attempt also says when its call began, and is refused if the last write's began
+later. No delay on the way changes that time.
 
 The notes need no syncing: no request outlives the site's run.
 """
@@ -16,8 +17,8 @@ from farpoint.errors import OperationFailed
 from farpoint.site.store._copies import key_of
 
 _NOTE = struct.Struct("dd")
-_CLOCK_RATE_MIN = 0.999
-"""Of the site's clock against a client's."""
+_SIMULTANEOUS_S = 0.5
+"""A client's idea of the site's clock is behind by the link's delay."""
 
 
 class Timing(NamedTuple):
@@ -25,8 +26,8 @@ class Timing(NamedTuple):
 
     stamp: float
     received_at: float
-    waited_s: float = 0.0
-    """From the start of the client's call to this attempt."""
+    began_at: float
+    """The client's call began no earlier. Its first attempt may have been long ago."""
 
 
 class StaleStamp(Exception):
@@ -43,19 +44,20 @@ class WriteOrder:
         path = self._folder / key_of(name)
         if timing is None or not path.exists():
             return
-        last = Timing(*_NOTE.unpack(path.read_bytes()))
-        if last.stamp > timing.received_at - timing.waited_s * _CLOCK_RATE_MIN:
+        last_began_at, last_received_at = _NOTE.unpack(path.read_bytes())
+        # First, since a client that has heard little may also be far out in its idea of the time.
+        if last_received_at > timing.stamp:
+            raise StaleStamp
+        if last_began_at > timing.began_at + _SIMULTANEOUS_S:
             raise OperationFailed(
                 f"another session saved or deleted {name!r} while this request waited, so it "
                 "changed nothing: repeat it to replace that work, or use a name of its own"
             )
-        if last.received_at > timing.stamp:
-            raise StaleStamp
 
     def note(self, name: str, timing: Timing | None) -> None:
         if timing is not None:
             self._folder.mkdir(0o700, parents=True, exist_ok=True)
             staged = self._folder / f"{key_of(name)}.new"
-            stamp = min(timing.received_at, timing.stamp)
-            staged.write_bytes(_NOTE.pack(stamp, timing.received_at))
+            began_at = min(timing.received_at, timing.began_at)
+            staged.write_bytes(_NOTE.pack(began_at, timing.received_at))
             staged.replace(self._folder / key_of(name))
