@@ -1,6 +1,7 @@
 """Another thread's turn can come inside a plan's own bookkeeping. These tests put it there."""
 
 import types
+import weakref
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ import torch
 from torch import nn
 
 import farpoint as fp
+from farpoint.client.plans import tripwires
 from farpoint.client.plans.gradients import Gradients
 from farpoint.client.plans.world import World
 from tests.plans.twins import dataset, draw_rows, network, trainer
@@ -68,3 +70,17 @@ def test_a_gradient_taken_during_a_replay_keeps_its_value(device, monkeypatch):
     last_id = model[0].bias.grad._location[0].id
     step(draw_rows())
     assert model[0].bias.grad._location[0].id == last_id, "those that nobody holds are refilled"
+
+
+@pytest.mark.skipif(not tripwires._read, reason="the native module is not built")
+@pytest.mark.parametrize(
+    "clear", [lambda x: setattr(x, "grad", None), lambda x: delattr(x, "grad")]
+)
+def test_a_gradient_is_freed_only_once_no_guard_can_read_it(device, clear):
+    """Freeing a tensor lets other threads run, and an evaluation's plan reads every `.grad`."""
+    weight, seen = torch.ones(2, device=device, requires_grad=True), []
+    weight.grad = torch.ones(2, device=device)
+    wires = tripwires.Tripwires([weight], tripwires.layouts().gradient)
+    weakref.finalize(weight.grad, lambda: seen.append(wires.tripped()))
+    clear(weight)
+    assert (seen, weight.grad) == ([[0]], None)

@@ -62,6 +62,15 @@ class Pointer(torch.Tensor):
         pytorch.TENSOR_DATA.__set__(self, value)
         self._location = value._location
 
+    def _set_grad(self, value: torch.Tensor | None = None) -> None:
+        # PyTorch frees a gradient, and lets other threads run, before it clears the field. A plan's
+        # guards read that field on their own thread, so the gradient is kept until it is clear.
+        old = pytorch.TENSOR_GRAD.__get__(self) if value is None and self.is_leaf else None
+        pytorch.TENSOR_GRAD.__set__(self, value)
+        del old
+
+    grad = property(pytorch.TENSOR_GRAD.__get__, _set_grad, _set_grad)
+
     def tolist(self) -> Any:
         return futures.value_now(*self._location).tolist()
 
