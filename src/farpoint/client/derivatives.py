@@ -46,7 +46,7 @@ class _OwnFormula(torch.autograd.Function):
         found: list[Any] = [None] * len(args)
         if gradient is None:
             return None, *found
-        with torch.enable_grad(), pytorch.plain_dispatch():
+        with torch.enable_grad(), pytorch.plain_dispatch(), pytorch.no_function_modes():
             for at, pointer in zip(ctx.positions, saved, strict=False):
                 layout = tensors.layout_of(pointer)
                 zeros = torch.zeros(layout.span_bytes, dtype=torch.uint8, device="cpu")

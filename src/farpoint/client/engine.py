@@ -77,7 +77,8 @@ def _raise_what_was_set_aside() -> None:
 
 
 @contextlib.contextmanager
-def _holding_interrupts_inside(engine_code: CodeType) -> Iterator[None]:
+def holding_interrupts(only_in: CodeType | None = None) -> Iterator[None]:
+    """Ctrl-C takes effect at the end of the block."""
     handle = signal.getsignal(signal.SIGINT)
     if not callable(handle) or threading.current_thread() is not threading.main_thread():
         yield
@@ -85,7 +86,7 @@ def _holding_interrupts_inside(engine_code: CodeType) -> Iterator[None]:
     held = []
 
     def hold_or_handle(number: int, frame: FrameType | None) -> None:
-        if frame and frame.f_code is engine_code:
+        if only_in is None or (frame and frame.f_code is only_in):
             held.append(number)
         else:
             handle(number, frame)
@@ -106,7 +107,7 @@ def on_the_calling_thread(run_backward: Callable[..., Any]) -> Callable[..., Any
     def run_here(*args: Any, **kwargs: Any) -> Any:
         try:
             with (
-                _holding_interrupts_inside(run_backward.__code__),
+                holding_interrupts(run_backward.__code__),
                 torch.autograd.set_multithreading_enabled(False),
             ):
                 return run_backward(*args, **kwargs)

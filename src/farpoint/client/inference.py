@@ -74,7 +74,7 @@ def infer_view(
     traits: Traits, arguments: dict[str, Any], layout: Layout, offset: int, size_bytes: int
 ) -> ViewRecipe:
     """`arguments` lack the viewed tensor, which is the first."""
-    with pytorch.plain_dispatch():
+    with pytorch.plain_dispatch(), pytorch.no_function_modes():
         dtype, elements = tensors.DTYPES[layout.dtype], -(-size_bytes // layout.item_bytes)
         stand_in = tensors.view(torch.empty(elements, dtype=dtype, device="meta"), layout, offset)
         outputs = pytorch.call_native_meta(traits.overload, stand_in, arguments)

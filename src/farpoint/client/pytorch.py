@@ -26,10 +26,14 @@ AUTOGRAD_KEY = "AutogradPrivateUse1"
 AUTOCAST_KEY = "AutocastPrivateUse1"
 
 STRIDED = torch.strided
+TENSOR_GRAD: Any = vars(torch._C.TensorBase)["grad"]
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 no_function_modes: Any = torch._C.DisableTorchFunction
+inference_mode: Any = torch._C._InferenceMode
+"""Like every guard here it is entered and left in C. Ctrl-C can leave one in Python open, and when
+that is finalized the thread gets the state that it had inside an operation, with autograd off."""
 
 _rules: Any = importlib.import_module("torch._library.simple_registry")
 find_dispatch_rule: Any = _rules.find_torch_dispatch_rule
@@ -80,7 +84,7 @@ def set_signs(tensor: torch.Tensor, layout: Layout) -> None:
 
 def restride(tensor: torch.Tensor, layout: Layout, offset_bytes: int) -> None:
     """Change a wrapper's shape in place."""
-    with torch.inference_mode(tensor.is_inference()):
+    with inference_mode(tensor.is_inference()):
         model = wrapper(type(tensor), layout, offset_bytes, tensor.device)
     set_signs(tensor, layout)
     with _C._DisableTorchDispatch():
@@ -189,11 +193,12 @@ def call_native_meta(overload: Any, tensor: torch.Tensor, arguments: dict[str, A
     return overload(tensor, **arguments)
 
 
-@contextlib.contextmanager
-def plain_dispatch() -> Iterator[None]:
-    """Calls run as they would at a site, whatever modes this thread is inside."""
-    with _C._ForceDispatchKeyGuard(_ALWAYS_INCLUDED, _AUTOCASTS), no_function_modes():
-        yield
+def plain_dispatch() -> contextlib.AbstractContextManager[None]:
+    """With `no_function_modes`: calls run as at a site, whatever modes this thread is inside."""
+    guard: contextlib.AbstractContextManager[None] = _C._ForceDispatchKeyGuard(
+        _ALWAYS_INCLUDED, _AUTOCASTS
+    )
+    return guard
 
 
 def no_autocast() -> contextlib.AbstractContextManager[None]:

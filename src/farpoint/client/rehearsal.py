@@ -8,12 +8,11 @@ tensors, whose first use imports Dynamo. The site checks the outcome either way.
 import contextlib
 import itertools
 import math
-from collections.abc import Iterator
 from typing import Any
 
 import torch
 
-from farpoint.client import pytorch
+from farpoint.client import engine, pytorch
 from farpoint.wire import allow_list, tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB
@@ -45,45 +44,43 @@ def rehearse(
     operation: Operation, given: dict[str, Any], operands: tuple[Layout, ...], is_threaded: bool
 ) -> Outcome:
     """`is_threaded` says whether the site's kernels have more than one thread."""
+    threads = torch.get_num_threads()
+    with pytorch.plain_dispatch(), pytorch.no_function_modes():
+        if not operation.packet.startswith("convolution") or (threads > 1) == is_threaded:
+            return _rehearse(operation, given, operands)
+        # A convolution picks its backend, and so its layout, by whether there are several threads.
+        try:
+            torch.set_num_threads(2 if is_threaded else 1)
+            return _rehearse(operation, given, operands)
+        finally:
+            torch.set_num_threads(threads)
+
+
+def _rehearse(operation: Operation, given: dict[str, Any], operands: tuple[Layout, ...]) -> Outcome:
     operand_bytes = sum(layout.span_bytes for layout in operands)
     shapes = [layout.shape for layout in operands]
-    with pytorch.plain_dispatch(), _choosing_kernels_as_the_site(operation, is_threaded):
-        is_small = operand_bytes <= REAL_RUN_BYTES_MAX and _looks_small(operation, given, shapes)
-        if is_small and _work(operation, given, shapes) <= _WORK_A_BYTE_MAX * REAL_RUN_BYTES_MAX:
-            try:
-                return _run_on_constants(operation, given, operands)
-            except _KERNEL_ERRORS as error:
-                # If only the constants were at fault, the site is the one to judge the values.
-                with contextlib.suppress(Exception):
-                    return _run_on_fakes(operation, given, operands)
-                raise error from None
+    is_small = operand_bytes <= REAL_RUN_BYTES_MAX and _looks_small(operation, given, shapes)
+    if is_small and _work(operation, given, shapes) <= _WORK_A_BYTE_MAX * REAL_RUN_BYTES_MAX:
         try:
-            guess = _run_on_fakes(operation, given, operands)
-        except pytorch.no_fake_kernel_errors():
             return _run_on_constants(operation, given, operands)
-        produced = [output for output in tensors.flatten(guess[1]) if output is not None]
-        result_bytes = sum(output.numel() * output.element_size() for output in produced)
-        bytes_max = _real_run_bytes_max(operation, operands)
-        work = _work(operation, given, shapes + [tuple(output.shape) for output in produced])
-        is_quick = work <= _WORK_A_BYTE_MAX * bytes_max
-        if operand_bytes + result_bytes <= bytes_max and is_quick:
-            with contextlib.suppress(*_KERNEL_ERRORS):
-                return _run_on_constants(operation, given, operands)
-        return guess
-
-
-@contextlib.contextmanager
-def _choosing_kernels_as_the_site(operation: Operation, is_threaded: bool) -> Iterator[None]:
-    """A convolution picks its backend, and so its layout, by whether there are several threads."""
-    threads = torch.get_num_threads()
-    if not operation.packet.startswith("convolution") or (threads > 1) == is_threaded:
-        yield
-        return
-    torch.set_num_threads(2 if is_threaded else 1)
+        except _KERNEL_ERRORS as error:
+            # If only the constants were at fault, the site is the one to judge the values.
+            with contextlib.suppress(Exception):
+                return _run_on_fakes(operation, given, operands)
+            raise error from None
     try:
-        yield
-    finally:
-        torch.set_num_threads(threads)
+        guess = _run_on_fakes(operation, given, operands)
+    except pytorch.no_fake_kernel_errors():
+        return _run_on_constants(operation, given, operands)
+    produced = [output for output in tensors.flatten(guess[1]) if output is not None]
+    result_bytes = sum(output.numel() * output.element_size() for output in produced)
+    bytes_max = _real_run_bytes_max(operation, operands)
+    work = _work(operation, given, shapes + [tuple(output.shape) for output in produced])
+    is_quick = work <= _WORK_A_BYTE_MAX * bytes_max
+    if operand_bytes + result_bytes <= bytes_max and is_quick:
+        with contextlib.suppress(*_KERNEL_ERRORS):
+            return _run_on_constants(operation, given, operands)
+    return guess
 
 
 def _real_run_bytes_max(operation: Operation, operands: tuple[Layout, ...]) -> int:
@@ -146,7 +143,8 @@ def _constant(layout: Layout, integer: int) -> torch.Tensor:
 def _run_on_fakes(
     operation: Operation, given: dict[str, Any], operands: tuple[Layout, ...]
 ) -> Outcome:
-    with pytorch.fake_tensors():
+    # Fake tensors switch the thread's state in Python, where Ctrl-C could leave it switched.
+    with engine.holding_interrupts(), pytorch.fake_tensors():
         return _run(operation, given, [tensors.view(tensors.allocate(it), it) for it in operands])
 
 

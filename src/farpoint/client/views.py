@@ -7,7 +7,7 @@ import torch
 from farpoint.client import shortcuts
 from farpoint.client.inference import RECIPES_MAX, ViewRecipe, infer_view
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
-from farpoint.client.pytorch import STRIDED, make_wrapper
+from farpoint.client.pytorch import STRIDED, inference_mode, make_wrapper
 from farpoint.client.traits import Traits
 
 _is_inference_mode = torch.is_inference_mode_enabled
@@ -24,7 +24,7 @@ def handler_for(traits: Traits) -> Handler:
         pointer = args[0]
         if _is_inference_mode() and not pointer.is_inference() and not is_in_place:
             # A view of an ordinary tensor is ordinary, and shares its version counter.
-            with torch.inference_mode(False):
+            with inference_mode(False):
                 return view(None, None, None, args, kwargs)
         storage, layout, offset = pointer._location
         key = (layout, *[tuple(value) if type(value) is list else value for value in args[1:]])

@@ -93,6 +93,12 @@ def is_intercepted() -> bool:
     )
 
 
+def leave_mode(mode: object) -> None:
+    """A `with` pushes and pops a mode in Python, so Ctrl-C can leave it active."""
+    while _function_mode_count() and _function_modes()[-1] is mode:
+        torch._C._pop_torch_function_stack()
+
+
 def is_spent(tensor: torch.Tensor) -> bool:
     """Whether a backward pass has released part of the graph behind a tensor."""
     for node in _nodes(tensor.grad_fn):

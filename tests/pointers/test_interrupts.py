@@ -1,0 +1,91 @@
+"""Ctrl-C at each point of a first call must leave the thread's PyTorch state as it was."""
+
+import gc
+import itertools
+import signal
+import sys
+
+import pytest
+import torch
+
+import farpoint as fp
+from farpoint.client import rehearsal
+from farpoint.client.plans.observer import Observer
+
+_sizes = itertools.count(1000)
+
+
+def _state():
+    return (
+        torch._C._dispatch_tls_local_include_set().raw_repr(),
+        torch._C._dispatch_tls_local_exclude_set().raw_repr(),
+        torch._C._is_torch_function_enabled(),
+        torch._C._len_torch_dispatch_stack(),
+        torch._C._len_torch_function_stack(),
+        torch.is_grad_enabled(),
+        torch.is_inference_mode_enabled(),
+        torch.get_num_threads(),
+    )
+
+
+def _is_interrupted(call, tensor, point):
+    """Python runs a signal's handler on entering a function and after a call of a built-in."""
+    points = itertools.count()
+
+    def interrupt(frame, event, _):
+        if event in ("call", "c_return") and next(points) == point:
+            signal.getsignal(signal.SIGINT)(signal.SIGINT, frame)
+
+    try:
+        sys.setprofile(interrupt)
+        call(tensor)
+    except KeyboardInterrupt:
+        pass
+    finally:
+        sys.setprofile(None)
+    return next(points) > point
+
+
+def _view_in_inference_mode(tensor):
+    with torch._C._InferenceMode(True):
+        tensor.view(-1)
+
+
+CALLS = {
+    "call": lambda tensor: tensor * 2,
+    "large call": lambda tensor: tensor * 2,
+    "convolution": lambda tensor: torch.conv1d(tensor[None], tensor[None]),
+    "view": lambda tensor: tensor.t(),
+    "view in place": lambda tensor: tensor.t_(),
+    "view in inference mode": _view_in_inference_mode,
+}
+
+
+# Python drops an interrupt that lands in a finalizer.
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("name", CALLS)
+def test_an_interrupted_first_call_leaves_no_switch_set(cluster, monkeypatch, name):
+    with cluster.connect(threads=2 if name == "convolution" else 1) as session:
+        device, before = session.sites["site-00"].device, _state()
+        if name == "large call":
+            monkeypatch.setattr(rehearsal, "REAL_RUN_BYTES_MAX", 0)
+        CALLS[name](torch.empty(2, next(_sizes), device=device))
+        for point in itertools.count(step=13 if name == "large call" else 1):
+            tensor = torch.empty(2, next(_sizes), device=device)
+            was_interrupted = _is_interrupted(CALLS[name], tensor, point)
+            gc.collect(0)
+            assert _state() == before, f"after an interrupt at point {point}"
+            if not was_interrupted:
+                break
+        assert point > 10
+
+
+def test_a_recording_that_is_interrupted_as_it_ends_leaves_no_mode_active(session, monkeypatch):
+    def interrupted(*_):
+        raise KeyboardInterrupt
+
+    tensor, before = torch.ones(2, device=session.sites["site-00"].device), _state()
+    monkeypatch.setattr(Observer, "__exit__", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        fp.plan(lambda: tensor * 2)()
+    assert _state() == before
