@@ -10,7 +10,6 @@ import torch
 
 import farpoint as fp
 from farpoint.client import rehearsal
-from farpoint.client.plans.observer import Observer
 
 _sizes = itertools.count(1000)
 
@@ -80,12 +79,19 @@ def test_an_interrupted_first_call_leaves_no_switch_set(cluster, monkeypatch, na
         assert point > 10
 
 
-def test_a_recording_that_is_interrupted_as_it_ends_leaves_no_mode_active(session, monkeypatch):
-    def interrupted(*_):
-        raise KeyboardInterrupt
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_after_an_interrupted_recording_plans_replay_again(session):
+    tensor = torch.ones(2, device=session.sites["site-00"].device)
+    other, before = fp.plan(lambda: tensor * 2), _state()
 
-    tensor, before = torch.ones(2, device=session.sites["site-00"].device), _state()
-    monkeypatch.setattr(Observer, "__exit__", interrupted)
-    with pytest.raises(KeyboardInterrupt):
-        fp.plan(lambda: tensor * 2)()
-    assert _state() == before
+    def record(tensor):
+        fp.plan(lambda: torch.nn.functional.relu(tensor))()
+
+    record(tensor)
+    for point in itertools.count():
+        was_interrupted = _is_interrupted(record, tensor, point)
+        other()
+        assert _state() == before, f"after an interrupt at point {point}"
+        if not was_interrupted:
+            break
+    assert other.replays > 0.9 * point > 100

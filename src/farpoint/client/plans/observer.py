@@ -51,6 +51,9 @@ class Observer(TorchFunctionMode):
             if is_local_tensor(value):
                 self._learn(number)
 
+    def __exit__(self, *exception: object) -> None:
+        pytorch.leave_modes(Observer)
+
     def number_of(self, tensor: torch.Tensor) -> int | None:
         """A CPU tensor's place on the tape."""
         return self._numbers.get(id(tensor))

@@ -14,6 +14,7 @@ from farpoint.client.plans import pytorch, reach
 from farpoint.client.plans.arguments import Arguments, holds_a_batch
 from farpoint.client.plans.call import Call
 from farpoint.client.plans.numbers import is_named_in
+from farpoint.client.plans.observer import Observer
 from farpoint.client.plans.program import TooLarge
 from farpoint.client.plans.recorder import Recorder, Recording
 from farpoint.client.plans.repertoire import Repertoire
@@ -86,6 +87,8 @@ class Plan(Generic[P, R]):
         if issue.tracers or self._busy.locked():
             return self._function(*args, **kwargs)
         if pytorch.is_intercepted():
+            # An interrupted recording's mode comes back when its traceback goes.
+            pytorch.leave_modes(Observer)
             self.reason = f"{self._line}: it is called under a mode that must see each operation"
             return self._function(*args, **kwargs)
         with self._busy:

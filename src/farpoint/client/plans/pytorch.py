@@ -93,9 +93,9 @@ def is_intercepted() -> bool:
     )
 
 
-def leave_mode(mode: object) -> None:
-    """A `with` pushes and pops a mode in Python, so Ctrl-C can leave it active."""
-    while _function_mode_count() and _function_modes()[-1] is mode:
+def leave_modes(kind: type) -> None:
+    """PyTorch pushes and pops modes in Python, so Ctrl-C can leave one too many or too few."""
+    while _function_mode_count() and type(_function_modes()[-1]) is kind:
         torch._C._pop_torch_function_stack()
 
 

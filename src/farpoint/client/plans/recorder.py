@@ -86,7 +86,7 @@ class Recorder:
         finally:
             issue.tracers.pop(thread, None)
             watchers.pop(thread, None)
-            pytorch.leave_mode(self._observer)
+            pytorch.leave_modes(Observer)
             self._writer.is_open = False
             result = substitute((result, args), _ordinary)[0]
             substitute((*kwargs.values(), *arguments.batches.values()), _ordinary)
