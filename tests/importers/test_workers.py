@@ -3,6 +3,7 @@
 import itertools
 import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -94,6 +95,35 @@ def test_workers_load_no_pytorch_and_exit_when_their_parent_is_killed():
     while any(map(is_alive, children)):
         assert time.monotonic() < deadline
         time.sleep(0.05)
+
+
+@pytest.mark.parametrize("results_before", [1, 3])
+def test_ctrl_c_pressed_again_and_again_ends_it_quietly(results_before):
+    program = f"""if True:
+        import os, signal, threading, time
+        from farpoint.importers import workers
+
+        def press():
+            for _ in range(3):
+                time.sleep(0.03)
+                os.killpg(0, signal.SIGINT)
+
+        workers.ALONE_S = workers.WORTH_WORKERS_S = 0
+        try:
+            for count, _ in enumerate(workers.in_order(time.sleep, [0.3] * 40, 2), 1):
+                if count == {results_before}:
+                    threading.Thread(target=press).start()
+        except KeyboardInterrupt:
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            print("stopped")
+    """
+    pipe, command = subprocess.PIPE, [sys.executable, "-c", program]
+    with subprocess.Popen(command, stdout=pipe, stderr=pipe, start_new_session=True) as importer:
+        try:
+            assert importer.communicate(timeout=20) == (b"stopped\n", b"")
+        except subprocess.TimeoutExpired:
+            os.killpg(importer.pid, signal.SIGKILL)
+            raise
 
 
 def is_alive(process):

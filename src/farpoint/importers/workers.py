@@ -3,6 +3,7 @@
 Workers import only what their function needs, which is never PyTorch.
 """
 
+import contextlib
 import itertools
 import multiprocessing
 import os
@@ -52,7 +53,8 @@ def _in_workers(work: Callable[[Job], T], jobs: Sequence[Job], workers: int) -> 
     pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), _follow_parent)
     try:
         futures = (pool.submit(work, job) for job in jobs)
-        begun = deque(itertools.islice(futures, 2 * workers))
+        with _holding_interrupts():
+            begun = deque(itertools.islice(futures, 2 * workers))
         while begun:
             yield begun.popleft().result()
             begun.extend(itertools.islice(futures, 1))
@@ -62,7 +64,27 @@ def _in_workers(work: Callable[[Job], T], jobs: Sequence[Job], workers: int) -> 
             "spare, then import fewer at a time to find a file that crashes its reader"
         ) from None
     finally:
-        pool.shutdown(cancel_futures=True)
+        # If a second Ctrl-C broke this off, Python would wait at its exit for the workers for ever.
+        with _holding_interrupts():
+            pool.shutdown(cancel_futures=True)
+
+
+@contextlib.contextmanager
+def _holding_interrupts() -> Iterator[None]:
+    """Ctrl-C takes effect after the block, and never in a process that the block starts."""
+    if threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    held: list[int] = []
+    handler = signal.signal(signal.SIGINT, lambda number, _: held.append(number))
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        signal.signal(signal.SIGINT, handler)
+        if held:
+            signal.raise_signal(signal.SIGINT)
 
 
 def _follow_parent() -> None:
