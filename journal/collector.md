@@ -50,8 +50,8 @@ Both were found by other loads within minutes, and by none of the first tests.
   that safe. But `p.grad = None` frees the tensor, and lets go of the interpreter, before it clears the field. Reading it
   then corrupted the heap. The search now follows only what the collector does, through tracked objects.
 
-So an idle model's gradients, if no plan made them, cost a collection every 2 s as before. A Python setter for `grad`
-would close that window, but not for code that calls the base class's, and it would slow every `zero_grad`.
+So an idle model's gradients, if no plan made them, cost a collection every 2 s as before. A pointer's own setter for `grad`
+closes that window ([client-review.md](client-review.md)), but not for code that calls the base class's.
 
 `tests/pointers/test_search_stress.py` searches without a pause beside threads, generators, coroutines, exceptions and
 backward passes, under the debug allocator. It has passed on 3.11, 3.12 and 3.13.
