@@ -13,6 +13,7 @@ from tests.races.test_writes import WRITES, save, saved
 from tests.simulation.client import Died
 from tests.simulation.conftest import ada, world
 from tests.simulation.scenes import ones
+from tests.simulation.world import World
 from tests.system.helpers import MB, start_client, within
 
 __all__ = ["ada", "world"]
@@ -192,3 +193,20 @@ def test_a_cut_never_makes_a_save_look_older_than_the_one_before(world, ada, cut
     world.after(cut_after_s, lambda: world.cut("a", "ada", 20, one_way=True))
     WRITES["save"](ada.site("a"), x)
     assert saved(ada) == 1
+
+
+def test_a_parcel_for_a_session_that_a_restart_ended_takes_the_quota_for_one_lease():
+    with World(memory_bytes=4 * MB, session_memory_bytes=4 * MB) as world:
+        ada, bob, site = world.connect("ada"), world.connect("bob"), world.sites["b"]
+        sent = ones(ada, "a", MB // 2)
+        ones(ada, "a").to(ada.device("b")).tolist()
+        world.cut("a", "b", 2)
+        sent.to(ada.device("b"))
+        world.run(0.5)
+        site.crash()
+        site.start()
+        world.run(4)
+        ada.session.close()
+        assert site.door.parking.size_bytes > 2 * MB and not site.door.sessions
+        assert world.run(30, lambda: not site.door.parking.size_bytes)
+        ones(bob, "b", 3 * MB // 4)
