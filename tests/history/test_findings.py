@@ -210,3 +210,14 @@ def test_a_parcel_for_a_session_that_a_restart_ended_takes_the_quota_for_one_lea
         assert site.door.parking.size_bytes > 2 * MB and not site.door.sessions
         assert world.run(30, lambda: not site.door.parking.size_bytes)
         ones(bob, "b", 3 * MB // 4)
+
+
+@pytest.mark.parametrize("phase_s", [0.1, 0.2, 0.3, 0.4, 0.5])
+def test_old_beats_and_a_reset_at_the_end_of_a_25_s_cut_cost_no_lease(world, ada, phase_s):
+    x = ones(ada)
+    world.run(phase_s)
+    world.cut("ada", "a", 25)
+    world.run(2.2)
+    world.network.reset("ada", "a", 150)
+    world.run(30)
+    assert x.tolist() == [1] * 4
