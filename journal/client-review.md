@@ -14,6 +14,7 @@ function undecorated. Times are from a busy 32-core AMD EPYC (Zen 5) virtual mac
 | Ids renewed after an assignment were not kept apart by session | A plan that stored another session's pointer computed with a wrong tensor | They are kept by stream | `plans/test_snapshots.py` |
 | `detach_()` on a captured result, and `requires_grad_()` on a gradient, had no guard | A stale branch | Both are guarded | `plans/test_tripwires.py` |
 | `fp.consult` took `(0.0,)` for `(-0.0,)`, and did not note an exception that the function caught | A stale branch. A list as the answer raised `TypeError` | Answers are compared exactly at every depth. Any other outcome runs op by op | `plans/test_consult.py` |
+| A replay consulted the recorded method, and so its object, in place of a later one that the guards found alike | A stale branch | Only a module's function is replayed | `plans/test_consult.py` |
 | Ctrl-C in an operation's first call could leave a Python context manager open | When that was finalized, the thread got the state of a dispatch: autograd stayed off | The guards are entered in C, and Ctrl-C is held while fake tensors run | `pointers/test_interrupts.py` |
 | Ctrl-C could leave a recording's mode active | Every later plan ran op by op | The recording, or else the next call, pops it | The same |
 | A finalizer used a pointer as Python exited | PyTorch aborted, as it does for any wrapper subclass | `ObjectLost` | `system/test_client_safety.py` |
@@ -50,6 +51,4 @@ beside `zero_grad` crashes on the CPU too. But a plan does that reading where it
   The cause was not found.
 - By reading: a thread that takes a gradient during a replay's call, after its references were checked, sees that one replay's
   write. Later replays leave it alone.
-- By reading: a replay consults the very callable that was recorded. If that is a method, its object stays alive with the plan,
-  and is asked in place of a later object that the guards find alike.
 - Ctrl-C during an import waits for the files that are being read.

@@ -45,6 +45,18 @@ def test_an_answer_that_changes_during_a_recording_costs_only_that_recording(dev
     assert (scaled.replays, scaled.reason) == (3, None)
 
 
+class _Gauge:
+    def read(self):
+        return id(self)
+
+
+def test_a_method_is_not_consulted_in_place_of_a_look_alike_s():
+    plan, gauges = fp.plan(lambda gauge: fp.consult(gauge.read)), [_Gauge(), _Gauge()]
+    with pytest.warns(fp.PlanWarning, match="a module's function"):
+        for gauge in [gauges[0]] * 4 + [gauges[1]]:
+            assert plan(gauge) == id(gauge)
+
+
 def _raised_or_seven(is_high):
     return 7 if is_high else [][0]
 

@@ -1,6 +1,7 @@
 """The instructions that one run of a function issued, with slot numbers in place of ids."""
 
 import functools
+import sys
 import threading
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -141,6 +142,11 @@ class Trace:
             self.refuse("it builds and uploads a large tensor. Upload that before the call")
 
     def consulted(self, answer: object, function: Callable[..., object], *args: object) -> None:
+        # A replay calls this very object, where the guards would accept any that looks alike.
+        module = sys.modules.get(getattr(function, "__module__", None) or "")
+        if getattr(module, getattr(function, "__name__", ""), None) is not function:
+            self.refuse("it consults a method or an inner function. Use a module's function")
+            return
         try:
             self.consultations.append((deeply_frozen(answer), function, args))
             self._writer.check(self._writer.add(answer, function, *args), deeply_frozen)
