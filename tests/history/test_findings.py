@@ -221,3 +221,12 @@ def test_old_beats_and_a_reset_at_the_end_of_a_25_s_cut_cost_no_lease(world, ada
     world.network.reset("ada", "a", 150)
     world.run(30)
     assert x.tolist() == [1] * 4
+
+
+def test_a_generators_states_count_against_the_quota():
+    with World(session_memory_bytes=MB) as world:
+        device = world.connect("ada").device("a")
+        states = [torch.get_device_module(device).get_rng_state(device) for _ in range(300)]
+        with pytest.raises(fp.QuotaExceeded):
+            states[-1].cpu()
+        assert states[0].cpu().any()

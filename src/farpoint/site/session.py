@@ -329,7 +329,7 @@ class Session:
         if isinstance(item, ins.SaveGenerator):
             if generator.failure:
                 self.heap.blank(frame, item.result).failure = generator.failure
-            else:
+            elif not self._allot(frame, item.result, _GENERATOR_LAYOUT, "a random state").failure:
                 state = generator.install().get_state()
                 self.heap.put(frame, item.result, state, _GENERATOR_LAYOUT, UPLOADED)
             return
