@@ -147,3 +147,46 @@ carries little load for much of its time; `storm` is the answer to that.
 
 The executors' malloc arenas changed after that check, so the run was repeated at 1e35900 (seed 9377,
 180 s, beside the whole test suite): 207,518 calls, and no violation.
+
+## A third check
+
+It came after the new event loop, ordered writes, the native shortcuts, the new collector and means that change their route.
+It covered the six promises, "nothing hangs", the rule that a silence of 25 s costs nothing, and the order of writes. All ran on one
+32-core machine, with no real power loss.
+
+| Code | Schedule, seed | Seconds | Calls | Values | Writes | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| d968179 | storm, 40117 | 150 | 82,687 | 8,435 | 387 | 573 | None |
+| c99585c, with fix 7 | all three, 40231 | 240 each | 267,633 | 26,076 | 1,349 | 1,521 | None |
+| f10c163 | all three, 41873 | 300 each | 373,507 | 36,158 | 1,866 | 1,962 | None |
+| 45a3617 | all three, 42659 | 270 each | 350,223 | 33,278 | 1,807 | 1,768 | None |
+
+The simulation ran 118,000 seeds and its fuzzer 141,000. They found 8 to 10, each about once in 10,000 to 100,000 seeds, so the
+suite's few hundred would not have.
+
+`test_under_load.py` and `test_late_bytes.py` add what the run lacks. On 45a3617, with `FAULT_SEED=4261 FAULT_SECONDS=45`:
+
+| Test | Outcome |
+|---|---|
+| A plan of means and their products, while the route changes between none, one and three summers | 5,273 right and none wrong, in 1,626 replays |
+| The Trainer under the same changes, and 37 kills | 12 runs had the bits of an unbroken one |
+| Cached calls from four threads of one session | 866 programs of 300 calls right, and none wrong |
+| Nine kinds of cycle in a busy client | Freed 0.6 to 2.3 s after the drop |
+| A killed or frozen client's write behind a cut | It never undid its successor's save |
+| An upload, a fetch and a transfer at once on 1 Mbit/s, for 35 s | Right, and no lease lost |
+
+`test_findings.py` has the smallest cases of 7 and of 9 to 11.
+
+7. **An acknowledged save could still be undone**, by a retry that a second cut held back, or by an older write behind a cut.
+   I found it by reading. Of 3,000 simulated races of three writers under cuts, 12 lost the later save, and none after
+   4f05586. See [write order](write-order.md).
+8. **An empty layout with too many elements to count** was an internal error. It is now refused (aa8d72a).
+9. **A cut of 25 s and a reset could cost a lease.** Old beats, delivered as the cut ended, made the lease look fresh, so the next dial
+   waited 3 s. A beat now counts from when it was sent (45a3617).
+10. **A saved generator state asked for no room**, so many of them could pass the quota. It now does.
+11. **Open: a parcel for a session that a restart ended takes the site's quota for a lease.** The site cannot tell it from one that is
+    ahead of its session. It always stayed that long, but is now charged. So the test of quotas under faults, which refills the site as soon
+    as the sessions have gone, failed 2 of 11 runs of 45 s. The test is unchanged. Naming the site's run in the parcel would not cure it,
+    since a first transfer is issued before the client knows that run. Parked parcels would have to give way to living sessions.
+
+Not checked under these faults: damage to open copies and the scrub, a GPU, and the bits of `on_site_loss="continue"`.
