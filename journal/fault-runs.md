@@ -160,8 +160,9 @@ It covered the six promises, "nothing hangs", the rule that a silence of 25 s co
 | c99585c, with fix 7 | all three, 40231 | 240 each | 267,633 | 26,076 | 1,349 | 1,521 | None |
 | f10c163 | all three, 41873 | 300 each | 373,507 | 36,158 | 1,866 | 1,962 | None |
 | 45a3617 | all three, 42659 | 270 each | 350,223 | 33,278 | 1,807 | 1,768 | None |
+| c4f8e3d | all three, 43301 | 100 each | 204,207 | 18,990 | 1,202 | 626 | None |
 
-The simulation ran 118,000 seeds and its fuzzer 141,000. They found 8 to 10, each about once in 10,000 to 100,000 seeds, so the
+The simulation ran 138,000 seeds and its fuzzer 161,000. They found 8 to 10, each about once in 10,000 to 100,000 seeds, so the
 suite's few hundred would not have.
 
 `test_under_load.py` and `test_late_bytes.py` add what the run lacks. On 45a3617, with `FAULT_SEED=4261 FAULT_SECONDS=45`:
@@ -182,7 +183,8 @@ suite's few hundred would not have.
    4f05586. See [write order](write-order.md).
 8. **An empty layout with too many elements to count** was an internal error. It is now refused (aa8d72a).
 9. **A cut of 25 s and a reset could cost a lease.** Old beats, delivered as the cut ended, made the lease look fresh, so the next dial
-   waited 3 s. A beat now counts from when it was sent (45a3617).
+   waited 3 s. Dating a beat by the site's clock (45a3617) failed where the first beat was itself held back (seed 9313884).
+   Now no beat counts for this while dials are pending.
 10. **A saved generator state asked for no room**, so many of them could pass the quota. It now does.
 11. **Open: a parcel for a session that a restart ended takes the site's quota for a lease.** The site cannot tell it from one that is
     ahead of its session. It always stayed that long, but is now charged. So the test of quotas under faults, which refills the site as soon

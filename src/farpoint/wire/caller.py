@@ -210,8 +210,9 @@ class Caller:
         drift_s = (now - self._beaten_at) * _CLOCK_DRIFT_MAX
         self.clock_lead_s = max(self.clock_lead_s - drift_s, beat.stamp - now)
         self._beaten_at, self.stamp, self.link_sharers = now, beat.stamp, beat.link_sharers
-        # From when it was sent, since a cut may have held it for most of the lease.
-        self._renewed_at = beat.stamp - self.clock_lead_s + beat.lease_left_s - LEASE_S
+        # While dials are pending, a cut may have held this beat for most of the lease.
+        if not self._dials:
+            self._renewed_at = now + beat.lease_left_s - LEASE_S
         self._is_lagging = (
             beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S
         )
