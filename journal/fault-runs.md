@@ -186,9 +186,10 @@ suite's few hundred would not have.
    waited 3 s. Dating a beat by the site's clock (45a3617) failed where the first beat was itself held back (seed 9313884).
    Now no beat counts for this while dials are pending.
 10. **A saved generator state asked for no room**, so many of them could pass the quota. It now does.
-11. **Open: a parcel for a session that a restart ended takes the site's quota for a lease.** The site cannot tell it from one that is
+11. **A parcel for a session that a restart ended took the site's quota for a lease.** The site cannot tell it from one that is
     ahead of its session. It always stayed that long, but is now charged. So the test of quotas under faults, which refills the site as soon
     as the sessions have gone, failed 2 of 11 runs of 45 s. The test is unchanged. Naming the site's run in the parcel would not cure it,
-    since a first transfer is issued before the client knows that run. Parked parcels would have to give way to living sessions.
+    since a first transfer is issued before the client knows that run. So parked parcels left the ledger, and now give way
+    to living sessions at the door's next tick.
 
 Not checked under these faults: damage to open copies and the scrub, a GPU, and the bits of `on_site_loss="continue"`.

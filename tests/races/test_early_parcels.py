@@ -41,6 +41,21 @@ def test_parked_parcels_take_only_what_sessions_have_left():
         assert held.sum().item() == 3 * ELEMENTS
 
 
+def test_parked_parcels_give_way_to_sessions():
+    with World(memory_bytes=4 * MIB, session_memory_bytes=4 * MIB) as world:
+        ada, bob = world.connect("ada"), world.connect("bob")
+        x, parking = ones(ada, "a", 2 * ELEMENTS), world.sites["b"].door.parking
+        world.cut("ada", "b", 8)
+        sent = x.to(ada.device("b"))
+        assert world.run(3, lambda: parking.size_bytes > 2 * MIB)
+        held = ones(bob, "b", 3 * ELEMENTS)
+        assert world.run(1, lambda: parking.size_bytes < MIB // 100)
+        assert held.sum().item() == 3 * ELEMENTS
+        del held
+        with pytest.raises(fp.QuotaExceeded, match="ahead of their session"):
+            sent.sum().item()
+
+
 def sent_to_a_busy_site(world, count):
     ada = world.connect()
     x, y = ones(ada, "a", ELEMENTS), ones(ada, "b")

@@ -1,6 +1,7 @@
 """Parcels that arrive before their session does.
 
 A researcher's parcels may take one session's quota, and only what sessions have left of the site's.
+They give way when sessions want that room, since a parcel's own session may never come.
 """
 
 from collections import Counter, deque
@@ -36,16 +37,10 @@ class Parking:
     def park(self, parcel: frames.Parcel, encoded: bytes | memoryview, now: float) -> None:
         config, key = self._config, (parcel.researcher, parcel.stream)
         own_room_bytes = config.session_memory_bytes - self._researcher_bytes[parcel.researcher]
-        site_room_bytes = config.memory_bytes - self._held_bytes() - self.size_bytes
         if own_room_bytes < -_REFUSALS_BYTES_MAX:
             return
-        if parcel.data and len(parcel.data) > min(own_room_bytes, site_room_bytes):
-            message = (
-                f"tensors sent ahead of their session would pass a memory quota at {config.name}: "
-                "use that site once before sending it this much"
-            )
-            failure = Failure.of(errors.QuotaExceeded, message)
-            encoded = frames.encode(replace(parcel, data=frames.NO_BYTES, failure=failure))
+        if parcel.data and len(parcel.data) > min(own_room_bytes, self._site_room_bytes()):
+            encoded = self._refused(parcel)
         if key not in self._parcels:
             self._deadlines.append((now + _WAIT_S, key))
         # A copy, so that it keeps no larger buffer alive than it is charged for.
@@ -60,6 +55,24 @@ class Parking:
     def tick(self, now: float) -> None:
         while self._deadlines and self._deadlines[0][0] <= now:
             self.take(*self._deadlines.popleft()[1])
+        for (researcher, _), parcels in self._parcels.items():
+            if self._site_room_bytes() >= 0:
+                break
+            for index, encoded in enumerate(parcels):
+                if (parcel := frames.decode_parcel(encoded)).data:
+                    parcels[index] = self._refused(parcel)
+                    self._charge(researcher, len(parcels[index]) - len(encoded))
+
+    def _site_room_bytes(self) -> int:
+        return self._config.memory_bytes - self._held_bytes() - self.size_bytes
+
+    def _refused(self, parcel: frames.Parcel) -> bytes:
+        message = (
+            "tensors sent ahead of their session would pass a memory quota at "
+            f"{self._config.name}: use that site once before sending it this much"
+        )
+        failure = Failure.of(errors.QuotaExceeded, message)
+        return frames.encode(replace(parcel, data=frames.NO_BYTES, failure=failure))
 
     def _charge(self, researcher: str, size_bytes: int) -> None:
         self.size_bytes += size_bytes

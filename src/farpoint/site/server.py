@@ -36,8 +36,6 @@ _EXECUTOR_MODULE = "farpoint.site.executor_process"
 _SHUTDOWN_S_MAX = 60.0
 _SWEEP_S = 1.0
 _BUSY_TRIM_TICKS = 40
-_PARKING_SLOT = -1
-"""The door's place in the memory ledger. Executors take theirs from the other end."""
 _DOOR_PRIORITY = 10
 """Leases and all traffic pass the one door, so it runs this far ahead of the executors."""
 _PIPE_BUFFER_BYTES = 4 * MIB
@@ -119,7 +117,7 @@ class _Server:
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, lambda *_: self._loop.post(self._shut_down))
         self._tick()
-        threading.Thread(target=self._keep_books, name="books", daemon=True).start()
+        threading.Thread(target=self._sweep_shares, name="shares", daemon=True).start()
         while True:
             try:
                 self._loop.run()
@@ -207,11 +205,9 @@ class _Server:
             self._allocator.trim_now_and_then(time.monotonic())
         self._untrimmed_ticks += 1
 
-    def _keep_books(self) -> None:
+    def _sweep_shares(self) -> None:
         """Off the loop, since even a write to the mapped ledger can wait for the disk."""
         while True:
-            if self._ledger[_PARKING_SLOT] != (parked_bytes := self._door.parking.size_bytes):
-                self._ledger[_PARKING_SLOT] = parked_bytes
             try:
                 self._shares.sweep(time.monotonic())
             except OSError:

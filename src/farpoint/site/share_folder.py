@@ -17,7 +17,7 @@ from farpoint.wire.limits import KIB
 
 _TOKEN = re.compile(r"(\d{1,15})-(\d{1,15})-[0-9a-f]{32}")
 _OVERHEAD_BYTES = 8 * KIB
-_SLOT = -2
+_SLOT = -1
 """In the ledger, next to the door's. Executors take theirs from the other end."""
 
 
