@@ -38,6 +38,14 @@ def devices(session):
     return [site.device for site in session.sites.values()]
 
 
+def _last(homes, size_bytes):
+    return (len(homes) - 1,)
+
+
+def _first_and_last(homes, size_bytes):
+    return tuple({0, len(homes) - 1})
+
+
 @pytest.fixture(params=["whole", "pieces", "split", "one summer", "two summers"])
 def route(request, monkeypatch):
     if request.param != "whole":
@@ -45,11 +53,8 @@ def route(request, monkeypatch):
         monkeypatch.setattr(averaging, "AHEAD_BYTES", 3000)
     if request.param == "split":
         monkeypatch.setattr(averaging, "SPLIT_SAVING_BYTES", 0)
-    if request.param.endswith(("summer", "summers")):
-        chosen = [-1] if request.param == "one summer" else [0, -1]
-        monkeypatch.setattr(
-            averaging, "summers_of", lambda homes, _: tuple({at % len(homes) for at in chosen})
-        )
+    if chosen := {"one summer": _last, "two summers": _first_and_last}.get(request.param):
+        monkeypatch.setattr(averaging, "summers_of", chosen)
 
 
 @pytest.mark.parametrize("weights", [None, [3, 0.7, 11]])
