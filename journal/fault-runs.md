@@ -193,3 +193,17 @@ suite's few hundred would not have.
     to living sessions at the door's next tick.
 
 Not checked under these faults: damage to open copies and the scrub, a GPU, and the bits of `on_site_loss="continue"`.
+
+## After the third check's fixes
+
+| Code | Schedule, seed | Seconds | Calls | Simulation seeds | Violations |
+|---|---|---|---|---|---|
+| ec7299b | all three | 45 each | 122,356 | 30,000 | None |
+| 24a982b | all three, 51787 | 150 each | 219,811 | 5,000 from 21700000, and 5,000 fuzzed from 22700000 | None |
+
+The second run judged 20,908 values and 1,126 writes, under 988 faults. At that commit the unchanged test of quotas under faults
+passed 12 runs of 12 (seeds 5201 to 5212, 45 s each). At its old rate of failure, that would happen by luck one time in 11.
+
+12. **At 24a982b, a client whose machine slept could undo a later save.** A monotonic clock stands still during a suspend, so the
+    site's clock seems to jump ahead, and a retry dates its call too late. I found it by reading. In the simulation, a sleep of 10 s
+    and a redial undid an acknowledged save. No fault run would find it, since a frozen process's clock keeps going.
