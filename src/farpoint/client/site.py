@@ -152,12 +152,12 @@ class Site:
         stream, now = place.stream, self._courier.loop.now
         if not stream.caller.stamp:
             issue.outcome(place, issue.request(place, ins.Mark))
-        began_s = now()
+        # Once: our clock stops while this machine sleeps, and the site's lead then jumps.
+        began_at = now() + stream.caller.clock_lead_s
 
         def attempt(number: int) -> ins.Request:
             answered_on, answered_at = self._last_write
             stamp = max(stream.caller.stamp, answered_at if answered_on == stream.id else 0.0)
-            began_at = began_s + stream.caller.clock_lead_s
             return replace(write, request=number, stamp=stamp, began_at=began_at)
 
         while True:
