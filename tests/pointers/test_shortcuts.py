@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+import tracemalloc
 from pathlib import Path
 
 import pytest
@@ -101,11 +102,17 @@ def test_no_path_leaks_references(session, operands):
         time.sleep(4 * TICK_S)
         gc.collect()
         sys._clear_type_cache()  # It keeps up to 4,096 of the strings that PyTorch looks up.
-        return sys.getallocatedblocks(), sys.getrefcount(x), sys.getrefcount(x._location)
+        references = sys.getrefcount(x), sys.getrefcount(x._location)
+        return sys.getallocatedblocks(), tracemalloc.get_traced_memory()[0], references
 
-    before, after = program(200), program(3000)
-    assert after[0] - before[0] < 3000, "less than one object a round"
-    assert after[1:] == before[1:]
+    tracemalloc.start()
+    try:
+        before, after = program(200), program(3000)
+    finally:
+        tracemalloc.stop()
+    assert after[0] - before[0] < 1000, "far less than one object a round"
+    assert after[1] - before[1] < 1 << 20
+    assert after[2] == before[2]
 
 
 def test_a_repeated_call_on_a_closed_session_raises(cluster):
