@@ -28,6 +28,11 @@ since averaging at every step cannot afford the second delay, and a researcher c
 
 That machine is bound by CPU, so this was meant to show the price, and showed a gain: one summer means half the parcels.
 
+With one machine a site, as in `real-machines.md`, seeds 101 and 111 gave the slowest 1% 204.2 and 202.5 steps/s at
+4f05586. The same seeds had given 58.8 and 70.0, before this change and before cheaper replays. The busiest site's link
+was still full, at 996 Mbit/s inwards with 28% of its CPU idle, and its users averaged 239 steps/s. One researcher from
+each client machine was repeated on one machine, and all 12 were bit-equal.
+
 ## What counts as crowded
 
 These were weighed on paper only.

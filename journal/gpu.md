@@ -7,7 +7,7 @@ session's memory. So `device = "cuda"` is refused, and no GPU code is in the tre
 
 The first draft entered in 1c2963b, and 654e43d is the last commit with all of it. It no longer fits the
 interpreter, and a review found the faults below, so it is not a base to build on as it stands. A second
-draft dealt with them, and was not merged. Everything here comes from reading PyTorch's source, or from
+draft dealt with them. It is commit d844f05, kept in the history and out of the tree. Everything here comes from reading PyTorch's source, or from
 runs with the CPU standing in for the GPU.
 
 ## What both drafts kept

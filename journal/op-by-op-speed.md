@@ -51,6 +51,8 @@ loop, but the minimal subclass averages 8 µs an operation over a real step, and
 
 ## Native shortcuts
 
+The collection every 2 s has gone too: see `collector.md`.
+
 On a 32-core AMD EPYC (Zen 5) virtual machine, with collections set aside, a step took 19.5 ms of client CPU against
 plain's 3.8. `perf` with call graphs gave:
 

@@ -18,7 +18,7 @@ from farpoint.wire.limits import KIB
 _TOKEN = re.compile(r"(\d{1,15})-(\d{1,15})-[0-9a-f]{32}")
 _OVERHEAD_BYTES = 8 * KIB
 _SLOT = -1
-"""In the ledger, next to the door's. Executors take theirs from the other end."""
+"""In the ledger. Executors take theirs from the other end."""
 
 
 def charge_of(size_bytes: int) -> int:
