@@ -208,3 +208,11 @@ passed 12 runs of 12 (seeds 5201 to 5212, 45 s each). At its old rate of failure
     site's clock seems to jump ahead, and a retry dates its call too late. I found it by reading. In the simulation, a sleep of 10 s
     and a redial undid an acknowledged save. No fault run would find it, since a frozen process's clock keeps going.
     The call is now dated once. One begun just after waking is dated too early, which can only refuse it.
+
+At cb28561, the run (seed 90417, 70 s each) had 136,005 calls and no violation, but one simulation seed in 4,000 failed.
+
+13. **Each wait for an arrival left a reference cycle in the executor** (seed 31000835). The handler that turns errors into poison
+    raised the wait again, so the exception held a frame that held it, and with it every caller's variables. A simulated site runs
+    beneath its client's frames, so three dropped pointers stayed. A real executor kept the batch until its collector ran. We first
+    suspected the two fixes before it. Listing the garbage cycles of 500 seeds showed 849 of these, and 8 from expired tokens. Both
+    kinds are gone, `simulation/test_cycles.py` looks for any other, and 60,000 seeds from 31000000 then passed.

@@ -32,8 +32,11 @@ _layout = operator.attrgetter("layout")
 _label = operator.attrgetter("label")
 
 
-class Awaited(Exception):
-    """An operand has not arrived. Nothing was changed, so the instruction can be tried again."""
+class Awaited(BaseException):
+    """An operand has not arrived. Nothing was changed, so the instruction can be tried again.
+
+    It is no failure, so it passes the handlers that turn an `Exception` into poison.
+    """
 
     def __init__(self, cell: Cell) -> None:
         self.cell = cell
@@ -105,7 +108,7 @@ class Interpreter:
         """PyTorch's messages quote values, so one is passed on only if no operand is protected."""
         if isinstance(error, Poisoned):
             return error.failure if error.failure.origin else self._report_once(error.failure)
-        if isinstance(error, errors.ProtocolError | Awaited):
+        if isinstance(error, errors.ProtocolError):
             raise error
         kind, text = errors.OperationFailed, str(error)[:_MESSAGE_CHARACTERS_MAX]
         if isinstance(error, errors.FarpointError):

@@ -11,6 +11,7 @@ from farpoint.wire.limits import MIB
 
 _MAP_BYTES_MIN = MIB
 """Smaller values are copied, since a process may have only so many mappings."""
+_EXPIRED = "the token has expired, or is from before a restart"
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -36,9 +37,8 @@ class Shares:
         return token
 
     def take(self, token: str, researcher: str, now: float) -> tuple[Snapshot, torch.Tensor]:
-        expired = errors.ObjectLost("the token has expired, or is from before a restart")
         if not self._folder.is_live(token, now):
-            raise expired
+            raise errors.ObjectLost(_EXPIRED)
         value_path, about_path = self._folder.paths(token)
         try:
             snapshot = msgspec.msgpack.decode(about_path.read_bytes(), type=Snapshot)
@@ -49,5 +49,5 @@ class Shares:
                 return snapshot, tensors.from_bytes(layout, value_path.read_bytes())
             mapped = torch.from_file(str(value_path), False, layout.span_bytes, dtype=torch.uint8)
         except (FileNotFoundError, RuntimeError):
-            raise expired from None
+            raise errors.ObjectLost(_EXPIRED) from None
         return snapshot, tensors.view(mapped, layout)
