@@ -10,6 +10,8 @@ function undecorated. Times are from a busy 32-core AMD EPYC (Zen 5) virtual mac
 |---|---|---|---|
 | Another thread changed something between a snapshot's walk and the arming of its probes | The old variant was replayed from then on | Values are noted as the walk reads them, and every watch is read again once armed | `plans/test_other_threads.py` |
 | A thread took a gradient before its references were first counted | Later replays wrote over the tensor that it held | They are counted before any leaf has them | The same |
+| A thread took a gradient after its references were checked, and before the replay was queued | That replay wrote over the tensor that it held | The check and the queueing are one C call. If it fails, the replay gets fresh gradients | The same, at every call and return of a replay |
+| A gradient had an attribute or a weak reference | It outlived the next step | Both count as holding it | The same |
 | Guards read every `.grad`, and PyTorch frees a gradient before it clears the field | A planned evaluation beside a training thread crashed the process within 8 s | A pointer's setter keeps the gradient until the field is clear | The same |
 | Ids renewed after an assignment were not kept apart by session | A plan that stored another session's pointer computed with a wrong tensor | They are kept by stream | `plans/test_snapshots.py` |
 | `detach_()` on a captured result, and `requires_grad_()` on a gradient, had no guard | A stale branch | Both are guarded | `plans/test_tripwires.py` |
@@ -49,6 +51,4 @@ beside `zero_grad` crashes on the CPU too. But a plan does that reading where it
 - A handler of a signal other than `SIGINT` that raises inside autograd's engine can leak that pass's tensors until the session
   closes: 220 of 4,307 such exceptions did, beside a second thread. Ctrl-C is held there and leaks nothing, and nor does the CPU.
   The cause was not found.
-- By reading: a thread that takes a gradient during a replay's call, after its references were checked, sees that one replay's
-  write. Later replays leave it alone.
 - Ctrl-C during an import waits for the files that are being read.

@@ -52,7 +52,7 @@ def report(session, title, function, after=lambda: None):
     with pytorch.plain_access():
         print("    world guard ", microseconds(world.is_current))
         print("    grad guard  ", microseconds(gradients.is_current))
-    print("    grad census ", microseconds(gradients.is_unshared))
+    print("    grad census ", microseconds(lambda: all(gradients.proofs_of_being_unshared())))
     for binding in scope.bindings.values():
         for shadow in binding.shadows:
             print("    optimizer   ", microseconds(shadow.run))

@@ -1,5 +1,7 @@
 """Another thread's turn can come inside a plan's own bookkeeping. These tests put it there."""
 
+import itertools
+import sys
 import types
 import weakref
 
@@ -70,6 +72,85 @@ def test_a_gradient_taken_during_a_replay_keeps_its_value(device, monkeypatch):
     last_id = model[0].bias.grad._location[0].id
     step(draw_rows())
     assert model[0].bias.grad._location[0].id == last_id, "those that nobody holds are refilled"
+
+
+def _move_to_another_leaf(weight):
+    other = torch.empty_like(weight)
+    other.grad, weight.grad = weight.grad, None
+    return lambda: other.grad
+
+
+def _holding(part):
+    return lambda weight: itertools.repeat(part(weight.grad)).__next__
+
+
+WAYS_TO_TAKE = {
+    "itself": _holding(lambda gradient: gradient),
+    "view": _holding(lambda gradient: gradient[1:]),
+    "moved": _move_to_another_leaf,
+}
+
+
+def _interrupted(call, turn, action):
+    """Runs `action` at one of the call's calls and returns, and gives a list of its result."""
+    turns, results = itertools.count(), []
+    sys.setprofile(lambda *_: next(turns) == turn and results.append(action()))
+    try:
+        call()
+    finally:
+        sys.setprofile(None)
+    return results
+
+
+@pytest.mark.parametrize("has_tripwires", [True, False])
+@pytest.mark.parametrize("way", WAYS_TO_TAKE)
+def test_a_gradient_taken_at_any_point_of_a_replay_is_never_written(
+    device, monkeypatch, way, has_tripwires
+):
+    if not has_tripwires:
+        monkeypatch.setattr(tripwires, "layouts", tripwires.Layouts)
+    weight, scale = torch.ones(2, device=device, requires_grad=True), torch.zeros(2, device=device)
+
+    @fp.plan
+    def step():
+        weight.grad = None
+        (weight * scale.add_(1)).sum().backward()
+
+    def take():
+        taken = WAYS_TO_TAKE[way](weight)
+        return taken, taken().clone()
+
+    errors = []
+    for turn in itertools.count():
+        for _ in range(4):
+            step()
+        last_id = weight.grad._location[0].id
+        step()
+        assert weight.grad._location[0].id == last_id or not turn
+        if not (results := _interrupted(step, turn, take)):
+            break
+        ((taken, value),) = results
+        if weight.grad is not None:
+            errors.append(weight.grad - scale)
+        step()
+        errors.append(taken() - value)
+    assert turn > 100
+    assert not torch.cat(errors).any().item()
+
+
+def test_a_gradient_with_an_attribute_or_a_weak_reference_is_not_refilled(device):
+    model = network(device)
+    step = fp.plan(trainer(model, torch.optim.SGD(model.parameters(), 0.1), *dataset(device)))
+    for _ in range(6):
+        step(draw_rows())
+    model[0].bias.grad.is_clipped = True
+    step(draw_rows())
+    assert not hasattr(model[0].bias.grad, "is_clipped")
+    for _ in range(3):
+        step(draw_rows())
+    reference = weakref.ref(model[0].bias.grad)
+    step(draw_rows())
+    assert reference() is None
 
 
 @pytest.mark.skipif(not tripwires._read, reason="the native module is not built")

@@ -3,7 +3,9 @@
 import functools
 import operator
 import sys
-from collections.abc import Hashable
+import weakref
+from collections.abc import Hashable, Iterator
+from itertools import chain
 
 import torch
 
@@ -55,10 +57,10 @@ class Gradients:
         self._least_references = 0
         self._leaves = world.leaves
         # A tripwire needs the attributes in a dictionary, and `vars` makes sure that they are.
-        list(map(vars, self.pointers))
+        self._attribute_counts = list(map(len, map(vars, self.pointers)))
         layouts = tripwires.layouts()
         self._same_gradients = Shortcut((world.leaves, layouts.gradient))
-        self._same_locations = Shortcut((self.pointers, layouts.attributes))
+        self._same_attributes = Shortcut((self.pointers, layouts.attributes))
         self._same_flags = Shortcut((self.pointers, layouts.autograd))
         self._same_references = Shortcut()
         if fresh:
@@ -66,8 +68,8 @@ class Gradients:
 
     def is_current(self) -> bool:
         return (
-            self._same_gradients.holds(self._are_gradients_same)
-            and self._same_locations.holds(self._are_locations_same)
+            self._same_gradients.holds(lambda: all(self._compare_gradients()))
+            and self._same_attributes.holds(lambda: all(self._compare_attributes()))
             and self._same_flags.holds(self._are_flags_same)
         )
 
@@ -80,12 +82,15 @@ class Gradients:
     def _are_flags_same(self) -> bool:
         return list(map(requires_grad_of, self.pointers)) == self._flags
 
-    def _are_gradients_same(self) -> bool:
-        return all(map(operator.is_, map(grad_of, self._leaves), self.of_leaves))
+    def _compare_gradients(self) -> Iterator[bool]:
+        return map(operator.is_, map(grad_of, self._leaves), self.of_leaves)
 
-    def _are_locations_same(self) -> bool:
-        """They must be the same objects, or the count of references would fall."""
-        return all(map(operator.is_, map(location_of, self.pointers), self._locations))
+    def _compare_attributes(self) -> Iterator[bool]:
+        """The locations must be the same objects, or the count of references would fall."""
+        return chain(
+            map(operator.is_, map(location_of, self.pointers), self._locations),
+            map(operator.eq, map(len, map(vars, self.pointers)), self._attribute_counts),
+        )
 
     def has_moved(self) -> bool:
         return list(map(location_of, self.pointers)) != self._locations
@@ -101,16 +106,34 @@ class Gradients:
             (self._own_parts, layouts.references), (own, layouts.tensor_references)
         )
 
-    def is_unshared(self) -> bool:
-        """If so, nobody can tell new values in these storages from new gradients."""
-        return self._same_references.holds(self._has_least_references)
+    def may_be_unshared(self) -> bool:
+        shortcut = self._same_references
+        return shortcut.has_passed or shortcut.holds(lambda: all(self._compare_references()))
 
-    def _has_least_references(self) -> bool:
-        return self._count_references() == self._least_references
+    def proofs_of_being_unshared(self) -> Iterator[bool]:
+        """If all hold, nobody can tell new values in these storages from new gradients.
+
+        Reading them with `plain_access` runs no Python code, so no other thread gets a turn.
+        """
+        return chain(
+            self._same_gradients.recheck(self._compare_gradients),
+            self._same_attributes.recheck(self._compare_attributes),
+            self._same_references.recheck(self._compare_references),
+        )
+
+    def _compare_references(self) -> Iterator[bool]:
+        """A sum will do: while each is still its leaf's `.grad`, no count can fall."""
+        return map(operator.eq, map(sum, [self._references()]), [self._least_references])
 
     def _count_references(self) -> int:
-        """A sum will do: while each is still its leaf's `.grad`, no count can fall."""
-        return sum(map(sys.getrefcount, self._own_parts)) + sum(map(pytorch.use_count, self._own))
+        return sum(self._references())
+
+    def _references(self) -> Iterator[int]:
+        return chain(
+            map(sys.getrefcount, self._own_parts),
+            map(pytorch.use_count, self._own),
+            map(weakref.getweakrefcount, self._own),
+        )
 
     def _note(self, gradient: Pointer | None, world: World) -> Hashable:
         if gradient is None:

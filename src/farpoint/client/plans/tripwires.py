@@ -8,9 +8,12 @@ are without the native module, and then its guards run at every call.
 import ctypes
 import functools
 import importlib
+import operator
 import sys
+import weakref
 from array import array
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import starmap
 from typing import Any, NamedTuple
 
 import torch
@@ -44,45 +47,55 @@ class Layouts(NamedTuple):
     gradient: Words | None = None
     references: Words | None = None
     tensor_references: Words | None = None
+    """Those from C++, and the weak ones."""
 
 
 class Tripwires:
     """It keeps the list that it is given, and so adds no reference to the objects."""
 
-    __slots__ = ("_objects", "_seen", "_words")
+    __slots__ = ("arguments",)
 
     def __init__(self, objects: list[Any], words: Words) -> None:
-        self._objects, self._words = objects, words
-        self._seen = bytearray((len(words) // 2 + _WORD_BYTES) * len(objects))
+        seen = bytearray((len(words) // 2 + _WORD_BYTES) * len(objects))
+        self.arguments = objects, words, seen
         self.tripped()
 
     def tripped(self) -> list[int]:
         """The indices of the objects written since the last call, some perhaps repeated."""
-        indices: list[int] = _read(self._objects, self._words, self._seen)
+        indices: list[int] = _read(*self.arguments)
         return indices
+
+
+_arguments_of = operator.attrgetter("arguments")
 
 
 class Shortcut:
     """Remembers that a test passed, for as long as none of its tripwires trips."""
 
-    __slots__ = ("_has_passed", "_parts", "_wires")
+    __slots__ = ("_parts", "_wires", "has_passed")
 
     def __init__(self, *parts: tuple[list[Any], Words | None]) -> None:
         self._parts = [(objects, words) for objects, words in parts if words]
         self._wires: list[Tripwires] | None = None if len(self._parts) == len(parts) else []
-        self._has_passed = False
+        self.has_passed = False
 
     def holds(self, test: Callable[[], bool]) -> bool:
         # Cleared first, since Ctrl-C could lose the news that a wire has tripped.
-        had_passed, self._has_passed = self._has_passed, False
+        had_passed, self.has_passed = self.has_passed, False
         if self._wires is None:
             self._wires = [Tripwires(*part) for part in self._parts]
         if not self._has_tripped() and had_passed:
-            self._has_passed = True
+            self.has_passed = True
             return True
         holds = test()
-        self._has_passed = holds and bool(self._wires) and not self._has_tripped()
+        self.has_passed = holds and bool(self._wires) and not self._has_tripped()
         return holds
+
+    def recheck(self, test: Callable[[], Iterator[bool]]) -> Iterator[bool]:
+        """Verdicts that are reached only as they are read. After a false one, drop the shortcut."""
+        if not (self.has_passed and self._wires):
+            return test()
+        return map(operator.not_, starmap(_read, map(_arguments_of, self._wires)))
 
     def _has_tripped(self) -> bool:
         has_tripped = False
@@ -153,7 +166,7 @@ def _tensor_layouts() -> tuple[Words | None, ...]:
     except StopIteration:
         return None, None, references, None
     path = [(_OBJECT, body), (0, meta)]
-    uses = [(_OBJECT, body), (0, _TENSOR_REFERENCES)]
+    uses = [(_OBJECT, body), (0, _TENSOR_REFERENCES), (_OBJECT, Pointer.__weakrefoffset__)]
     return (
         _tried(
             tensor,
@@ -165,7 +178,12 @@ def _tensor_layouts() -> tuple[Words | None, ...]:
         ),
         _tried(tensor, [*path, (1, grad)], lambda: setattr(tensor, "grad", None)),
         references,
-        _tried(gradient, uses, lambda: setattr(holder, "grad", gradient)),
+        _tried(
+            gradient,
+            uses,
+            lambda: setattr(holder, "grad", gradient),
+            lambda: held.append(weakref.ref(gradient)),
+        ),
     )
 
 

@@ -1,7 +1,8 @@
 """One way in which a function has been seen to run, ready to be replayed."""
 
 import operator
-from collections.abc import Iterator
+from collections.abc import Iterable
+from itertools import chain, compress
 from typing import Any
 
 from farpoint.client.plans import pytorch, succession
@@ -83,7 +84,15 @@ class Variant:
             new = self._new_results + (self._new_gradients if reused is None else [])
             materials = Materials(call, values, inputs, self._slots, self._allocate(new), {})
             held = reused or self._held_ids(materials)
-            self._submit(held, materials, entries, unsent)
+            self._reserve(held, materials, entries)
+            if reused is None or not self._results.gradients:
+                self._submit(entries, unsent)
+            elif not self._submit_if_unshared(entries, unsent, call.gradients):
+                materials.new_storages.update(self._allocate(self._new_gradients))
+                reused, held = None, self._held_ids(materials)
+                for (_, replay, _), ids in zip(entries, held, strict=True):
+                    replay.held = ids
+                self._submit(entries, unsent)
         except BaseException:
             if not entries or next(unsent, None):
                 _roll_back(undo)
@@ -155,11 +164,11 @@ class Variant:
         return [tuple(materials.ids(program.held)) for program in self._programs]
 
     def _reusable_ids(self, call: Call, binding: Binding) -> list[tuple[int, ...]] | None:
-        """The last replay's held ids, if this one may write any gradients over that one's."""
+        """The last replay's held ids, unless it is plain that its gradients are in use."""
         held = binding.held or call.gradients.held.get(self._token)
         if held is None or not self._results.gradients:
             return held
-        return held if call.gradients.is_unshared() else None
+        return held if call.gradients.may_be_unshared() else None
 
     def _remember_ids(
         self, call: Call, binding: Binding, ids: list[tuple[int, ...]], fresh: dict[int, Pointer]
@@ -187,12 +196,8 @@ class Variant:
         scalars = self._rule.inputs(sources)
         return None if scalars is None else [values[n] for n in self._offset_numbers] + scalars
 
-    def _submit(
-        self,
-        held: list[tuple[int, ...]],
-        materials: Materials,
-        entries: list[Entry],
-        unsent: Iterator[Entry],
+    def _reserve(
+        self, held: list[tuple[int, ...]], materials: Materials, entries: list[Entry]
     ) -> None:
         if not self._programs:
             return
@@ -208,6 +213,20 @@ class Variant:
             replay = ins.Replay(program.registered(), ids, passed, uploads, materials.inputs, 0)
             entries.append((program.place.stream, replay, program.note))
             courier.reserve(program.place.stream, program.note)
+
+    def _submit_if_unshared(
+        self, entries: list[Entry], unsent: Iterable[Entry], gradients: Gradients
+    ) -> bool:
+        """The test and the queueing are one C call, so nobody can take a gradient between them."""
+        verdict = map(all, [gradients.proofs_of_being_unshared()])
+        with pytorch.plain_access():
+            self._submit(entries, chain.from_iterable(compress([unsent], verdict)))
+        return not operator.length_hint(unsent)
+
+    def _submit(self, entries: list[Entry], unsent: Iterable[Entry]) -> None:
+        if not entries:
+            return
+        courier = self._places[0].courier
         with courier.ticket_order:
             if self._ticket_count:
                 first_ticket = courier.new_ids(self._ticket_count)
