@@ -216,3 +216,5 @@ At cb28561, the run (seed 90417, 70 s each) had 136,005 calls and no violation, 
     beneath its client's frames, so three dropped pointers stayed. A real executor kept the batch until its collector ran. We first
     suspected the two fixes before it. Listing the garbage cycles of 500 seeds showed 849 of these, and 8 from expired tokens. Both
     kinds are gone, `simulation/test_cycles.py` looks for any other, and 60,000 seeds from 31000000 then passed.
+14. **Parked parcels could take a site past its quota**, since the door subtracted only sessions' objects, and not shares, plans or early
+    parcels. It now reads the ledger. We had kept the ledger off the door's loop, but only a write to that mapping waits for the disk.

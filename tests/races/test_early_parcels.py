@@ -41,6 +41,19 @@ def test_parked_parcels_take_only_what_sessions_have_left():
         assert held.sum().item() == 3 * ELEMENTS
 
 
+def test_parked_parcels_do_not_take_the_room_of_a_share_that_outlived_its_session():
+    with World(memory_bytes=8 * MIB, session_memory_bytes=8 * MIB) as world:
+        ada, bob = world.connect("ada"), world.connect("bob")
+        fp.share(ones(bob, "b", 3 * ELEMENTS), lifetime_s=20)
+        bob.session.close()
+        x = ones(ada, "a", 6 * ELEMENTS)
+        world.cut("ada", "b", 5)
+        x.to(ada.device("b"))
+        world.run(3)
+        assert 3 * MIB < world.sites["b"].door.parking.size_bytes < 5 * MIB
+        world.run(25)
+
+
 def test_parked_parcels_give_way_to_sessions():
     with World(memory_bytes=4 * MIB, session_memory_bytes=4 * MIB) as world:
         ada, bob = world.connect("ada"), world.connect("bob")

@@ -244,7 +244,7 @@ class Site:
         self.process = Process(self.world.clock, self.name)
         self.executors = []
         self.ledger = memoryview(bytearray(8 * _SLOTS)).cast("q")
-        self.door = Door(self.config, self, self._identify, self._spawn)
+        self.door = Door(self.config, self, self._identify, self._spawn, self.ledger)
         self.world.network.listeners[self.name] = (self.process, self.door)
         self.process.every(TICK_S, self.door.tick)
 

@@ -72,10 +72,11 @@ class Door:
         network: Network,
         identify: Callable[[Connection], Identity],
         spawn: Callable[[Worker], Pipe],
+        ledger_entries: memoryview,
     ) -> None:
         self.pool = Pool(config, spawn)
         self.sessions: dict[str, Tenancy] = {}
-        self.parking = Parking(config, lambda: usage_of(self.sessions.values()).bytes)
+        self.parking = Parking(config, ledger_entries)
         self._links: dict[str, Tenancy] = {}
         self._config = config
         self._name = config.name

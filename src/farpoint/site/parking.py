@@ -1,11 +1,10 @@
 """Parcels that arrive before their session does.
 
-A researcher's parcels may take one session's quota, and only what sessions have left of the site's.
+A researcher's parcels may take one session's quota, and only what the site's ledger has left.
 They give way when sessions want that room, since a parcel's own session may never come.
 """
 
 from collections import Counter, deque
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -25,11 +24,11 @@ _Key = tuple[str, str]
 
 
 class Parking:
-    def __init__(self, config: SiteConfig, held_bytes: Callable[[], int]) -> None:
-        """`held_bytes` gives what the site's sessions hold."""
+    def __init__(self, config: SiteConfig, ledger_entries: memoryview) -> None:
+        """The ledger is only read, since a write to its mapping can wait for the disk."""
         self.size_bytes = 0
         self._config = config
-        self._held_bytes = held_bytes
+        self._ledger_entries = ledger_entries
         self._researcher_bytes: Counter[str] = Counter()
         self._parcels: dict[_Key, list[bytes]] = {}
         self._deadlines: deque[tuple[float, _Key]] = deque()
@@ -64,7 +63,7 @@ class Parking:
                     self._charge(researcher, len(parcels[index]) - len(encoded))
 
     def _site_room_bytes(self) -> int:
-        return self._config.memory_bytes - self._held_bytes() - self.size_bytes
+        return self._config.memory_bytes - sum(self._ledger_entries) - self.size_bytes
 
     def _refused(self, parcel: frames.Parcel) -> bytes:
         message = (
