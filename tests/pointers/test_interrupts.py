@@ -1,15 +1,20 @@
-"""Ctrl-C at each point of a first call must leave the thread's PyTorch state as it was."""
+"""A signal's exception, wherever it falls, must leave PyTorch's state as it was and leak nothing."""
 
+import ctypes
+import functools
 import gc
 import itertools
+import operator
 import signal
 import sys
+import types
+import weakref
 
 import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client import rehearsal
+from farpoint.client import engine, rehearsal
 
 _sizes = itertools.count(1000)
 
@@ -95,3 +100,51 @@ def test_after_an_interrupted_recording_plans_replay_again(session):
         if not was_interrupted:
             break
     assert other.replays > 0.9 * point > 100
+
+
+SIGNALS = [signal.SIGINT, signal.SIGUSR1, signal.SIGTERM]
+
+
+class _Stop(BaseException):
+    pass
+
+
+@pytest.fixture
+def handled():
+    """The signals whose handlers have run. Each raises."""
+    numbers = []
+
+    def stop(number, frame):
+        numbers.append(number)
+        raise _Stop
+
+    before = {each: signal.signal(each, stop) for each in SIGNALS}
+    yield numbers
+    assert [signal.signal(*each) for each in before.items()] == [stop] * len(SIGNALS)
+
+
+@pytest.mark.parametrize("number", SIGNALS)
+def test_a_signal_that_lands_in_the_engine_leaks_nothing(session, monkeypatch, handled, number):
+    weight = torch.ones(2, device=session.sites["site-00"].device, requires_grad=True)
+    loss, real = weight.tanh().sum(), torch.autograd.Variable._execution_engine
+    reference, seed = weakref.ref(loss), torch.ones_like(loss)
+    # Both are called from C, so the engine is the first to look for signals.
+    calls = [
+        functools.partial(ctypes.pythonapi.PyErr_SetInterruptEx, int(number)),
+        functools.partial(real.run_backward, (loss,), (seed,), False, False, (), True, True),
+    ]
+    stand_in = types.SimpleNamespace(run_backward=list)
+    monkeypatch.setattr(torch.autograd.Variable, "_execution_engine", stand_in)
+    with pytest.raises(_Stop):
+        torch.autograd._engine_run_backward(map(operator.call, calls))
+    del loss, calls
+    gc.collect()
+    assert (handled, reference()) == ([number], None)
+
+
+def test_every_signal_that_was_held_is_handled(handled):
+    with pytest.raises(_Stop), engine.holding_interrupts():
+        for number in SIGNALS:
+            signal.raise_signal(number)
+        before_the_end = list(handled)
+    assert (before_the_end, handled) == ([], SIGNALS)

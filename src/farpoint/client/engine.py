@@ -3,20 +3,23 @@
 The engine asks the device's guard for its type from destructors, where any exception aborts the
 process. Those destructors also run while an exception from a hook or an operation is pending, and
 Python refuses to return from a call with one set. So the guard's method is made of built-ins that
-set a pending exception aside, to be raised when the engine stops. A Ctrl-C that lands in the
-engine's own code is held back in the same way. With the native module, the guard does not enter
-Python at all.
+set a pending exception aside, to be raised when the engine stops. With the native module, the
+guard does not enter Python at all.
+
+A signal that lands in the engine's own code is held back too. Its handler would run inside
+pybind11's search for a Python method, where an exception leaks the frame and so the whole graph.
 """
 
 import contextlib
 import ctypes
 import functools
+import importlib
 import itertools
 import signal
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from types import CodeType, FrameType
+from types import FrameType
 from typing import Any
 
 import torch
@@ -38,6 +41,10 @@ GUARD_METHODS = {
 _GUARD_REGISTRY = "_ZN3c104impl26device_guard_impl_registryE"
 _TABLE_PREFIX = 2
 """The words of a C++ method table that come before its first method."""
+
+_signal: Any = importlib.import_module("_signal")
+"""Its public wrapper takes microseconds to try each handler as an enumeration's member."""
+_SIGNALS = sorted(map(int, signal.valid_signals()))
 
 _table = (ctypes.c_void_p * 64)()
 _aside = (ctypes.c_void_p * 3 * _SLOTS)()
@@ -77,27 +84,47 @@ def _raise_what_was_set_aside() -> None:
 
 
 @contextlib.contextmanager
-def holding_interrupts(only_in: CodeType | None = None) -> Iterator[None]:
-    """Ctrl-C takes effect at the end of the block."""
-    handle = signal.getsignal(signal.SIGINT)
-    if not callable(handle) or threading.current_thread() is not threading.main_thread():
-        yield
-        return
-    held = []
+def holding_interrupts(is_unsafe: Callable[[FrameType], bool] | None = None) -> Iterator[list[int]]:
+    """Ctrl-C and other signals take effect at the end of the block. Gives those that wait.
+
+    With `is_unsafe`, only a signal that lands in such a frame waits.
+    """
+    held: list[int] = []
+    handlers: dict[int, Any] = {}
+    is_holding = True
+    if threading.current_thread() is threading.main_thread():
+        numbers = itertools.compress(_SIGNALS, map(callable, map(_signal.getsignal, _SIGNALS)))
+        handlers = {number: _signal.getsignal(number) for number in numbers}
 
     def hold_or_handle(number: int, frame: FrameType | None) -> None:
-        if only_in is None or (frame and frame.f_code is only_in):
+        if is_holding and (is_unsafe is None or (frame and is_unsafe(frame))):
             held.append(number)
         else:
-            handle(number, frame)
+            handlers[number](number, frame)
 
     try:
-        signal.signal(signal.SIGINT, hold_or_handle)
-        yield
+        for number in handlers:
+            _signal.signal(number, hold_or_handle)
+        yield held
     finally:
-        signal.signal(signal.SIGINT, handle)
-        if held:
-            handle(signal.SIGINT, None)
+        # First, since a handler that raises can cut the rest short.
+        is_holding = False
+        try:
+            for number, handler in handlers.items():
+                if _signal.getsignal(number) is hold_or_handle:
+                    _signal.signal(number, handler)
+        finally:
+            deliver(held, None)
+
+
+def deliver(held: list[int], frame: FrameType | None) -> None:
+    """Run the handler of each signal, even if an earlier one raises."""
+    if held:
+        try:
+            if callable(handler := _signal.getsignal(number := held.pop(0))):
+                handler(number, frame)
+        finally:
+            deliver(held, frame)
 
 
 def on_the_calling_thread(run_backward: Callable[..., Any]) -> Callable[..., Any]:
@@ -107,7 +134,7 @@ def on_the_calling_thread(run_backward: Callable[..., Any]) -> Callable[..., Any
     def run_here(*args: Any, **kwargs: Any) -> Any:
         try:
             with (
-                holding_interrupts(run_backward.__code__),
+                holding_interrupts(lambda frame: frame.f_code is run_backward.__code__),
                 torch.autograd.set_multithreading_enabled(False),
             ):
                 return run_backward(*args, **kwargs)
