@@ -19,6 +19,7 @@ function undecorated. Times are from a busy 32-core AMD EPYC (Zen 5) virtual mac
 | A replay consulted the recorded method, and so its object, in place of a later one that the guards found alike | A stale branch | Only a module's function is replayed | `plans/test_consult.py` |
 | Ctrl-C in an operation's first call could leave a Python context manager open | When that was finalized, the thread got the state of a dispatch: autograd stayed off | The guards are entered in C, and Ctrl-C is held while fake tensors run | `pointers/test_interrupts.py` |
 | Ctrl-C could leave a recording's mode active | Every later plan ran op by op | The recording, or else the next call, pops it | The same |
+| A handler of a signal other than `SIGINT` raised as autograd's engine started | 348 of 8,235 such exceptions leaked the pass's graph | Every Python handler is held there. None of 16,357 leaked | The same |
 | A finalizer used a pointer as Python exited | PyTorch aborted, as it does for any wrapper subclass | `ObjectLost` | `system/test_client_safety.py` |
 | A second Ctrl-C broke off the wait for an import's workers | The command never exited. An early Ctrl-C printed a traceback for each worker | It is held while workers start and stop | `importers/test_workers.py` |
 | Each dial began at a name's first address | If that one dropped packets, the others were never tried | Dials take the addresses in turn | `wire/test_sockets.py` |
@@ -30,6 +31,10 @@ A replay's least time went from 44 to 46 µs to 45 to 48, in three alternated ru
 The crash over `.grad` and the lost autograd were not guessed. Both came from one program that ran a search, a trainer, a
 monitor and a storm of interrupts at once, with a switch interval of 20 µs. We first blamed the monitor, since reading `.grad`
 beside `zero_grad` crashes on the CPU too. But a plan does that reading where its function does not.
+
+The leak after a signal needed no second thread, as we first thought. A native backtrace from the handler led to pybind11's search for a
+Python method. That takes a reference to the current frame and then calls `str`, which runs pending handlers. If one raises, the
+frame is never released.
 
 ## Ruled out
 
@@ -48,7 +53,7 @@ beside `zero_grad` crashes on the CPU too. But a plan does that reading where it
 
 ## Left open
 
-- A handler of a signal other than `SIGINT` that raises inside autograd's engine can leak that pass's tensors until the session
-  closes: 220 of 4,307 such exceptions did, beside a second thread. Ctrl-C is held there and leaks nothing, and nor does the CPU.
-  The cause was not found.
+- Installed with no C compiler, the device's guard is a Python object. A signal's handler that raises while a forward operation asks
+  it for a stream aborts the process, and the site reclaims at the lease's end. A `ctypes` callback in the guard's `type` slot did not
+  cure that, and `ctypes` cannot return a stream.
 - Ctrl-C during an import waits for the files that are being read.
