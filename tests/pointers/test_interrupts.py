@@ -1,4 +1,4 @@
-"""A signal's exception, wherever it falls, must leave PyTorch's state as it was and leak nothing."""
+"""A signal's exception, wherever it falls, must change no PyTorch state and leak nothing."""
 
 import ctypes
 import functools
