@@ -81,6 +81,28 @@ def test_blocks_never_overlap_and_all_memory_goes_back():
     """)
 
 
+def test_tiny_blocks_never_overlap_and_their_pages_go_back():
+    check("""
+        import random, psutil
+        chance, live = random.Random(0), []
+        for turn in range(30_000):
+            size = chance.choice((1, 64, 65, 1024, 1025, chance.randrange(1, 1100)))
+            live.append((torch.full((size,), turn % 256, dtype=torch.uint8), turn % 256))
+            for _ in range(len(live) * 9 // 10 if turn % 3000 == 0 else turn % 2):
+                tensor, value = live.pop(chance.randrange(len(live)))
+                assert tensor.data_ptr() % 64 == 0 and set(tensor.tolist()) == {value}
+            if turn % 700 == 0:
+                allocator.trim()
+        before = psutil.Process().memory_info().rss
+        many = [torch.ones(256) for _ in range(60_000)]
+        survivors = many[::1000]
+        del many
+        allocator.trim()
+        assert psutil.Process().memory_info().rss - before < 15_000_000
+        assert all(tensor.sum() == 256 for tensor in survivors)
+    """)
+
+
 def test_the_limit_on_growth_still_gives_an_error():
     check("""
         import psutil, pytest, resource

@@ -46,6 +46,16 @@ def test_an_idle_clients_dropped_pointers_go_within_5_s(pair, piece_bytes):
     assert survivor.sum().item() == 100
 
 
+def test_tiny_tensors_go_within_5_s_from_a_site_that_is_never_idle(pair):
+    cluster, session, site, _ = pair
+    idle, one = private_bytes(cluster), torch.ones(1, device=site.device)
+    pointers = [one + 1 for _ in range(100_000)]
+    session.synchronize()
+    assert private_bytes(cluster) > idle + 45 * MB
+    del pointers
+    assert within(5, lambda: one.item() and private_bytes(cluster) < idle + 20 * MB)
+
+
 def test_pointers_dropped_in_an_old_reference_cycle_go_within_5_s(pair):
     cluster, session, site, _ = pair
     idle = private_bytes(cluster)

@@ -1,7 +1,7 @@
 /* Stands in for posix_memalign and free in PyTorch's CPU allocator.
  *
  * In glibc's heap any small object may split the hole that a tensor left, and the next tensor of
- * that size then needs new memory. So large blocks get a region of their own.
+ * that size then needs new memory. So large blocks get a region of their own, as tiny ones do.
  */
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
@@ -9,13 +9,15 @@
 #include <dlfcn.h>
 #include <link.h>
 #include <pthread.h>
-#include <sys/mman.h>
+#include <stdlib.h>
+#include <string.h>
 
-/* Smaller blocks are left to glibc, and so are larger ones, which it unmaps when they are freed. */
+#include "_small_blocks.h"
+
+/* Middling blocks are left to glibc, and so are larger ones, which it unmaps when they are freed. */
 enum { BLOCK_BYTES_MIN = 1 << 18, BLOCK_BYTES_MAX = 1 << 28 };
-enum { HEADER_BYTES = 64, PAGE_BYTES = 1 << 12, GROWTH_BYTES = 1 << 21, SHARED_BYTES_MIN = 1 << 19 };
+enum { HEADER_BYTES = LINE_BYTES, SHARED_BYTES_MIN = 1 << 19 };
 #define REGION_BYTES ((size_t)1 << 38)
-#define UNBACKED (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE)
 #define ROUNDED_UP(number, unit) (((uintptr_t)(number) + (unit) - 1) & -(uintptr_t)(unit))
 
 typedef void Parallel(void (*)(void *), void *, unsigned, unsigned);
@@ -87,7 +89,12 @@ static void zero_share(void *argument) {
 static int allocate(void **result, size_t alignment, size_t bytes) {
     char *start = 0;
     if (!is_in_use) has_allocated = 1;
-    if (is_in_use && bytes >= BLOCK_BYTES_MIN && bytes <= BLOCK_BYTES_MAX && alignment <= HEADER_BYTES) {
+    const int is_ours = is_in_use && alignment <= LINE_BYTES;
+    if (is_ours && bytes && bytes <= SMALL_BYTES_MAX) {
+        pthread_mutex_lock(&lock);
+        start = take_small(bytes);
+        pthread_mutex_unlock(&lock);
+    } else if (is_ours && bytes >= BLOCK_BYTES_MIN && bytes <= BLOCK_BYTES_MAX) {
         const size_t whole = ROUNDED_UP(HEADER_BYTES + bytes, PAGE_BYTES);
         pthread_mutex_lock(&lock);
         start = take(whole);
@@ -113,6 +120,12 @@ static int allocate(void **result, size_t alignment, size_t bytes) {
 
 static void release(void *pointer) {
     if (!is_in_use) has_freed = 1;
+    if (is_small(pointer)) {
+        pthread_mutex_lock(&lock);
+        give_back_small(pointer);
+        pthread_mutex_unlock(&lock);
+        return;
+    }
     if (!is_in_use || (uintptr_t)pointer - (uintptr_t)region >= REGION_BYTES) {
         free(pointer);
         return;
@@ -171,6 +184,7 @@ static PyObject *trim(PyObject *module, PyObject *unused) {
     pthread_mutex_lock(&lock);
     for (Block *hole = holes; hole < holes + hole_count; hole++)
         madvise(hole->start, hole->bytes, MADV_DONTNEED);
+    trim_small();
     char *kept = (char *)ROUNDED_UP(top, GROWTH_BYTES);
     if (end > top) madvise(top, end - top, MADV_DONTNEED);
     if (end > kept && !mprotect(kept, end - kept, PROT_NONE)) end = kept;

@@ -119,7 +119,7 @@ class _Process:
         if now - self._ticked_at >= TICK_S:
             self._ticked_at = now
             sessions = self._executor.sessions.values()
-            needed_bytes = sum(session.heap.reserved_bytes for session in sessions)
+            needed_bytes = sum(session.heap.footprint_bytes for session in sessions)
             self._executor.tick()
             self._allocator.tick(needed_bytes)
             if sessions:

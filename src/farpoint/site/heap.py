@@ -17,6 +17,8 @@ _RESERVE_BYTES = 8 * MIB
 """A session takes the site's memory in steps of this size, or less at a small site."""
 _RESERVE_STEPS_MIN = 4096
 _VIEWS_MAX = 8
+_OBJECT_BYTES = 600
+"""About what Python and PyTorch keep for a tensor, beside its elements."""
 NOTHING = torch.empty(0)
 
 
@@ -91,6 +93,11 @@ class Heap:
         self._asked_bytes = 0
         self._site_name = site_name
         self._ledger = ledger
+
+    @property
+    def footprint_bytes(self) -> int:
+        """About how much of the process's memory the session may be using."""
+        return self.reserved_bytes + _OBJECT_BYTES * len(self.cells)
 
     def has_room(self, size_bytes: int) -> bool:
         """Whether that much is reserved already."""
