@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
-C_SOURCES := $(shell find src -name '*.[ch]')
+C_SOURCES := $(shell find src -name '*.[ch]' -o -name '*.cpp')
 # Half the cores, because most tests start sites of their own; two even so, because many only wait.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n > 2 ? n : 2 )))
 

@@ -123,7 +123,7 @@ def compare(function, session, values=True):
     try:
         device = session.sites["site-00"].device
         found = difference(expected, _seeded(function, device), values)
-        # The second run finds its recipes cached, so it takes the native shortcuts.
+        # The second run finds its calls known, so they are repeated natively.
         found = found or difference(expected, _seeded(function, device), values)
         session.synchronize()
     except Exception as error:

@@ -13,6 +13,7 @@ ROOT = Path(__file__).parents[2]
 EXTENSIONS = (
     "farpoint/site/compiler/_tape.abi3.so",
     "farpoint/client/_shortcuts.abi3.so",
+    "farpoint/client/repeats/_repeats.abi3.so",
     "farpoint/client/_alive.abi3.so",
     "farpoint/client/plans/_tripwires.abi3.so",
 )
@@ -26,7 +27,8 @@ def built_wheel(tmp_path, compiler):
         shutil.copy(ROOT / name, project)
     # The environment's own setuptools, so that the test needs no network.
     command = [sys.executable, "-m", "build", "--no-isolation", project]
-    run = subprocess.run(command, env=os.environ | {"CC": compiler}, capture_output=True, text=True)
+    compilers = {"CC": compiler} if compiler == "cc" else {"CC": compiler, "CXX": compiler}
+    run = subprocess.run(command, env=os.environ | compilers, capture_output=True, text=True)
     assert run.returncode == 0, run.stdout + run.stderr
     (wheel,) = project.glob("dist/*.whl")
     return project, zipfile.ZipFile(wheel)

@@ -3,11 +3,12 @@
 The public objects   `session`, `site`, `futures`; `pointer`, its `storage` and the `collector`
 The device           `backend` registers it, and `devices` numbers the sites
 The CPU's bits       `autocast`, `composites` and `derivatives`, with `facades`
-Choosing a handler   `dispatch`, by an overload's `traits`: `views`, `special` or `calls`, with
-                     native `shortcuts`
+Choosing a handler   `dispatch`, by an overload's `traits`: `views`, `special` or `calls`, whose
+                     outcomes `repeats/` repeats natively
 Result layouts       `inference`, which caches what a `rehearsal` shows
 Plans                `plans/` records what is issued, and replays it
 Sending              `issue`, the `courier`'s queue, then each site's `stream` on the `loop`
 
-`pytorch` holds the private PyTorch names. `engine` and `modules` adapt autograd and `Module.to`.
+`pytorch` holds the private PyTorch names. `engine` with its `shortcuts` adapts autograd, and
+`modules` adapts `Module.to`.
 """

@@ -5,12 +5,10 @@ import functools
 import threading
 from collections.abc import Callable, Iterator
 
-import msgspec
 import torch
 
 from farpoint.client import (
     autocast,
-    calls,
     composites,
     derivatives,
     devices,
@@ -18,13 +16,11 @@ from farpoint.client import (
     issue,
     modules,
     pytorch,
-    shortcuts,
+    repeats,
     special,
 )
-from farpoint.client.courier import Release
 from farpoint.client.pointer import Pointer, handlers, location_of, point_at
 from farpoint.client.storage import Storage
-from farpoint.wire import frames
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import GENERATOR_STATE_BYTES
@@ -94,24 +90,9 @@ class Backend:
 def register(seed_all: Callable[[int], None]) -> None:
     """Called at the first `connect`, never on import: it breaks CUDA backward in this process."""
     Pointer.handler_for = staticmethod(dispatch.handler_for)
-    shortcuts.configure(
-        Pointer=Pointer,
-        Storage=Storage,
-        Release=Release,
-        Call=ins.Call,
-        encode=frames.encode,
-        Raw=msgspec.Raw,
-        make_wrapper=pytorch.make_wrapper,
-        strided=pytorch.STRIDED,
-        tracers=issue.tracers,
-        gather=calls.gather,
-        default_dtype=torch.get_default_dtype,
-        is_inference_mode=torch.is_inference_mode_enabled,
-        handlers=handlers,
-        find_rule=pytorch.find_dispatch_rule,
-    )
     pytorch.dispatch_directly(Pointer, handlers)
     pytorch.register_backend(devices.DEVICE_TYPE, Backend(seed_all))
+    repeats.start()
     special.register_kernels()
     composites.register_kernels()
     derivatives.register_kernels()

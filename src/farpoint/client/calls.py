@@ -7,7 +7,7 @@ from typing import Any
 import torch
 
 from farpoint import errors
-from farpoint.client import issue, shortcuts
+from farpoint.client import issue, repeats
 from farpoint.client.devices import DEVICE_TYPE, place_of
 from farpoint.client.inference import RECIPES_MAX, Recipe, infer_call, measured
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
@@ -34,7 +34,7 @@ def handler_for(overload: Any) -> Handler:
     read_switches = switches.flushes_denormals if is_simple else switches.snapshot
 
     def call(
-        _: Any, __: Any, ___: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None
+        _: Any, called: Any, __: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None
     ) -> Any:
         key: list[Any] = [_default_dtype(), read_switches()]
         operands: list[Any] = []
@@ -76,7 +76,9 @@ def handler_for(overload: Any) -> Handler:
         if recipe.form is None:
             instruction = ins.Call(recipe.number, ids, offsets, scalars, [])
             if not recipe.resized:
-                return _finish(traits, place, instruction, recipe, operands, storages)
+                results = _finish(traits, place, instruction, recipe, operands, storages)
+                repeats.teach_call(called, recipe, operands, instruction)
+                return results
             del storages, storage  # A tensor can grow only if nothing else holds its storage.
             for index, layout in recipe.resized:
                 resize(operands[index], layout)
@@ -85,12 +87,14 @@ def handler_for(overload: Any) -> Handler:
         storages.append(storage)
         instruction = ins.Call(recipe.number, ids, offsets, scalars, [storage.id])
         issue.issue(place, instruction, recipe.note, storages)
+        repeats.teach_call(called, recipe, operands, instruction)
         layout, shape, stride, dtype = recipe.form
         pointer = make_wrapper(Pointer, shape, stride, None, None, dtype, STRIDED, place.device)
         pointer._location = (storage, layout, 0)
         return pointer
 
-    return shortcuts.for_call(call, recipes, is_scalar, traits.scalar_parameters, read_switches)
+    repeats.describe(traits, heeds_switches=not is_simple)
+    return call
 
 
 def run(overload: Any, *args: Any, **kwargs: Any) -> Any:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 from typing import Protocol
 
 from farpoint import errors
-from farpoint.client.stream import Note, Stream, Waiter
+from farpoint.client.stream import Note, Run, Stream, Waiter
 from farpoint.wire import instructions as ins
 from farpoint.wire.caller import Caller
 from farpoint.wire.limits import TICK_S
@@ -70,7 +70,7 @@ Entry = tuple[Stream, ins.Instruction, Note]
 class Courier:
     def __init__(self, loop: Loop, threads: int) -> None:
         self.loop = loop
-        self.queue: deque[Entry | Release] = deque()
+        self.queue: deque[Entry | Release | Run] = deque()
         self.streams: dict[str, Stream] = {}
         """The open ones, by id."""
         self.ticket_order = threading.RLock()
@@ -230,8 +230,10 @@ class Courier:
             entry = queue.popleft()
             if isinstance(entry, tuple):
                 entry[0].add(entry[1], entry[2])
-            else:
+            elif isinstance(entry, Release):
                 entry.stream.free(entry.id)
+            else:
+                entry.stream.add_run(entry)
         for stream in self.streams.values():
             stream.flush()
 

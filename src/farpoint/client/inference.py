@@ -46,19 +46,12 @@ class Recipe:
     form: pytorch.Form | None = field(init=False, default=None)
     """With `size_bytes`, for the usual call, which gives one new tensor."""
     size_bytes: int = field(init=False, default=0)
-    shortcut: tuple[Any, ...] | None = field(init=False, default=None)
-    """What `_shortcuts.c` reads, for a call that gives one tensor, new or not."""
 
     def __post_init__(self) -> None:
         self.number = self.note.definitions[0].number
         only = self.returned[0] if self.returned and self.nesting is _only else None
-        if only is None or self.resized:
-            return
-        if only.operand is None:
+        if only and only.operand is None and not self.resized:
             self.form, self.size_bytes = pytorch.form_of(only.layout), only.size_bytes
-        if self.form or only.operand is not None:
-            sending = (self.number, self.note, self.note.size_bytes)
-            self.shortcut = (*sending, self.form, self.size_bytes, only.operand)
 
 
 @dataclass(frozen=True, slots=True)

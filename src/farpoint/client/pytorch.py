@@ -36,7 +36,7 @@ inference_mode: Any = torch._C._InferenceMode
 that is finalized the thread gets the state that it had inside an operation, with autograd off."""
 
 _rules: Any = importlib.import_module("torch._library.simple_registry")
-find_dispatch_rule: Any = _rules.find_torch_dispatch_rule
+_find_dispatch_rule: Any = _rules.find_torch_dispatch_rule
 
 _C: Any = torch._C
 _CATCHER_KEY = "DeferredInit"
@@ -55,6 +55,9 @@ _AUTOCASTS = _keys("AutocastCPU", AUTOCAST_KEY)
 _ALWAYS_INCLUDED = _keys("BackendSelect", "ADInplaceOrView")
 _VIEW_TRACKING = _keys("ADInplaceOrView")
 _SIGNS = _keys("Conjugate", "Negative")
+
+DEVICE_NUMBER = int(_C._autograd.DeviceType.PrivateUse1)
+POINTER_KEY_BITS = _keys(DEVICE_KEY).raw_repr(), _keys("Python", "PythonTLSSnapshot").raw_repr()
 
 
 def form_of(layout: Layout) -> Form | None:
@@ -75,6 +78,19 @@ def wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch.devi
     if layout.conjugated or layout.negated:
         set_signs(tensor, layout)
     return tensor
+
+
+def key_bits_of(tensor: torch.Tensor) -> int:
+    return int(_C._dispatch_keys(tensor).raw_repr())
+
+
+def outline_of(tensor: torch.Tensor) -> tuple[object, ...]:
+    """All that PyTorch knows of a wrapper."""
+    with no_function_modes():
+        storage = torch.Tensor.untyped_storage(tensor)
+        geometry = tensor.shape, tensor.stride(), tensor.storage_offset(), tensor.is_contiguous()
+        kind = type(tensor), tensor.dtype, tensor.device, key_bits_of(tensor)
+        return geometry, kind, storage.device, storage.nbytes(), storage.resizable()
 
 
 def set_signs(tensor: torch.Tensor, layout: Layout) -> None:
@@ -270,12 +286,11 @@ def dispatch_directly(kind: type, handlers: dict[int, Any]) -> None:
     """
 
     def find_handler(overload: Any, asking: type) -> Any:
-        return (
-            handlers.get(id(overload)) if asking is kind else find_dispatch_rule(overload, asking)
-        )
+        if asking is kind:
+            return handlers.get(id(overload))
+        return _find_dispatch_rule(overload, asking)
 
-    native = shortcuts.native
-    _rules.find_torch_dispatch_rule = native.find_handler if native else find_handler
+    _rules.find_torch_dispatch_rule = find_handler
 
 
 def replace_builtin(name: str, replacement: Callable[..., Any]) -> None:
@@ -292,7 +307,7 @@ def register_backend(name: str, module: object) -> None:
     guard = type("Guard", (_C._acc.DeviceGuard,), methods)()
     backend_registration._setup_privateuseone_for_python_backend(name, module, None, guard)
     if shortcuts.native:
-        engine.answer_natively(int(_C._autograd.DeviceType.PrivateUse1))
+        engine.answer_natively(DEVICE_NUMBER)
     autograd: Any = torch.autograd
     autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)
     _tune_linear_cross_entropy_as_on_the_cpu(name)

@@ -7,7 +7,6 @@ leak credit.
 
 import heapq
 import threading
-import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -30,6 +29,7 @@ _BACKLOG_S = 1.0
 _BATCH_BYTES = limits.MIB
 _BATCH_INSTRUCTIONS = 16_384
 _FREES_A_FRAME = 8192
+_NO_BYTES = Raw(b"")
 
 _decode_replies: frames.Decoder[list[Reply]] = frames.Decoder(list[Reply])
 _decode_batch: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
@@ -78,6 +78,17 @@ class Note:
     """For a request."""
 
 
+class Run(Protocol):
+    """Calls and frees that `repeats` has encoded one after another, with the sum of their notes."""
+
+    stream: "Stream"
+    encoded: bytes
+    count: int
+    definitions: Sequence[Definition]
+    work: int
+    size_bytes: int
+
+
 class Watcher(Protocol):
     def failed(self, failure: Failure) -> None: ...
 
@@ -114,8 +125,8 @@ class Stream:
         self.failure: Failure | None = None
         self.room = WORK_MIN
         self.room_bytes = limits.CREDIT_BYTES
-        self.live: dict[int, weakref.ref[object]] = {}
-        """A weak reference for each id that is still to be freed."""
+        self.live: dict[int, Callable[[], object]] = {}
+        """For each id that is still to be freed, what gives None once its holder has died."""
         self.defined: dict[int, Definition] = {}
         self.caller = Caller(network, site, self, threads)
         self.id = self.caller.id
@@ -159,6 +170,18 @@ class Stream:
         self._next_work += note.work
         self._next_bytes += note.size_bytes
         if self._next_bytes >= _BATCH_BYTES:
+            self.flush()
+
+    def add_run(self, run: Run) -> None:
+        if self.failure or not run.count:
+            return
+        if any(definition.number not in self.defined for definition in run.definitions):
+            self._define(run.definitions)
+        # The list's length is the number of instructions.
+        self._next += [Raw(run.encoded), *[_NO_BYTES] * (run.count - 1)]
+        self._next_work += run.work
+        self._next_bytes += run.size_bytes
+        if self._next_bytes >= _BATCH_BYTES or len(self._next) >= _BATCH_INSTRUCTIONS:
             self.flush()
 
     def free(self, object_id: int) -> None:

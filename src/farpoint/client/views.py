@@ -4,7 +4,7 @@ from typing import Any
 
 import torch
 
-from farpoint.client import shortcuts
+from farpoint.client import repeats
 from farpoint.client.inference import RECIPES_MAX, ViewRecipe, infer_view
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
 from farpoint.client.pytorch import STRIDED, inference_mode, make_wrapper
@@ -19,7 +19,7 @@ def handler_for(traits: Traits) -> Handler:
     is_in_place = torch.Tag.inplace_view in traits.overload.tags
 
     def view(
-        _: Any, __: Any, ___: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None
+        _: Any, called: Any, __: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None
     ) -> Any:
         pointer = args[0]
         if _is_inference_mode() and not pointer.is_inference() and not is_in_place:
@@ -41,6 +41,7 @@ def handler_for(traits: Traits) -> Handler:
             ((layout, shift),) = recipe.views
             relocate(pointer, storage, layout, offset + shift)
             return pointer
+        repeats.teach_view(called, recipe, layout)
         if recipe.form is None:
             views = [point_at(storage, layout, offset + shift) for layout, shift in recipe.views]
             return recipe.nesting(views)
@@ -51,7 +52,9 @@ def handler_for(traits: Traits) -> Handler:
         pointer._location = (storage, layout, offset)
         return pointer
 
-    return view if is_positional or is_in_place else shortcuts.for_view(view, recipes)
+    if not (is_positional or is_in_place):
+        repeats.describe(traits)
+    return view
 
 
 def _infer(traits: Traits, args: tuple[Any, ...], kwargs: dict[str, Any] | None) -> ViewRecipe:
