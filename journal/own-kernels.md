@@ -16,7 +16,7 @@ is the correctly rounded one unless the true value lies very near the middle of 
 computes in doubles, and passes to MKL the values within 1/256 of a unit of the middle (1/32 from 4 up),
 which are under 1% of them. In the reference step it takes 0.47 ns an element.
 
-Samples cannot prove such a margin, but there are only 2^32 floats. `python -m tests.compiler.every_tanh`
+Samples cannot prove such a margin, but there are only 2^32 floats. `python -m tests.compiler.every_float`
 compares them all in 22 s, and none differs. That holds for one MKL code only. So ours is used only where a
 hash of MKL's version and of 67,000 of its results, misroundings included, is one for which that command has passed.
 PyTorch 2.11, 2.13 and 2.14 share one. Running the comparison in each executor, over the range that matters, was

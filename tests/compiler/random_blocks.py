@@ -16,8 +16,9 @@ ONE_THREAD_ELEMENTS_MAX = 32_768
 SPECIAL = (0.0, -0.0, 1.0, float("inf"), -float("inf"), 1e-40, -1e-45, 3e38)
 SCALARS = (0.1, -0.7, 0.5, 2.5, 0.0, -0.0, 1.0, 1e-8, 1e-42, 0, 1, -1, 3, 259, -70_001, 2**25 + 3)
 RARE_SCALARS = (float("nan"), float("inf"), 1e39, 2**60 + 2**36 + 1)
-OTHER_DTYPES = (torch.float64, torch.bfloat16, torch.int64, torch.int32, torch.uint8)
+OTHER_DTYPES = (torch.float64, torch.bfloat16, torch.float16, torch.int64, torch.int32, torch.uint8)
 UNARY = "neg abs relu tanh sqrt exp log sin cos erf sigmoid".split()  # noqa: SIM905
+UNARY += "sigmoid reciprocal rsqrt expm1 log2 atan erfc sign round sinh".split()  # noqa: SIM905
 BINARY = ("add", "sub", "mul", "div")
 
 
@@ -113,6 +114,17 @@ class Program:
                 lambda: method(pick.choice(("addcmul", "addcdiv")))(
                     self.tensor(shape), self.tensor(shape), value=self.scalar()
                 ),
+                lambda: getattr(aten, pick.choice(("gelu", "silu", "elu", "mish")) + suffix)(x),
+                lambda: functional.gelu(x, approximate="tanh"),
+                lambda: method(pick.choice(("pow", "clamp_min", "fmod")))(
+                    self.other(shape, suffix)
+                ),
+                lambda: method("pow")(pick.choice((2, 3.0, 0.5, -1.0, 1.0, 0))),
+                lambda: torch.where(
+                    x > self.other(shape), x, self.tensor(pick.choice((shape, ())))
+                ),
+                lambda: (x * 1).masked_fill_(self.tensor(shape) < 0, self.scalar()),
+                lambda: aten.silu_backward(x, self.tensor(shape)),
                 lambda: aten.tanh_backward(x, self.tensor(shape)),
                 lambda: aten.sigmoid_backward(x, self.tensor(shape)),
                 lambda: aten.threshold_backward(x, self.tensor(shape), self.scalar()),

@@ -7,7 +7,7 @@ import torch
 
 from farpoint.site.compiler import compile_block, maps, proof, tape
 from tests.compiler import blocks
-from tests.compiler.every_tanh import differences
+from tests.compiler.every_float import differences
 from tests.compiler.test_equal_bits import assert_faithful, threads, used_outputs  # noqa: F401
 
 pytestmark = pytest.mark.skipif(
@@ -23,7 +23,10 @@ def opcodes(function):
     runner = compile_block(traced.block, traced.layouts, count)
     assert_faithful(runner, traced.block, traced.fresh_inputs(), [], used_outputs(traced.block))
     found = (proof.proven(step.kernel, step.offsets, count) for step in traced.block.steps)
-    return [recipe and recipe.instructions[-1].opcode for recipe in found]
+    return [
+        recipe and (recipe.instructions[-1].opcode if recipe.instructions else "out")
+        for recipe in found
+    ]
 
 
 @pytest.fixture(autouse=True)
@@ -31,18 +34,20 @@ def seeded():
     torch.manual_seed(0)
 
 
-def test_our_tanh_is_mkls_on_floats_of_every_size_and_in_runs_of_every_length():
-    if maps.tanh_fingerprint() not in maps.TANH_FINGERPRINTS:
+@pytest.mark.parametrize("function", ["exp", "tanh"])
+def test_our_routines_are_mkls_on_floats_of_every_size_and_in_runs_of_every_length(function):
+    if not maps.has_own(function):
         pytest.skip("MKL has other code here, so ours is not used")
     values = torch.arange(-(2**31), 2**31, 509).to(torch.int32).view(torch.float32)
-    assert differences(values) == 0
-    assert not any(differences(3 * torch.randn(length)) for length in range(1, 3000))
+    assert differences(function, values) == 0
+    assert differences(function, values[torch.randint(len(values), (1 << 20,))]) == 0
+    assert not any(differences(function, 3 * torch.randn(length)) for length in range(1, 3000))
 
 
-def test_an_unknown_mkl_keeps_its_own_tanh(monkeypatch):
-    monkeypatch.setattr(maps, "tanh_fingerprint", lambda: "unknown")
+def test_an_unknown_mkl_keeps_its_own_routines(monkeypatch):
+    monkeypatch.setattr(maps, "fingerprint", lambda function: "unknown")
     values = torch.randn(1237)
-    assert opcodes(lambda: [values.tanh()]) == ["vml"]
+    assert opcodes(lambda: [values.tanh(), values.exp()]) == ["vml", "vml"]
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])

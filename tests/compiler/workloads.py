@@ -96,5 +96,5 @@ def tanh_chain(links=500, side=1024):
 
 
 def sigmoid_chain(links=500, side=1024):
-    """Every third step has no recipe."""
+    """Every third step runs a loop that its kernel lends."""
     return _chain(lambda hidden, other: hidden + 0.1 * torch.sigmoid(hidden), links, side)

@@ -37,7 +37,8 @@ enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
     X(lerp, fma(fabs(s) < 0.5f ? s : s - 1, b - a, fabs(s) < 0.5f ? a : b))  \
     X(addcmul, fma(s * b, c, a))                                             \
     X(addcdiv, a + s * b / c)
-#define OTHERS(X) X(tanh,) X(vml,) X(copy,) X(gather,) X(sum_rows,) X(nll,) X(nll_backward,) \
+#define OTHERS(X) X(lent,) X(lent_in_place,) X(exp,) X(tanh,) X(vml,)        \
+    X(copy,) X(gather,) X(sum_rows,) X(nll,) X(nll_backward,)                \
     X(log_softmax,) X(log_softmax_backward,) X(gemm,) X(product,) X(max_pool,) X(prelu_backward,)
 
 #define AS_OPCODE(name, formula) OP_##name,
@@ -52,8 +53,9 @@ typedef struct {
     int64_t opcode;
     struct { int64_t base, offset; } places[5]; /* The destination comes first. */
     union {
-        /* Element i of a spread b lies i / run % period * step elements from its start. */
-        struct { int64_t elements, form, item_bytes, routine, run, period, step, chain_length; } map;
+        /* Element i of a spread b lies i / run % period * step elements from its start.
+         * A chain's tiles start anew after each `share` of elements. */
+        struct { int64_t elements, form, item_bytes, routine, run, period, step, share, chain_length; } map;
         struct { int64_t rows, row_bytes, to_step, from_step; } copy;
         struct { int64_t rows, row_bytes, source_rows; } gather;
         struct { int64_t rows, columns, exp, log; } matrix;
@@ -132,7 +134,8 @@ static inline uint16_t to_bfloat16(float number) {
             FORMULAS(AS_CASE)                                                \
         default:                                                             \
             if (in->opcode == OP_vml) ((Vml *)in->map.routine)(count, as, out, VML_MODE); \
-            else tanh_as((Vml *)in->map.routine, count, (const float *)as, (float *)out); \
+            else (in->opcode == OP_exp ? exp_as : tanh_as)(                  \
+                (Vml *)in->map.routine, count, (const float *)as, (float *)out); \
             for (int i = 0; i < count; i++) nan |= -(Flag)(out[i] != out[i]); \
         }                                                                    \
         return nan != 0;                                                     \
@@ -161,8 +164,39 @@ static void go_home(Aside *aside) {
     if (aside->home) memcpy(aside->home, aside->buffers[aside->current], aside->bytes);
 }
 
+static inline void *whereabouts(Aside *aside, const void *home) {
+    return home == aside->home ? aside->buffers[aside->current] : (void *)home;
+}
+
+static inline void keep_aside(Aside *aside, void *home, size_t bytes) {
+    if (home != aside->home) go_home(aside);
+    aside->home = home, aside->bytes = bytes, aside->current = !aside->current;
+}
+
+/* The loop's result overlaps an operand only where it would in the kernel, so the same code runs. */
+static int lent_tile(const Machine *machine, const Instruction *in, int64_t first, int count,
+                     Aside *aside) {
+    const Loan *loan = (const Loan *)in->map.routine;
+    if (!loan->loop) return 0;
+    char *data[LOAN_ARGUMENTS], *out = (char *)place(machine, in, 0) + first * in->map.item_bytes;
+    int goes_aside = out == aside->home;
+    for (int i = 1; i < loan->arguments; i++) {
+        char *home = loan->data[i];
+        if (loan->sources[i] >= 0) home = (char *)place(machine, in, loan->sources[i]) + first * loan->strides[i];
+        goes_aside |= home == out;
+        data[i] = whereabouts(aside, home);
+    }
+    goes_aside &= in->opcode != OP_lent_in_place;
+    data[0] = goes_aside ? (char *)aside->buffers[!aside->current] : whereabouts(aside, out);
+    loan->loop(loan->context, data, loan->strides, count, 1);
+    if (goes_aside) keep_aside(aside, out, count * in->map.item_bytes);
+    return 1;
+}
+
 static int map_tile(const Machine *machine, const Instruction *in, int64_t first, int count,
                     Aside *aside) {
+    if (in->opcode == OP_lent || in->opcode == OP_lent_in_place)
+        return lent_tile(machine, in, first, count, aside);
     const int64_t size = in->map.item_bytes, skipped = first * size;
     void *out = (char *)place(machine, in, 0) + skipped;
     const void *a = (char *)place(machine, in, 1) + skipped;
@@ -175,17 +209,12 @@ static int map_tile(const Machine *machine, const Instruction *in, int64_t first
     if (in->opcode == OP_lerp && (float)s == 1) return 0;
     const int goes_aside = out == aside->home || out == a || out == b || out == c;
     void *to = goes_aside ? aside->buffers[!aside->current] : out;
-    if (a == aside->home) a = aside->buffers[aside->current];
-    if (b == aside->home) b = aside->buffers[aside->current];
-    if (c == aside->home) c = aside->buffers[aside->current];
+    a = whereabouts(aside, a), b = whereabouts(aside, b), c = whereabouts(aside, c);
     const int nan = size == 4   ? map_float32(in, first, count, to, a, b, c, s)
                     : size == 8 ? map_float64(in, first, count, to, a, b, c, s)
                                 : map_bfloat16(in, first, count, to, a, b, c, s);
     if (nan && !machine->keeps_nan) return 0;
-    if (goes_aside) {
-        if (out != aside->home) go_home(aside);
-        aside->home = out, aside->bytes = count * size, aside->current = !aside->current;
-    }
+    if (goes_aside) keep_aside(aside, out, count * size);
     return 1;
 }
 
@@ -194,15 +223,17 @@ typedef struct { _Alignas(64) atomic_llong count; } Claims;
 typedef struct {
     const Machine *machine;
     const Instruction *first;
-    int64_t tiles;
+    int64_t tiles, share, tiles_a_share;
     Claims *claims; /* For each thread's share, how many of its tiles are taken. */
     atomic_int declined;
 } Chain;
 
 /* Takes one tile through the whole chain while it is in the first-level cache. */
 static void chain_tile(Chain *chain, int64_t tile) {
-    const int64_t first = tile * TILE_ELEMENTS, left = chain->first->map.elements - first;
-    const int count = left < TILE_ELEMENTS ? left : TILE_ELEMENTS;
+    const int64_t part = tile < chain->tiles_a_share ? 0 : tile / chain->tiles_a_share;
+    const int64_t first = part * chain->share + (tile - part * chain->tiles_a_share) * TILE_ELEMENTS;
+    const int64_t end = LEAST((part + 1) * chain->share, chain->first->map.elements);
+    const int count = LEAST(end - first, TILE_ELEMENTS);
     const int32_t length = chain->first->map.chain_length;
     int32_t done = 0;
     Aside aside;
@@ -226,8 +257,12 @@ static void chain_worker(void *argument) {
     }
 }
 
+static inline int64_t tiles_in(int64_t elements) { return (elements + TILE_ELEMENTS - 1) / TILE_ELEMENTS; }
+
 static int run_chain(const Machine *machine, const Instruction *in) {
-    Chain chain = {machine, in, (in->map.elements + TILE_ELEMENTS - 1) / TILE_ELEMENTS};
+    const int64_t elements = in->map.elements, share = in->map.share ? in->map.share : elements;
+    Chain chain = {machine, in, tiles_in(share), share, tiles_in(share)};
+    if (share < elements) chain.tiles = elements / share * chain.tiles + tiles_in(elements % share);
     if (machine->pool.threads > 1 && in->map.elements > PARALLEL_ELEMENTS_MIN) {
         Claims claims[machine->pool.threads];
         chain.claims = memset(claims, 0, sizeof claims);
@@ -420,7 +455,11 @@ static PyObject *run(PyObject *module, PyObject *arguments) {
     return PyLong_FromSsize_t(at < end ? at : -1);
 }
 
+PyObject *start_borrowing(PyObject *, PyObject *), *borrow(PyObject *, PyObject *);
+
 static PyMethodDef methods[] = {
+    {"start_borrowing", start_borrowing, METH_O, "Takes libtorch_cpu's handle. Says if it worked."},
+    {"borrow", borrow, METH_VARARGS, "Makes a call, and another in place of its kernel's loop."},
     {"run", run, METH_VARARGS, "Gives the position of the instruction that declined, or -1."},
     {0},
 };
@@ -430,6 +469,8 @@ PyMODINIT_FUNC PyInit__tape(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddStringConstant(module, "OPCODE_NAMES", OPCODE_NAMES) ||
                    PyModule_AddIntConstant(module, "INSTRUCTION_BYTES", sizeof(Instruction)) ||
+                   PyModule_AddIntConstant(module, "LOAN_BYTES", sizeof(Loan)) ||
+                   PyModule_AddIntConstant(module, "HAS_OWN_EXP", has_own_exp()) ||
                    PyModule_AddIntConstant(module, "HAS_OWN_PRODUCT", has_own_product()) ||
                    PyModule_AddIntConstant(module, "TILE_ELEMENTS", TILE_ELEMENTS)))
         Py_CLEAR(module);

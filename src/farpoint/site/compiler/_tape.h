@@ -29,6 +29,8 @@ typedef struct { int64_t batch, row, column; } Steps;
 typedef struct { int64_t batches, rows, columns, inner, run; Steps a, b; } Product;
 
 void tanh_as(Vml *reference, int count, const float *from, float *out);
+int has_own_exp(void);
+void exp_as(Vml *reference, int count, const float *from, float *out);
 
 int has_own_product(void);
 /* Returns whether a result is NaN. `bias` is one row, or null. */
@@ -44,3 +46,16 @@ typedef struct { int64_t count, length, step; } Records;
 /* For a single weight. Returns whether a result may be NaN. */
 int prelu_backward(const Records *records, float *for_input, float *for_weight,
                    const float *gradient, const float *input, const float *weight, const Pool *pool);
+
+/* The inner loop of one of PyTorch's elementwise kernels. `loans.py` has the same fields. */
+enum { LOAN_OPERANDS = 3, LOAN_ARGUMENTS = 6 };
+typedef void Loop(intptr_t context, char **data, const int64_t *strides, int64_t count, int64_t rows);
+typedef struct {
+    Loop *loop; /* Null except while it is lent. */
+    /* An argument's source is its place in an instruction, or -1 for a constant in `data`. */
+    int64_t grain, arguments, sources[LOAN_ARGUMENTS], strides[2 * LOAN_ARGUMENTS];
+    char *data[LOAN_ARGUMENTS];
+    intptr_t context;
+    int64_t share; /* How many elements PyTorch gives to a thread, if it was asked. */
+    char *operands[LOAN_OPERANDS];
+} Loan;

@@ -36,30 +36,45 @@ _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | int]] = {
 _ARITHMETIC = ("add", "sub", "rsub", "mul", "div")
 _EXACT = ("neg", "abs", "relu", "threshold_backward", "fill")
 _VML_NAMES = {
+    "acos": "Acos",
+    "asin": "Asin",
+    "atan": "Atan",
     "cos": "Cos",
     "erf": "Erf",
+    "erfc": "Erfc",
+    "erfinv": "ErfInv",
     "exp": "Exp",
     "log": "Ln",
+    "log10": "Log10",
+    "log2": "Log2",
     "sin": "Sin",
     "sqrt": "Sqrt",
+    "tan": "Tan",
     "tanh": "Tanh",
 }
 _VML_PREFIXES = {"float32": "vms", "float64": "vmd"}
 DTYPES = ("float32", "float64", "bfloat16")
 PACKETS = (*_FORMULAS, *_VML_NAMES)
 
-TANH_FINGERPRINTS = {"c3e3ee42a0a3235f"}
-"""Where `python -m tests.compiler.every_tanh` found `_tanh.c` equal to MKL on all floats."""
+FINGERPRINTS = {"exp": {"622887ae588270fc"}, "tanh": {"c3e3ee42a0a3235f"}}
+"""Where `python -m tests.compiler.every_float` found our routine equal to MKL's on all floats."""
+
+
+def has_own(function: str) -> bool:
+    if function not in FINGERPRINTS or (function == "exp" and not tape.HAS_OWN_EXP):
+        return False
+    return fingerprint(function) in FINGERPRINTS[function]
 
 
 @functools.cache
-def tanh_fingerprint() -> str:
-    """Names MKL's code for tanh on this processor, by its version and by where it misrounds."""
+def fingerprint(function: str) -> str:
+    """Names MKL's code for a function on this processor, by its version and where it misrounds."""
     version = ctypes.create_string_buffer(256)
     if address := tape.routine("MKL_Get_Version_String"):
         ctypes.CFUNCTYPE(None, ctypes.c_char_p, ctypes.c_int)(address)(version, len(version))
     values = torch.arange(0x39000000, 0x41200000, 2039, dtype=torch.int32).view(torch.float32)
-    return hashlib.sha256(version.value + bytes(memory(values.tanh_()))).hexdigest()[:16]
+    results = getattr(values, f"{function}_")()
+    return hashlib.sha256(version.value + bytes(memory(results))).hexdigest()[:16]
 
 
 def guesses(call: Call) -> Iterator[Recipe]:
@@ -91,8 +106,8 @@ def guesses(call: Call) -> Iterator[Recipe]:
         address = tape.routine(_VML_PREFIXES[whole.dtype] + _VML_NAMES[call.packet])
         if not address:
             return
-        if (call.packet, whole.dtype) == ("tanh", "float32"):
-            opcode = "tanh" if tanh_fingerprint() in TANH_FINGERPRINTS else opcode
+        if whole.dtype == "float32" and has_own(call.packet):
+            opcode = call.packet
     places = (call.to, a.place, b.place, c.place, s.place)
     for form, *spread in _forms(b.layout, whole):
         parameters = Map(whole.elements, form, whole.item_bytes, address, *spread)

@@ -1,8 +1,8 @@
 """Decides where a block's intermediates live, and owns the scratch arena that all runners share.
 
-A native result lies in the arena, at an offset fixed at compile time. It is written in full
-before anything reads it, so nothing that an earlier run left there can be seen. A kernel's result
-is PyTorch's own allocation, dropped at its last use.
+A native result lies in the arena, at an offset fixed at compile time, or in the tensor of a later
+output. It is written in full before anything reads it, so nothing that an earlier run left there
+can be seen. A kernel's result is PyTorch's own allocation, dropped at its last use.
 """
 
 import threading
@@ -26,6 +26,8 @@ VIEWS_CACHED_MAX = 65_536
 class MemoryPlan:
     offsets: dict[int, int] = field(default_factory=dict)
     """Of the slots in the arena."""
+    hosts: dict[int, int] = field(default_factory=dict)
+    """For the slots that lie in an output's tensor before it is made, that output."""
     arena_bytes: int = 0
     allocated_bytes_max: int = 0
 
@@ -54,44 +56,51 @@ def is_planned(recipe: Recipe | None) -> bool:
     return recipe is not None and not recipe.stands_alone
 
 
+@dataclass(slots=True, eq=False)
+class _Buffer:
+    size_bytes: int
+    layouts: dict[int, Layout] = field(default_factory=dict)
+    """Of the slots that live in it, one after another."""
+
+
 def plan(
     block: Block, dying: Sequence[Sequence[int]], recipes: Sequence[Recipe | None]
 ) -> MemoryPlan:
     """Reuses the buffer of the same size that was freed last, which is likely still in cache.
 
     A tiled result takes over an operand that dies there. For a single tile that would only cost
-    a copy.
+    a copy. A tiled output takes a free buffer for good, which then needs no room in the arena.
     """
     memory = MemoryPlan()
     outputs = set(block.outputs)
     sizes: dict[int, int] = {}
-    free: defaultdict[int, list[int]] = defaultdict(list)
+    buffers: dict[int, _Buffer] = {}
+    free: defaultdict[int, list[_Buffer]] = defaultdict(list)
     allocated_bytes = 0
     for step, recipe, dead in zip(block.steps, recipes, dying, strict=True):
-        if recipe is not None and recipe.elements > TILE_ELEMENTS:
-            early = [
-                slot for slot in dead if slot in memory.offsets and _is_overwritable(step, slot)
-            ]
-            for slot in early:
-                free[sizes[slot]].append(memory.offsets[slot])
-            dead = [slot for slot in dead if slot not in early]
+        is_tiled = recipe is not None and recipe.elements > TILE_ELEMENTS
+        early = [s for s in dead if is_tiled and s in buffers and _is_overwritable(step, s)]
+        for slot in early:
+            free[sizes[slot]].append(buffers[slot])
         for slot, layout in zip(step.results, step.kernel.results or (), strict=True):
-            if slot in outputs:
-                continue
             size = sizes[slot] = -(-layout.span_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
-            if not is_planned(recipe):
-                allocated_bytes += size
-            elif free[size]:
-                memory.offsets[slot] = free[size].pop()
+            if slot in outputs:
+                if is_tiled and free[size] and set(free[size][-1].layouts.values()) == {layout}:
+                    memory.hosts.update(dict.fromkeys(free[size].pop().layouts, slot))
+            elif is_planned(recipe):
+                buffers[slot] = free[size].pop() if free[size] else _Buffer(size)
+                buffers[slot].layouts[slot] = layout
             else:
-                memory.offsets[slot] = memory.arena_bytes
-                memory.arena_bytes += size
+                allocated_bytes += size
         memory.allocated_bytes_max = max(memory.allocated_bytes_max, allocated_bytes)
         for slot in dead:
-            if slot in memory.offsets:
-                free[sizes[slot]].append(memory.offsets[slot])
-            else:
+            if slot not in buffers:
                 allocated_bytes -= sizes[slot]
+            elif slot not in early:
+                free[sizes[slot]].append(buffers[slot])
+    for buffer in dict.fromkeys(buffers[slot] for slot in buffers if slot not in memory.hosts):
+        memory.offsets.update(dict.fromkeys(buffer.layouts, memory.arena_bytes))
+        memory.arena_bytes += buffer.size_bytes
     return memory
 
 

@@ -10,7 +10,7 @@ combination of special values, both in PyTorch's vector loop and in that loop's 
 import functools
 import itertools
 from array import array
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -18,11 +18,12 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from farpoint.site.compiler import maps, recipes, tape
-from farpoint.site.compiler.recipe import Recipe, destinations
+from farpoint.site.compiler import loans, maps, recipes, tape
+from farpoint.site.compiler.recipe import LENT_OPCODES, Recipe, destinations
 from farpoint.site.compiler.tape import Form, Map
 from farpoint.site.kernel_results import ALIGNMENT_BYTES
 from farpoint.site.kernels import KERNELS_CACHED_MAX, Kernel, prepare
+from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, allocate, memory, view
 
@@ -42,7 +43,7 @@ POOL_VALUES = 8191  # A prime, so that rows differ whatever their length.
 
 # Their third place holds indices, which their last parameter bounds.
 _INDEXED = ("gather", "nll", "nll_backward")
-_NEVER_DECLINE_NAN = ("copy", "gather", "gemm", "max_pool")
+_NEVER_DECLINE_NAN = ("copy", "gather", "gemm", "max_pool", *LENT_OPCODES)
 
 _SPECIAL = (0, -0.0, 1, -1, np.inf, -np.inf, np.nan)
 _EXTREMES = {"float32": (1e-40, -1e-45, 3e38), "float64": (1e-310, -5e-324, 1e308)}
@@ -64,18 +65,39 @@ def proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | N
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
 def _proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
     try:
-        guesses = recipes.guesses(kernel) if tape.supports(threads) else []
         with torch.inference_mode():
+            guesses = recipes.guesses(kernel) if tape.supports(threads) else []
             for choice, recipe in enumerate(guesses):
-                if recipe.elements and not _formula_agrees(
-                    _flattened(kernel, recipe, GRID_ELEMENTS), choice
-                ):
-                    continue
-                if _agrees(_affordable(kernel, recipe), choice, offsets, threads):
+                if _holds(kernel, recipe, choice, offsets, threads):
                     return recipe
         return None
     except Exception:  # The kernel refuses this call, and will say why when the step runs.
         return None
+
+
+def _holds(
+    kernel: Kernel, recipe: Recipe, choice: int, offsets: tuple[int, ...], threads: int
+) -> bool:
+    if recipe.out_form:
+        return _out_form_agrees(kernel, recipe.out_form, offsets[0])
+    if recipe.is_lent:
+        short = _shortened(kernel)
+        return recipes.guesses(short)[choice].is_lent and _agrees(short, choice, offsets, threads)
+    if recipe.elements and not _formula_agrees(_flattened(kernel, recipe, GRID_ELEMENTS), choice):
+        return False
+    return _agrees(_affordable(kernel, recipe), choice, offsets, threads)
+
+
+def _out_form_agrees(kernel: Kernel, out_form: Callable[..., object], offset: int) -> bool:
+    short = _shortened(kernel)
+    for number in range(TRIALS_MIN):
+        operand = _sample(short.operands[0], offset, number, 0)
+        (expected,) = short.run([operand], ())
+        for out in (allocate(short.operands[0]), operand):
+            out_form(**short.arguments([operand], ()), out=out)
+            if expected is None or not _same_bytes(out, expected):
+                return False
+    return True
 
 
 def _reshaped(kernel: Kernel, operands: list[Layout], result: Layout) -> Kernel:
@@ -90,6 +112,15 @@ def _flattened(kernel: Kernel, recipe: Recipe, elements: int) -> Kernel:
     broadcast = places[2][0] if Map(*parameters).form == Form.ELEMENT else None
     operands = [single if i == broadcast else flat for i in range(len(kernel.operands))]
     return _reshaped(kernel, operands, flat)
+
+
+def _shortened(kernel: Kernel) -> Kernel:
+    def short(layout: Layout) -> Layout:
+        if layout.shape and loans.is_single(layout):
+            return Layout(layout.dtype, (SPLIT_ELEMENTS,), (0,))
+        return Layout.contiguous(layout.dtype, (SPLIT_ELEMENTS,) if layout.shape else ())
+
+    return _reshaped(kernel, list(map(short, kernel.operands)), short(destinations(kernel)[0]))
 
 
 def _affordable(kernel: Kernel, recipe: Recipe) -> Kernel:
@@ -109,8 +140,12 @@ class _Trials:
     def __init__(self, kernel: Kernel, choice: int, threads: int) -> None:
         recipe = recipes.guesses(kernel)[choice]
         self._kernel, self._literals = kernel, recipe.literals
-        self._tape = tape.Tape(recipe.instructions, recipe.elements, threads)
-        self.last = recipe.instructions[-1]
+        instructions, self._loans = recipe.instructions, []
+        if recipe.is_lent:
+            self._loans = [loans.Loan(kernel, [*map(Input, range(len(kernel.scalar_kinds)))])]
+            instructions = (self._loans[0].named_in(instructions[0]),)
+        self._tape = tape.Tape(instructions, recipe.elements, threads)
+        self.last = instructions[-1]
 
     def compare(
         self, tensors: Sequence[Tensor], scalars: Sequence[int | float], expected: Sequence[Any]
@@ -120,7 +155,8 @@ class _Trials:
         numbers = array("d", [*scalars, *self._literals])
         bases = array("Q", [tensor.data_ptr() for tensor in (*tensors, *results)])
         bases.extend(tape.address(numbers) + numbers.itemsize * i for i in range(len(numbers)))
-        if self._tape.run(tape.address(bases), keeps_nan=True) >= 0:
+        run = functools.partial(self._tape.run, tape.address(bases), keeps_nan=True)
+        if loans.holding(self._loans, scalars, run) >= 0:
             return None
         same = _same_bytes if self.last.opcode in _NEVER_DECLINE_NAN else _same_numbers
         return all(map(same, results or tensors, expected))

@@ -1,5 +1,6 @@
 """What a recipe is, and the view of a kernel's call from which recipes are written."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,6 +12,7 @@ SMALL_BYTES_MAX = 1 << 20
 """Past this size a call's overhead is no longer worth saving, and PyTorch uses several threads."""
 LARGE_BYTES_MAX = 64 << 20
 """For an operand of a step whose proof runs at full size, on operands of its own."""
+LENT_OPCODES = ("lent", "lent_in_place")
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,6 +25,12 @@ class Recipe:
     """Not zero for one elementwise instruction, which can be part of a chain."""
     stands_alone: bool = False
     """A long step, whose results are allocated as a kernel's are and not planned in the arena."""
+    out_form: Callable[..., object] | None = None
+    """In place of instructions: the kernel's overload that writes where it is told to."""
+
+    @property
+    def is_lent(self) -> bool:
+        return any(item.opcode in LENT_OPCODES for item in self.instructions)
 
 
 def destinations(kernel: Kernel) -> tuple[Layout, ...]:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import torch
 
-from farpoint.site.compiler import layers, maps, products, tape
+from farpoint.site.compiler import layers, loans, maps, products, tape
 from farpoint.site.compiler.recipe import (
     SMALL_BYTES_MAX,
     Call,
@@ -38,13 +38,28 @@ def guesses(kernel: Kernel) -> list[Recipe]:
     if not written[0].is_dense or any(item.is_out for item in operation.parameters):
         return []
     call = Call(kernel)
+    own = _own_guesses(call)
+    if own or not loans.is_eligible(kernel):
+        return own
+    return list(loans.guesses(kernel, call)) or _into_place(kernel)
+
+
+def _into_place(kernel: Kernel) -> list[Recipe]:
+    """A kernel with no loop to lend, such as oneDNN's `gelu`, can still replace its operand."""
+    out_form = getattr(kernel.operation.overload.overloadpacket, "out", None)
+    if out_form is None or kernel.scalar_kinds or kernel.operands != kernel.results:
+        return []
+    return [Recipe((), elements=kernel.operands[0].elements, out_form=out_form)]
+
+
+def _own_guesses(call: Call) -> list[Recipe]:
     for family in (layers, maps, products):
         if call.packet in family.PACKETS:
             return list(family.guesses(call))
     # Copying a bool may normalise its byte.
-    if call.packet not in _SMALL_RULES or written[0].dtype == "bool":
+    if call.packet not in _SMALL_RULES or call.destination.dtype == "bool":
         return []
-    if written[0].span_bytes > SMALL_BYTES_MAX:
+    if call.destination.span_bytes > SMALL_BYTES_MAX:
         return []
     instructions = _SMALL_RULES[call.packet](call)
     return [call.recipe(*instructions)] if instructions else []

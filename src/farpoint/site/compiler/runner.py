@@ -17,6 +17,7 @@ from farpoint.site.compiler.stages import (
     VALUES,
     Held,
     Home,
+    InPlaceStage,
     KernelStage,
     LoneStage,
     NativeStage,
@@ -45,11 +46,11 @@ class Runner:
 
     def __init__(self, block: Block, layouts: tuple[Layout, ...], threads: int) -> None:
         dying = memory.deaths(block)
-        recipes, plan = _fit(block, dying, [_recipe(step, threads) for step in block.steps])
+        recipes, plan = _fit(block, dying, _recipes(block, threads))
         self.peak_bytes, self._arena_bytes = plan.peak_bytes, plan.arena_bytes
         self.native_steps = sum(recipe is not None for recipe in recipes)
         homes, base_count = _homes(block, layouts, plan)
-        self._block, self._homes = block, homes
+        self._block, self._homes, self._guests = block, homes, frozenset(plan.hosts)
         self._literals = array("d")
         self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
         scalars = (item for step in block.steps for item in step.scalars)
@@ -132,7 +133,8 @@ class Runner:
         for slot in needed.intersection(slot for step in steps[:index] for slot in step.results):
             home = self._homes[slot]
             tensor = home.viewer(home.layout, 0)(held)
-            live[slot] = copy_as(tensor, home.layout) if home.base == ARENA else tensor
+            is_scratch = home.base == ARENA or slot in self._guests
+            live[slot] = copy_as(tensor, home.layout) if is_scratch else tensor
         return live
 
 
@@ -145,22 +147,35 @@ def _stages(
     threads: int,
 ) -> list[KernelStage | NativeStage]:
     stages: list[KernelStage | NativeStage] = []
+    lasting = {ARENA, *(homes[slot].base for slot in block.outputs)}
     for index, (step, recipe) in enumerate(zip(block.steps, recipes, strict=True)):
         last = stages[-1] if stages else None
         if recipe is None:
             stages.append(KernelStage(index, step, homes))
+        elif recipe.out_form:
+            stages.append(InPlaceStage(index, step, homes, recipe.out_form))
         elif recipe.stands_alone:
             stages.append(LoneStage(homes, literals, index, step, recipe))
         else:
-            if type(last) is not NativeStage:
+            if type(last) is not NativeStage or last.is_full:
                 stages.append(last := NativeStage(homes, literals))
             last.add(index, step, recipe)
         bases = (homes[slot].base for slot in dying[index])
-        stages[-1].dying.extend(base for base in bases if base != ARENA)
+        stages[-1].dying.extend(base for base in bases if base not in lasting)
     for stage in stages:
         if isinstance(stage, NativeStage):
             stage.finish(threads)
     return stages
+
+
+def _recipes(block: Block, threads: int) -> list[Recipe | None]:
+    """A loop is worth borrowing only for a chain."""
+    recipes = [_recipe(step, threads) for step in block.steps]
+    tiled = [0, *(item.elements if item and item.instructions else 0 for item in recipes), 0]
+    return [
+        None if item and item.is_lent and item.elements not in (before, after) else item
+        for item, before, after in zip(recipes, tiled, tiled[2:], strict=False)
+    ]
 
 
 def _recipe(step: Step, threads: int) -> Recipe | None:
@@ -173,6 +188,7 @@ def _recipe(step: Step, threads: int) -> Recipe | None:
     for slot, layout, offset in operands[1:]:
         apart = offset >= start + written.span_bytes or offset + layout.span_bytes <= start
         same = bool(recipe.elements) and (layout, offset) == (written, start)
+        same = same and not recipe.is_lent
         if slot == step.operands[0] and not (apart or same):
             return None
     return recipe
@@ -203,7 +219,9 @@ def _homes(
     homes = {slot: Home(ARENA, offset, layout_of[slot]) for slot, offset in plan.offsets.items()}
     base = FIRST_TENSOR
     for slot in (*block.inputs, *block.outputs, *layout_of):
-        if slot not in homes:
+        if slot in plan.hosts:
+            homes[slot] = homes[plan.hosts[slot]]
+        elif slot not in homes:
             homes[slot] = Home(base, 0, layout_of[slot])
             base += 1
     return homes, base

@@ -1,5 +1,6 @@
-"""The two kinds of stage that a runner alternates between: a kernel call, and a native tape."""
+"""The stages that a runner alternates between: kernel calls, and native tapes."""
 
+import functools
 import operator
 from array import array
 from collections.abc import Callable, Sequence
@@ -10,10 +11,10 @@ import numpy as np
 from torch import Tensor
 
 from farpoint.site.block import Step
-from farpoint.site.compiler import tape
+from farpoint.site.compiler import loans, tape
 from farpoint.site.compiler.memory import arena
 from farpoint.site.compiler.recipe import Recipe, destinations
-from farpoint.site.compiler.tape import NUMBER_BYTES, Form, Instruction, Map, Place
+from farpoint.site.compiler.tape import NUMBER_BYTES, Instruction, Map, Place
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, memory, view
@@ -21,6 +22,8 @@ from farpoint.wire.tensors import allocate, memory, view
 # The first bases of every run. The tensors that it holds follow.
 ARENA, VALUES, LITERALS, FIRST_TENSOR = range(4)
 CHAIN_TENSORS_MAX = 64
+LOANS_MAX = 16
+"""In one stage. Each is a call within the one before."""
 
 Values = Sequence[int | float]
 Held = list[Any]
@@ -89,33 +92,51 @@ class KernelStage:
             bases[base] = result.data_ptr()
 
 
+class InPlaceStage(KernelStage):
+    """A kernel that writes into planned memory, which may be its operand's."""
+
+    def __init__(
+        self, index: int, step: Step, homes: dict[int, Home], out_form: Callable[..., object]
+    ) -> None:
+        super().__init__(index, step, homes)
+        home = homes[step.results[0]]
+        self._out_form, self._out = out_form, home.viewer(home.layout, 0)
+
+    def run(self, held: Held, bases: "array[int]", values: Values) -> None:
+        arguments = self._kernel.arguments([self._viewers[0](held)], ())
+        try:
+            self._out_form(**arguments, out=self._out(held))
+        except Exception as error:
+            raise StepFailed(self._index) from error
+
+
 class _Chain:
     """Elementwise steps that can each finish one tile before any starts the next.
 
     That holds when any two of their tensors are the same memory, or share none, or are only read.
     """
 
-    def __init__(self, elements: int) -> None:
+    def __init__(self, start: int, elements: int) -> None:
+        self.start, self.length, self.share = start, 0, 0
         self._elements = elements
         self._is_written: dict[tuple[int, int, int, bool], bool] = {}
         """By base, start, end, and whether each tile keeps to its own part."""
 
-    def admit(self, instruction: Instruction) -> bool:
-        shape = Map(*instruction.parameters)
+    def admit(self, shape: Map, tensors: Sequence[tuple[Place, Layout]]) -> bool:
+        """The step's destination comes first."""
         if shape.elements != self._elements or len(self._is_written) > CHAIN_TENSORS_MAX:
             return False
-        for position, (base, start) in enumerate(instruction.places):
-            if base in (VALUES, LITERALS):
-                continue
-            is_tiled, writes = position != 2 or shape.form == Form.FULL, position == 0
-            span = shape.elements if is_tiled else (shape.period - 1) * shape.step + 1
-            end = start + span * shape.item_bytes
-            use = (base, start, end, is_tiled)
+        if shape.share and self.share not in (0, shape.share):
+            return False
+        for position, ((base, start), layout) in enumerate(tensors):
+            end, writes = start + layout.span_bytes, position == 0
+            use = (base, start, end, layout.has_order_of(tensors[0][1]))
             for other, is_written in self._is_written.items():
                 overlaps = other[0] == base and other[1] < end and start < other[2]
                 if overlaps and (writes or is_written) and other != use:
                     return False
             self._is_written[use] = writes or self._is_written.get(use, False)
+        self.length, self.share = self.length + 1, self.share or shape.share
         return True
 
 
@@ -128,9 +149,15 @@ class NativeStage:
         self._steps: dict[int, tuple[int, Step, Recipe]] = {}
         """By the position of their last instruction, which is the only one that can decline."""
         self._chain: _Chain | None = None
-        self._chain_start = 0
-        self._chain_lengths: dict[int, int] = {}
+        self._chains: list[_Chain] = []
+        self._chain_shapes: dict[int, tuple[int, int]] = {}
+        """Each one's length and share, by the position of its first instruction."""
+        self._loans: dict[object, loans.Loan] = {}
         self.dying: list[int] = []
+
+    @property
+    def is_full(self) -> bool:
+        return len(self._loans) >= LOANS_MAX
 
     def add(self, index: int, step: Step, recipe: Recipe) -> None:
         homes = self._homes
@@ -142,7 +169,16 @@ class NativeStage:
             resolved = tuple((sources[i][0], sources[i][1] + offset) for i, offset in places)
             self._instructions.append(Instruction(opcode, resolved, parameters))
         self._steps[len(self._instructions) - 1] = (index, step, recipe)
-        self._extend_chain(recipe.elements)
+        if recipe.is_lent:
+            # 0.0 equals -0.0, so the scalars' text is the key.
+            key = (step.kernel, repr(step.scalars))
+            loan = self._loans.setdefault(key, loans.Loan(step.kernel, step.scalars))
+            self._instructions[-1] = loan.named_in(self._instructions[-1])
+        if recipe.elements <= tape.TILE_ELEMENTS:
+            self._chain = None
+        else:
+            written = (self._instructions[-1].places[0], destinations(step.kernel)[0])
+            self._extend_chain([written, *zip(sources, step.kernel.operands, strict=False)])
 
     def _number(self, scalar: int | float | Input) -> Place:
         if isinstance(scalar, Input):
@@ -150,38 +186,44 @@ class NativeStage:
         self._literals.append(scalar)
         return (LITERALS, (len(self._literals) - 1) * NUMBER_BYTES)
 
-    def _extend_chain(self, elements: int) -> None:
-        if elements <= tape.TILE_ELEMENTS:
-            self._chain = None
-        elif self._chain is not None and self._chain.admit(self._instructions[-1]):
-            self._chain_lengths[self._chain_start] = len(self._instructions) - self._chain_start
-        else:
-            chain, self._chain_start = _Chain(elements), len(self._instructions) - 1
-            self._chain = chain if chain.admit(self._instructions[-1]) else None
+    def _extend_chain(self, tensors: Sequence[tuple[Place, Layout]]) -> None:
+        shape = Map(*self._instructions[-1].parameters)
+        if self._chain is None or not self._chain.admit(shape, tensors):
+            self._chain = _Chain(len(self._instructions) - 1, shape.elements)
+            if self._chain.admit(shape, tensors):
+                self._chains.append(self._chain)
+            else:
+                self._chain = None
 
     def finish(self, threads: int) -> None:
-        for start, length in self._chain_lengths.items():
-            first = self._instructions[start]
-            self._instructions[start] = first._replace(parameters=(*first.parameters[:-1], length))
+        for chain in self._chains:
+            first = self._instructions[chain.start]
+            shape = Map(*first.parameters)._replace(share=chain.share, chain_length=chain.length)
+            self._instructions[chain.start] = first._replace(parameters=shape)
+            self._chain_shapes[chain.start] = (chain.length, chain.share)
         elements_max = max(recipe.elements for _, _, recipe in self._steps.values())
         self._tape = tape.Tape(self._instructions, elements_max, threads)
-        self._instructions, self._chain = [], None
+        self._instructions, self._chain, self._chains = [], None, []
 
     def run(self, held: Held, bases: "array[int]", values: Values) -> None:
         table = bases.buffer_info()[0]
-        position = self._tape.run(table)
+        position = self._run_from(0, table, values) if self._loans else self._tape.run(table)
         while position >= 0:
-            length = self._chain_lengths.get(position, 1)
+            length, share = self._chain_shapes.get(position, (1, 0))
             for link in range(length):
-                self._complete(position, link, held, values)
-            position = self._tape.run(table, position + length)
+                self._complete(position, link, share, held, values)
+            position = self._run_from(position + length, table, values)
 
-    def _complete(self, position: int, link: int, held: Held, values: Values) -> None:
+    def _run_from(self, position: int, table: int, values: Values) -> int:
+        run = functools.partial(self._tape.run, table, position)
+        return loans.holding(self._loans.values(), values, run)
+
+    def _complete(self, position: int, link: int, share: int, held: Held, values: Values) -> None:
         """Runs the kernel of a step that declined, and keeps the tiles that had gone past it."""
         index, step, recipe = self._steps[position + link]
-        tiles = -(-recipe.elements // tape.TILE_ELEMENTS)
-        done = np.asarray(self._tape.progress)[:tiles] > link
-        if tiles and done.all():
+        tiles = tape.tile_lengths(recipe.elements, share)
+        done = np.asarray(self._tape.progress)[: len(tiles)] > link
+        if len(tiles) and done.all():
             return
         starts = (0,) * len(step.results) or step.offsets
         targets = zip(
@@ -200,8 +242,7 @@ class NativeStage:
         for data, result in zip(written, results, strict=False):
             data[:] = memory(result)
         if before is not None:
-            tile_bytes = tape.TILE_ELEMENTS * destinations(step.kernel)[0].item_bytes
-            kept = np.repeat(done, tile_bytes)[: len(before)]
+            kept = np.repeat(done, tiles * destinations(step.kernel)[0].item_bytes)
             np.copyto(written[0], before, where=kept)
 
 

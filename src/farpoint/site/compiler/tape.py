@@ -6,12 +6,15 @@ import functools
 import importlib
 import struct
 from array import array
-from collections.abc import Sequence
-from pathlib import Path
-from typing import Any, NamedTuple
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple, TypeVar
 
-import torch
+import numpy as np
+from numpy.typing import NDArray
 
+from farpoint.site.kernel_internals import library
+
+T = TypeVar("T")
 PLACES, PARAMETERS = 5, 12
 _FORMAT = struct.Struct(f"={1 + 2 * PLACES + PARAMETERS}q")
 _OPENMP_ROUTINES = ("GOMP_parallel", "omp_get_thread_num")
@@ -24,6 +27,7 @@ except ImportError:  # It is optional: with no C compiler at installation, steps
 BUILT = _native is not None
 assert not BUILT or _FORMAT.size == _native.INSTRUCTION_BYTES, "rebuild the extension"
 TILE_ELEMENTS: int = _native.TILE_ELEMENTS if BUILT else 1
+HAS_OWN_EXP = BUILT and bool(_native.HAS_OWN_EXP)
 HAS_OWN_PRODUCT = BUILT and bool(_native.HAS_OWN_PRODUCT)
 _OPCODES = {name: code for code, name in enumerate(_native.OPCODE_NAMES.split())} if BUILT else {}
 
@@ -55,6 +59,8 @@ class Map(NamedTuple):
     run: int = 0
     period: int = 1
     step: int = 0
+    share: int = 0
+    """Where a lent loop must start anew, in elements. Any tiles suit an instruction with 0."""
     chain_length: int = 1
 
 
@@ -69,15 +75,40 @@ class Instruction(NamedTuple):
 @functools.cache
 def routine(name: str) -> int:
     """The address of a function that PyTorch's CPU library holds or links to, or 0."""
-    for path in (Path(torch.__file__).parent / "lib").glob("libtorch_cpu.*"):
-        function = getattr(ctypes.CDLL(str(path)), name, None)
-        return ctypes.cast(function, ctypes.c_void_p).value or 0 if function else 0
-    return 0
+    function = getattr(library("libtorch_cpu"), name, None)
+    return ctypes.cast(function, ctypes.c_void_p).value or 0 if function else 0
 
 
 def supports(threads: int) -> bool:
     """Several threads are borrowed from PyTorch's OpenMP pool, so that no others compete."""
     return BUILT and (threads == 1 or all(map(routine, _OPENMP_ROUTINES)))
+
+
+@functools.cache
+def can_borrow() -> bool:
+    return BUILT and bool(_native.start_borrowing(library("libtorch_cpu")._handle))
+
+
+def borrow(
+    loan: "array[int]",
+    elements: int,
+    call: Callable[[], T],
+    meanwhile: Callable[[], None],
+    *,
+    measures: bool = False,
+) -> T:
+    """Makes the call. For each loop of that many elements, fills `loan` and runs `meanwhile`."""
+    assert len(loan) * loan.itemsize == _native.LOAN_BYTES
+    result: T = _native.borrow(address(loan), elements, measures, call, meanwhile)
+    return result
+
+
+def tile_lengths(elements: int, share: int) -> NDArray[np.int64]:
+    """In elements, in the order of a tape's `progress`."""
+    share = share or elements or 1
+    parts = range(0, elements, share)
+    starts = [np.arange(at, min(at + share, elements), TILE_ELEMENTS) for at in parts]
+    return np.diff(np.concatenate([*starts, [elements]]))
 
 
 def address(numbers: "array[Any]") -> int:
@@ -91,7 +122,7 @@ class Tape:
         self, instructions: Sequence[Instruction], elements_max: int, threads: int
     ) -> None:
         self._code = b"".join(map(_encode, instructions))
-        self.progress = array("i", [0]) * (elements_max // TILE_ELEMENTS + 1)
+        self.progress = array("i", [0]) * (elements_max // TILE_ELEMENTS + threads)
         """After a chain declines: for each tile, how many of the chain's instructions are done."""
         self._machine = (address(self.progress), *map(routine, _OPENMP_ROUTINES), threads)
 
