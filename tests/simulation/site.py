@@ -112,8 +112,9 @@ class ExecutorProcess(Process):
         site.executors.remove(self)
         self._door.after(_PIPE_S, notice, True)
 
-    def _report(self, report):
-        encoded, door = frames.encode(report), self._site.door
+    def _report(self, report, *tail):
+        data, door = b"".join(tail), self._site.door
+        encoded = frames.lead(report, len(data)) + data if tail else frames.encode(report)
         self._door.after(_PIPE_S, lambda: door.report(orders.decode_report(encoded)), True)
 
     def _offload(self, work):

@@ -1,11 +1,10 @@
 """Keeps freed memory for reuse while sessions need it, and gives it back when they do not."""
 
 import ctypes
+import os
 import resource
 from collections import deque
 from collections.abc import Callable
-
-import psutil
 
 from farpoint.wire.limits import GIB, MIB
 
@@ -69,5 +68,14 @@ def limit_growth(quota_bytes: int) -> None:
     more, by a false statement or by its operands' values, with an error in place of the OOM killer.
     """
     hard = resource.getrlimit(resource.RLIMIT_DATA)[1]
-    soft = psutil.Process().memory_info().data + quota_bytes + _WORKSPACE_BYTES
+    soft = _data_bytes() + quota_bytes + _WORKSPACE_BYTES
     resource.setrlimit(resource.RLIMIT_DATA, (soft if hard < 0 else min(soft, hard), hard))
+
+
+def _data_bytes() -> int:
+    """psutil takes 14 system calls for this, and it is read at every tick."""
+    descriptor = os.open("/proc/self/statm", os.O_RDONLY)
+    try:
+        return int(os.read(descriptor, 256).split()[5]) * resource.getpagesize()
+    finally:
+        os.close(descriptor)

@@ -5,27 +5,26 @@ as it has room for, and its credit's worth more, since credit lets any sender ru
 """
 
 from collections import deque
-from dataclasses import dataclass
 
+import msgspec
 from msgspec.structs import replace
+from torch import Tensor
 
 from farpoint import errors
 from farpoint.site.heap import Cell, Heap
 from farpoint.site.labels import UPLOADED
 from farpoint.site.ledger import Ledger
+from farpoint.site.plans import Intake
 from farpoint.wire import tensors
-from farpoint.wire.frames import NO_BYTES, Parcel, encode
+from farpoint.wire.frames import NO_BYTES, Parcel
 from farpoint.wire.instructions import Cancel
-from farpoint.wire.layout import Layout
 from farpoint.wire.limits import CREDIT_BYTES, OBJECTS_MAX
 from farpoint.wire.replies import Failure
 
 
-@dataclass(slots=True)
-class _Awaited:
+class _Awaited(msgspec.Struct, gc=False):
     cell: Cell
-    layout: Layout
-    source: str
+    intake: Intake
     filled_bytes: int = 0
 
 
@@ -42,6 +41,7 @@ class Arrivals:
         self._cancelled: dict[int, Failure] = {}
         self._lost_sources: dict[str, Failure] = {}
         self._marks: deque[tuple[int, int]] = deque()
+        self._reused: dict[Intake, tuple[Tensor, memoryview]] = {}
 
     def __len__(self) -> int:
         return self.pending + len(self._lost_sources)
@@ -51,20 +51,22 @@ class Arrivals:
         """Receives, parcels, cancellations and marks that wait for their counterparts."""
         return len(self._awaited) + len(self._early) + len(self._cancelled) + len(self._marks)
 
-    def expect(self, cell: Cell, layout: Layout, source: str, ticket: int) -> None:
+    def expect(self, cell: Cell, intake: Intake, ticket: int) -> None:
         """A cell that is poisoned already takes nothing, but its ticket is used up."""
-        if ticket <= self._last_ticket or not layout.is_dense:
+        if ticket <= self._last_ticket or not intake.layout.is_dense:
             raise errors.ProtocolError("a receive needs a dense layout and a rising ticket")
         self._last_ticket = ticket
-        parcels, failure = self._early.pop(ticket, []), self._cancelled.pop(ticket, None)
-        self._early_room.other_bytes -= sum(len(parcel.data) for parcel in parcels)
+        parcels, failure = self._early.pop(ticket, ()), self._cancelled.pop(ticket, None)
+        for parcel in parcels:
+            self._early_room.other_bytes -= len(parcel.data)
         if cell.failure:
             return
         cell.ticket = ticket
-        self._awaited[ticket] = _Awaited(cell, layout, source)
+        self._awaited[ticket] = _Awaited(cell, intake)
         for parcel in parcels:
             self.arrive(parcel)
-        if ticket in self._awaited and (failure := failure or self._lost_sources.get(source)):
+        failure = failure or self._lost_sources.get(intake.source)
+        if failure and ticket in self._awaited:
             self._fail(ticket, failure)
 
     def arrive(self, parcel: Parcel) -> None:
@@ -84,8 +86,9 @@ class Arrivals:
             raise errors.ProtocolError("too many transfers are cancelled ahead of the stream")
         if cancel.ticket is None:
             self._lost_sources[cancel.source] = cancel.failure
-            for ticket in [t for t, item in self._awaited.items() if item.source == cancel.source]:
-                self._fail(ticket, cancel.failure)
+            for ticket, awaited in list(self._awaited.items()):
+                if awaited.intake.source == cancel.source:
+                    self._fail(ticket, cancel.failure)
         elif cancel.ticket > self._last_ticket:
             self._cancelled[cancel.ticket] = cancel.failure
         elif cancel.ticket in self._awaited:
@@ -94,7 +97,11 @@ class Arrivals:
     def give_back_room(self) -> None:
         self._early_room.give_back_room()
 
+    def drop_reused_memory(self) -> None:
+        self._reused.clear()
+
     def clear(self) -> None:
+        self.drop_reused_memory()
         for kept in (self._awaited, self._early, self._cancelled, self._lost_sources, self._marks):
             kept.clear()
         self._early_room.clear()
@@ -113,9 +120,10 @@ class Arrivals:
         return completed
 
     def _fill(self, awaited: _Awaited, parcel: Parcel) -> None:
-        cell, layout, data = awaited.cell, awaited.layout, parcel.data
+        cell, intake, data = awaited.cell, awaited.intake, parcel.data
+        layout = intake.layout
         end = awaited.filled_bytes = parcel.start + len(data)
-        is_expected = parcel.source == awaited.source and parcel.layout == encode(layout)
+        is_expected = parcel.source == intake.source and parcel.layout == intake.description
         if not is_expected or end > layout.span_bytes:
             message = "a transfer does not match its receive"
             self._fail(parcel.ticket, Failure.of(errors.OperationFailed, message))
@@ -124,12 +132,22 @@ class Arrivals:
         if is_whole:
             del self._awaited[parcel.ticket]
         # The cell loses its ticket if it is freed or given another value first.
-        if cell.ticket == parcel.ticket:
-            if parcel.start == 0:
-                cell.tensor = tensors.allocate(layout)
-            tensors.memory(cell.tensor)[parcel.start : end] = data
-            if is_whole:
-                cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, UPLOADED, end, None
+        if cell.ticket != parcel.ticket:
+            return
+        if parcel.start:
+            memory = tensors.memory(cell.tensor)
+        else:
+            cell.tensor, memory = self._reused.get(intake) or self._allocate(intake)
+        memory[parcel.start : end] = data
+        if is_whole:
+            cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, UPLOADED, end, None
+
+    def _allocate(self, intake: Intake) -> tuple[Tensor, memoryview]:
+        tensor = tensors.allocate(intake.layout)
+        place = tensor, tensors.memory(tensor)
+        if intake.reuses_memory:
+            self._reused[intake] = place
+        return place
 
     def _fail(self, ticket: int, failure: Failure) -> None:
         cell = self._awaited.pop(ticket).cell

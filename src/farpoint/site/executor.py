@@ -53,13 +53,12 @@ class Executor:
             except Exception as error:
                 self._abort(session, error)
 
+    def can_run(self) -> bool:
+        return bool(self._ready())
+
     def run_turn(self) -> bool:
         """Give a turn to the session that has had the least time. False if none can run."""
-        ready = [
-            session
-            for session in self.sessions.values()
-            if session.can_go_on() and (session.requests.is_on_disk or not self._is_stopping)
-        ]
+        ready = self._ready()
         if not ready:
             return False
         session = min(ready, key=_used_s)
@@ -80,6 +79,13 @@ class Executor:
         after, elapsed_s = clock(), self._host.now() - began
         session.used_s += self._cost_s(elapsed_s, after[0] - before[0], after[1] - before[1])
         return True
+
+    def _ready(self) -> list[Session]:
+        return [
+            session
+            for session in self.sessions.values()
+            if session.can_go_on() and (session.requests.is_on_disk or not self._is_stopping)
+        ]
 
     def _cost_s(self, elapsed_s: float, cpu_s: float, preempted_s: float) -> float:
         """On a crowded machine most of a turn is spent off the core, and by chance.
@@ -107,10 +113,10 @@ class Executor:
         self, session: Session, order: orders.Deliver | orders.Arrive | orders.Drained | orders.End
     ) -> None:
         match order:
-            case orders.Deliver():
-                session.deliver(order.command, order.received_at)
             case orders.Arrive():
                 session.arrivals.arrive(frames.decode_parcel(order.parcel))
+            case orders.Deliver():
+                session.deliver(order.command, order.received_at)
             case orders.Drained():
                 session.replies.undrained_bytes -= order.size_bytes
             case orders.End():

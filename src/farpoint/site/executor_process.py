@@ -18,6 +18,7 @@ from typing import Any, NoReturn
 
 import torch
 
+from farpoint import linux
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import compiler, ledger, monitoring, orders, run_queue
@@ -36,6 +37,7 @@ _READ_BYTES = 512 * KIB
 _READS_A_TURN_MAX = 64
 _DISK_THREADS = 64
 _IDLE_S = 1.0
+_LATE_TICK_S = 1.2 * TICK_S
 _AUDIT_FLUSH_S = 3.0
 
 _log = logging.getLogger(__name__)
@@ -51,6 +53,8 @@ class _Process:
         self._allocator = Allocator(has_kernel_threads=True)
         self._ticked_at = self._worked_at = time.monotonic()
         self._is_tidy = True
+        self._late_tick = linux.Alarm()
+        self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
         entries = ledger.open_entries(config.run_dir)
         self.host = Host(
             config=config,
@@ -78,18 +82,27 @@ class _Process:
                 has_run = self._executor.run_turn()
                 if has_run:
                     self._worked_at, self._is_tidy = time.monotonic(), False
-                for descriptor, _ in readable.poll(0 if has_run else TICK_S * 1000):
+                else:
+                    self._tidy_when_idle()
+                # After a turn, so that it delays no departure that an arrival has just allowed.
+                self._tick()
+                wait_s = 0 if self._executor.can_run() else TICK_S
+                for descriptor, _ in readable.poll(wait_s * 1000):
                     if descriptor == self._wake:
                         os.eventfd_read(self._wake)
                     else:
                         self._read_orders()
-                self._tick()
-                self._tidy_when_idle()
         self._exit()
 
-    def report(self, report: orders.Report) -> None:
+    def report(self, report: orders.Report, *tail: bytes | memoryview) -> None:
         try:
-            self._pipe.sendall(frames.framed(report))
+            if not tail:
+                self._pipe.sendall(frames.framed(report))
+                return
+            parts = (frames.framed_lead(report, tail_bytes := sum(map(len, tail))), *tail)
+            sent_bytes = self._pipe.sendmsg(parts)
+            if sent_bytes < len(parts[0]) + tail_bytes:
+                self._pipe.sendall(b"".join(parts)[sent_bytes:])
         except OSError:
             self._exit()
 
@@ -118,6 +131,7 @@ class _Process:
         now = time.monotonic()
         if now - self._ticked_at >= TICK_S:
             self._ticked_at = now
+            self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
             sessions = self._executor.sessions.values()
             needed_bytes = sum(session.heap.footprint_bytes for session in sessions)
             self._executor.tick()
@@ -134,8 +148,8 @@ class _Process:
 
     def _stand_in(self) -> None:
         while True:
-            time.sleep(TICK_S / 2)
-            if time.monotonic() - self._ticked_at > 1.2 * TICK_S and self._lock.acquire(False):
+            self._late_tick.wait()
+            if self._lock.acquire(False):
                 try:
                     self._read_orders()
                     self._tick()

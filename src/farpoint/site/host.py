@@ -20,12 +20,19 @@ class Lock(Protocol):
     def release(self) -> None: ...
 
 
+class Reporter(Protocol):
+    def __call__(self, report: Report, /, *tail: bytes | memoryview) -> None:
+        """Sends a message to the door. Its bytes are copied before this returns.
+
+        A `tail` stands for the report's last field, which must be `NO_BYTES`.
+        """
+
+
 @dataclass(frozen=True)
 class Host:
     config: SiteConfig
     now: Callable[[], float]
-    report: Callable[[Report], None]
-    """Sends a message to the door. Its bytes are copied before this returns."""
+    report: Reporter
     offload: Callable[[Callable[[], Any]], Future[Any]]
     """Runs disk work on another thread, and wakes the executor when it is done."""
     lock: Lock

@@ -38,8 +38,8 @@ class Awaited(BaseException):
     It is no failure, so it passes the handlers that turn an `Exception` into poison.
     """
 
-    def __init__(self, cell: Cell) -> None:
-        self.cell = cell
+    def __init__(self, cells: list[Cell]) -> None:
+        self.cells = cells
 
 
 class Poisoned(Exception):
@@ -88,7 +88,7 @@ class Interpreter:
     def ready(self, frame: Frame, keys: Iterable[int]) -> list[Cell]:
         """The cells for operands. Poison counts before waiting, since it decides the outcome."""
         cells = []
-        awaited = None
+        awaited = []
         for key in keys:
             cell = frame.get(key)
             if cell is None or cell.layout is None:
@@ -96,7 +96,7 @@ class Interpreter:
                     raise Poisoned(cell.failure)
                 if cell is None or cell.ticket is None:
                     raise errors.ObjectLost("an operand does not exist")
-                awaited = cell
+                awaited.append(cell)
             cells.append(cell)
         if awaited:
             raise Awaited(awaited)

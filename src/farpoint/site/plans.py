@@ -11,6 +11,7 @@ from farpoint.site.definitions import Defined, Runnable
 from farpoint.site.heap import NOTHING, Cell, Frame, Heap, fits
 from farpoint.site.labels import BlockRule
 from farpoint.wire import instructions as ins
+from farpoint.wire.frames import encode
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import KIB, MIB, PLAN_INSTRUCTIONS_MAX
 from farpoint.wire.tensors import allocate, interned, memory, packed
@@ -24,6 +25,8 @@ _SMALL_STEPS, _SMALL_BYTES = 16, MIB
 _SPREAD_SENDS_MAX = 16
 """Credit is checked between pieces, so a session may pass it by this many of them."""
 _KEPT_UPLOADS_MAX, _KEPT_BYTES_MAX = 8, 4 * KIB
+_REUSED_INTAKES_MAX, _REUSED_BYTES_MAX = 64, MIB
+"""For all of a plan's receives. That memory is not charged between their uses."""
 _COMPILED_MAX = 512
 _INSTRUCTION_BYTES = 512
 
@@ -58,9 +61,34 @@ class Spread:
     """Consecutive sends of one value."""
 
     sends: list[ins.Send]
+    layout: Layout
+    description: bytes
+    """The encoded layout in which it travels."""
+
+    @classmethod
+    def of(cls, send: ins.Send) -> "Spread":
+        return cls([send], interned(send.layout), encode(packed(send.layout)))
 
 
-Item = ins.Instruction | Fused | Spread
+@dataclass(slots=True, eq=False)
+class Intake:
+    """A receive."""
+
+    result: int
+    layout: Layout
+    description: bytes
+    source: str
+    ticket: int
+    reuses_memory: bool
+    """It is small and dies within its replay, so the next replay's may land in the same place."""
+
+    @classmethod
+    def of(cls, receive: ins.Receive, reuses_memory: bool = False) -> "Intake":
+        layout, source = interned(receive.layout), receive.source
+        return cls(receive.result, layout, encode(layout), source, receive.ticket, reuses_memory)
+
+
+Item = ins.Instruction | Fused | Spread | Intake
 
 
 class Landing:
@@ -157,12 +185,22 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         passed_count=register.passed,
         uploads=uploads,
         definitions=definitions,
-        program=_spread(program),
+        program=_spread(_with_intakes(program, bound)),
         values_min=max(kinds, default=-1) + 1,
         value_indices=list(kinds),
         value_kinds=list(kinds.values()),
         size_bytes=_INSTRUCTION_BYTES * (len(body) + len(uploads) + 1) + uploaded_bytes,
     )
+
+
+def _with_intakes(program: list[Item], bound: int) -> list[Item]:
+    passing = [item for item in program if isinstance(item, ins.Receive) and item.result >= bound]
+    size_bytes = sum(receive.layout.span_bytes for receive in passing)
+    are_small = len(passing) <= _REUSED_INTAKES_MAX and size_bytes <= _REUSED_BYTES_MAX
+    return [
+        Intake.of(item, are_small and item.result >= bound) if type(item) is ins.Receive else item
+        for item in program
+    ]
 
 
 def _spread(program: list[Item]) -> list[Item]:
@@ -174,7 +212,7 @@ def _spread(program: list[Item]) -> list[Item]:
         elif isinstance(last, Spread) and _may_join(last.sends, item):
             last.sends.append(item)
         else:
-            joined.append(Spread([item]))
+            joined.append(Spread.of(item))
     return joined
 
 

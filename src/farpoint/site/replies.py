@@ -7,7 +7,6 @@ import msgspec
 from farpoint.site import orders
 from farpoint.site.host import Host
 from farpoint.wire import frames
-from farpoint.wire.layout import Layout
 from farpoint.wire.limits import CREDIT_BYTES, VALUE_PIECE_BYTES
 from farpoint.wire.replies import Answer, Done, Failure, Piece, Reply
 
@@ -42,10 +41,14 @@ class Replies:
     def transfer(
         self,
         destinations: list[orders.Destination],
-        layout: Layout,
+        description: bytes,
         value: memoryview | Failure,
+        may_change: bool = False,
     ) -> Iterator[Callable[[], bool]]:
-        """The door gets each piece once, however many sites it goes to."""
+        """The door gets each piece once, however many sites it goes to.
+
+        Bytes that `may_change`, as a mapped file's can, are copied before the check for damage.
+        """
         data, failure = (frames.NO_BYTES, value) if isinstance(value, Failure) else (value, None)
         first, stream = destinations[0], self._stream
         parcel = frames.Parcel(
@@ -53,18 +56,19 @@ class Replies:
             first.stream,
             stream,
             first.ticket,
-            frames.encode(layout),
+            description,
             failure,
             0,
             frames.NO_BYTES,
         )
-        for start in range(0, max(len(data), 1), VALUE_PIECE_BYTES):
+        transfer = orders.Transfer(stream, destinations, frames.NO_BYTES)
+        for start in range(0, len(data) or 1, VALUE_PIECE_BYTES):
             if start:
                 yield self._has_room
-            parcel.start, parcel.data = start, data[start : start + VALUE_PIECE_BYTES]
-            encoded = memoryview(frames.encode(parcel))
-            self.undrained_bytes += len(encoded) * len(destinations)
-            self._host.report(orders.Transfer(stream, destinations, encoded))
+            parcel.start, piece = start, data[start : start + VALUE_PIECE_BYTES]
+            lead = frames.lead(parcel, len(piece))
+            self.undrained_bytes += (len(lead) + len(piece)) * len(destinations)
+            self._host.report(transfer, lead, bytes(piece) if may_change else piece)
 
     def room(self) -> Iterator[Callable[[], bool]]:
         """Waits while the door holds too much that it could not yet deliver."""

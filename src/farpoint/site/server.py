@@ -35,6 +35,7 @@ from farpoint.wire.replies import Failure
 _EXECUTOR_MODULE = "farpoint.site.executor_process"
 _SHUTDOWN_S_MAX = 60.0
 _SWEEP_S = 1.0
+_EARLY_TICK_S = TICK_S / 5
 _BUSY_TRIM_TICKS = 40
 _DOOR_PRIORITY = 10
 """Leases and all traffic pass the one door, so it runs this far ahead of the executors."""
@@ -111,6 +112,7 @@ class _Server:
         self._listeners: list[Listener] = []
         self._has_started = self._is_stopping = False
         self._untrimmed_ticks = 0
+        self._tick_due_at = 0.0
         self._failure: Exception | None = None
 
     def run(self) -> None:
@@ -197,12 +199,14 @@ class _Server:
         self._door.worker_exited(worker)
 
     def _tick(self) -> None:
-        self._loop.later(TICK_S, self._tick)
+        now = time.monotonic()
+        self._tick_due_at = max(self._tick_due_at, now) + TICK_S
+        self._loop.later(self._tick_due_at - now, self._tick, _EARLY_TICK_S)
         self._door.tick()
         # What a door gives back while it forwards parcels, it faults in again at once.
         if not self._door.peers.undelivered or self._untrimmed_ticks >= _BUSY_TRIM_TICKS:
             self._untrimmed_ticks = 0
-            self._allocator.trim_now_and_then(time.monotonic())
+            self._allocator.trim_now_and_then(now)
         self._untrimmed_ticks += 1
 
     def _sweep_shares(self) -> None:

@@ -4,6 +4,7 @@ The stream is a generator. It yields when its time is up, or when it must wait f
 disk or the door, so a session that waits gives up its executor.
 """
 
+import functools
 from collections import deque
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -20,7 +21,7 @@ from farpoint.site.host import Host
 from farpoint.site.interpreter import Awaited, Interpreter, SessionEnded
 from farpoint.site.labels import UPLOADED, of_upload
 from farpoint.site.opened_datasets import OpenedDatasets
-from farpoint.site.plans import Fused, Item, Landing, Plan, Spread, build_plan
+from farpoint.site.plans import Fused, Intake, Item, Landing, Plan, Spread, build_plan
 from farpoint.site.replies import Replies
 from farpoint.site.requests import Requests, StoreRequest, Wait, Waiting
 from farpoint.wire import frames, limits, tensors
@@ -35,6 +36,17 @@ _GENERATOR_LAYOUT = tensors.interned(Layout.contiguous("uint8", (limits.GENERATO
 
 def _now() -> bool:
     return True
+
+
+def _have_come(cells: list[Cell]) -> bool:
+    """Or one never will, which decides the outcome."""
+    have_come = True
+    for cell in cells:
+        if cell.ticket is not None:
+            have_come = False
+        elif cell.layout is None:
+            return True
+    return have_come
 
 
 @dataclass(slots=True)
@@ -74,6 +86,8 @@ class Session:
         self.requests = Requests(host, begin, gate, self.heap, self._interpreter)
         self._scope = _Scope(self.heap.cells, {})
         self._replay_frame: Frame = {}
+        self._last_plan: Plan | None = None
+        """The last that began a replay since the last tick."""
         self._plans: dict[int, Plan] = {}
         self._batches: deque[tuple[msgspec.Raw, int, float]] = deque()
         self._consumed_bytes = 0
@@ -123,6 +137,9 @@ class Session:
     def tick(self, now: float) -> None:
         self.requests.tick(now)
         self.arrivals.give_back_room()
+        if self._last_plan is None:
+            self.arrivals.drop_reused_memory()
+        self._last_plan = None
         self.report(force=True)
 
     def end(self) -> None:
@@ -131,15 +148,16 @@ class Session:
         self._drop_replay_frame()
         self.heap.clear()
         self._plans.clear()
+        self._last_plan = None
         self._batches.clear()
         self.arrivals.clear()
         self.requests.datasets = OpenedDatasets()
         if not self._steps.gi_running:  # type: ignore[attr-defined]
             self._steps.close()
 
-    def _report_unless_damaged(self, report: orders.Report) -> None:
+    def _report_unless_damaged(self, report: orders.Report, *tail: bytes | memoryview) -> None:
         self.requests.datasets.check()
-        self._host.report(report)
+        self._host.report(report, *tail)
 
     def _has_batches(self) -> bool:
         return bool(self._batches)
@@ -193,12 +211,16 @@ class Session:
                             yield from self._execute(left, scope)
                     elif type(item) is ins.Replay:
                         yield from self._replay(item)
+                    elif type(item) is Intake:
+                        self._receive(item, scope)
+                    elif type(item) is Spread:
+                        yield from self._send(item, scope)
                     else:
                         yield from self._other(item, scope)
                     break
                 except Awaited as awaited:
-                    cell = awaited.cell
-                yield lambda cell=cell: cell.ticket is None  # type: ignore[misc]
+                    cells = awaited.cells
+                yield functools.partial(_have_come, cells)
             self.position += is_stream
         if dropped:
             self._drop(dropped, scope)
@@ -226,16 +248,12 @@ class Session:
     def _other(self, item: Item, scope: _Scope) -> Waiting[None]:
         """An instruction that raises `Awaited` has changed nothing, and is tried again."""
         match item:
-            case Spread():
-                yield from self._send(item.sends, scope)
-            case ins.Send():
-                yield from self._send([item], scope)
-            case ins.Receive():
-                layout = tensors.interned(item.layout)
-                cell = self._allot(scope.frame, item.result, layout, "a transfer")
-                self.arrivals.expect(cell, layout, item.source, scope.first_ticket + item.ticket)
             case ins.Upload():
                 self._upload(scope.frame, item)
+            case ins.Send():
+                yield from self._send(Spread.of(item), scope)
+            case ins.Receive():
+                self._receive(Intake.of(item), scope)
             case ins.Mark():
                 self.arrivals.mark(item.request)
             case ins.Define():
@@ -252,7 +270,7 @@ class Session:
                 failure = self._call(item.call, scope, is_measured=True)
                 layouts = [scope.frame.get(key, Cell()).layout for key in item.call.results]
                 self.replies.add(Answer(item.request, failure, layouts=layouts))
-            case int() | ins.Call() | Fused() | ins.Replay():
+            case int() | ins.Call() | Fused() | ins.Replay() | Intake() | Spread():
                 raise AssertionError("the caller runs these")
             case _:
                 yield from self._answer(item)
@@ -274,22 +292,27 @@ class Session:
         """For all but calls, whose errors are Farpoint's own and quote no values."""
         return self._interpreter.failure_of(error, name, ())
 
-    def _send(self, sends: list[ins.Send], scope: _Scope) -> Waiting[None]:
+    def _receive(self, intake: Intake, scope: _Scope) -> None:
+        cell = self._allot(scope.frame, intake.result, intake.layout, "a transfer")
+        self.arrivals.expect(cell, intake, scope.first_ticket + intake.ticket)
+
+    def _send(self, spread: Spread, scope: _Scope) -> Waiting[None]:
         """Sends of one value. The gate decides on each, and only the first can raise `Awaited`."""
         yield from self.replies.room()
-        layout = tensors.interned(sends[0].layout)
-        where = (sends[0].operand, layout, scope.resolve(sends[0].offset))
-        packed, allowed = tensors.packed(layout), []
-        for send in sends:
+        first, allowed = spread.sends[0], []
+        where = (first.operand, spread.layout, scope.resolve(first.offset))
+        cell = scope.frame.get(first.operand)
+        is_mapped = cell is not None and not cell.writable
+        for send in spread.sends:
             to = orders.Destination(send.site, send.stream, scope.first_ticket + send.ticket)
             try:
                 data = self.requests.release(scope.frame, *where, send.site)
                 allowed.append(to)
             except Exception as error:
                 failure = self._failure_of(error, f"the transfer to {send.site}")
-                yield from self.replies.transfer([to], packed, failure)
+                yield from self.replies.transfer([to], spread.description, failure)
         if allowed:
-            yield from self.replies.transfer(allowed, packed, data)
+            yield from self.replies.transfer(allowed, spread.description, data, is_mapped)
 
     def _allot(self, frame: Frame, key: int, layout: Layout, name: str) -> Cell:
         """A charged cell with no value yet, or a poisoned one if the quota has no room."""
@@ -357,6 +380,10 @@ class Session:
         plan = self._plans.get(replay.plan)
         if plan is None:
             raise errors.ProtocolError("a replay names a plan that is not registered")
+        if self._last_plan is not plan:
+            if self._last_plan:
+                self.arrivals.drop_reused_memory()
+            self._last_plan = plan
         frame = self._replay_frame = plan.frame(replay, self.heap)
         for at, landing in enumerate(plan.uploads):
             self._land(frame, landing, replay.uploads[at])

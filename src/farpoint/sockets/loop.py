@@ -32,7 +32,7 @@ class Loop:
         """Run at the end of this round."""
         self._epoll = select.epoll()
         self._watchers: dict[int, Watcher] = {}
-        self._timers: list[tuple[float, int, Callable[[], None]]] = []
+        self._timers: list[tuple[float, int, Callable[[], None], float]] = []
         self._order = itertools.count()
         self._posted: deque[Callable[[], None]] = deque()
         self._is_stopped = self._is_in_round = False
@@ -52,8 +52,10 @@ class Loop:
         if self._watchers.pop(descriptor, None):
             self._epoll.unregister(descriptor)
 
-    def later(self, delay_s: float, action: Callable[[], None]) -> None:
-        heapq.heappush(self._timers, (time.monotonic() + delay_s, next(self._order), action))
+    def later(self, delay_s: float, action: Callable[[], None], early_s: float = 0.0) -> None:
+        """A loop that is awake anyway may run it up to `early_s` sooner, and so save a waking."""
+        due = time.monotonic() + delay_s
+        heapq.heappush(self._timers, (due, next(self._order), action, due - early_s))
 
     def post(self, action: Callable[[], None]) -> None:
         """A closed loop drops the action."""
@@ -98,7 +100,7 @@ class Loop:
                 for _ in range(len(posted)):
                     posted.popleft()()
             now = time.monotonic()
-            while timers and timers[0][0] <= now:
+            while timers and timers[0][0 if flushes else 3] <= now:
                 heapq.heappop(timers)[2]()
             while flushes:
                 flushes.popleft()()
