@@ -188,6 +188,9 @@ class _Server:
     def _report(self, report: orders.Report) -> None:
         if not self._has_started and isinstance(report, orders.Ready):
             self._open(report.refusal)
+        elif type(report) is orders.Transfer:
+            # A tick costs least now: the caches are warm, and the parcels have just left.
+            self._loop.hurry_s = _EARLY_TICK_S
         self._door.report(report)
 
     def _exited(self, worker: Worker) -> None:
@@ -201,7 +204,7 @@ class _Server:
     def _tick(self) -> None:
         now = time.monotonic()
         self._tick_due_at = max(self._tick_due_at, now) + TICK_S
-        self._loop.later(self._tick_due_at - now, self._tick, _EARLY_TICK_S)
+        self._loop.later(self._tick_due_at - now, self._tick)
         self._door.tick()
         # What a door gives back while it forwards parcels, it faults in again at once.
         if not self._door.peers.undelivered or self._untrimmed_ticks >= _BUSY_TRIM_TICKS:

@@ -30,9 +30,11 @@ class Loop:
     def __init__(self) -> None:
         self.flushes: deque[Callable[[], None]] = deque()
         """Run at the end of this round."""
+        self.hurry_s = 0.0
+        """This round also runs the timers that are due within this time, and so saves a waking."""
         self._epoll = select.epoll()
         self._watchers: dict[int, Watcher] = {}
-        self._timers: list[tuple[float, int, Callable[[], None], float]] = []
+        self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._order = itertools.count()
         self._posted: deque[Callable[[], None]] = deque()
         self._is_stopped = self._is_in_round = False
@@ -52,10 +54,8 @@ class Loop:
         if self._watchers.pop(descriptor, None):
             self._epoll.unregister(descriptor)
 
-    def later(self, delay_s: float, action: Callable[[], None], early_s: float = 0.0) -> None:
-        """A loop that is awake anyway may run it up to `early_s` sooner, and so save a waking."""
-        due = time.monotonic() + delay_s
-        heapq.heappush(self._timers, (due, next(self._order), action, due - early_s))
+    def later(self, delay_s: float, action: Callable[[], None]) -> None:
+        heapq.heappush(self._timers, (time.monotonic() + delay_s, next(self._order), action))
 
     def post(self, action: Callable[[], None]) -> None:
         """A closed loop drops the action."""
@@ -99,8 +99,8 @@ class Loop:
             if posted:
                 for _ in range(len(posted)):
                     posted.popleft()()
-            now = time.monotonic()
-            while timers and timers[0][0 if flushes else 3] <= now:
+            now, self.hurry_s = time.monotonic() + self.hurry_s, 0.0
+            while timers and timers[0][0] <= now:
                 heapq.heappop(timers)[2]()
             while flushes:
                 flushes.popleft()()
