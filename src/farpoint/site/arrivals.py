@@ -8,7 +8,6 @@ from collections import deque
 
 import msgspec
 from msgspec.structs import replace
-from torch import Tensor
 
 from farpoint import errors
 from farpoint.site.heap import Cell, Heap
@@ -41,7 +40,6 @@ class Arrivals:
         self._cancelled: dict[int, Failure] = {}
         self._lost_sources: dict[str, Failure] = {}
         self._marks: deque[tuple[int, int]] = deque()
-        self._reused: dict[Intake, tuple[Tensor, memoryview]] = {}
 
     def __len__(self) -> int:
         return self.pending + len(self._lost_sources)
@@ -97,11 +95,7 @@ class Arrivals:
     def give_back_room(self) -> None:
         self._early_room.give_back_room()
 
-    def drop_reused_memory(self) -> None:
-        self._reused.clear()
-
     def clear(self) -> None:
-        self.drop_reused_memory()
         for kept in (self._awaited, self._early, self._cancelled, self._lost_sources, self._marks):
             kept.clear()
         self._early_room.clear()
@@ -132,22 +126,12 @@ class Arrivals:
         if is_whole:
             del self._awaited[parcel.ticket]
         # The cell loses its ticket if it is freed or given another value first.
-        if cell.ticket != parcel.ticket:
-            return
-        if parcel.start:
-            memory = tensors.memory(cell.tensor)
-        else:
-            cell.tensor, memory = self._reused.get(intake) or self._allocate(intake)
-        memory[parcel.start : end] = data
-        if is_whole:
-            cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, UPLOADED, end, None
-
-    def _allocate(self, intake: Intake) -> tuple[Tensor, memoryview]:
-        tensor = tensors.allocate(intake.layout)
-        place = tensor, tensors.memory(tensor)
-        if intake.reuses_memory:
-            self._reused[intake] = place
-        return place
+        if cell.ticket == parcel.ticket:
+            if parcel.start == 0:
+                cell.tensor = tensors.allocate(layout)
+            tensors.memory(cell.tensor)[parcel.start : end] = data
+            if is_whole:
+                cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, UPLOADED, end, None
 
     def _fail(self, ticket: int, failure: Failure) -> None:
         cell = self._awaited.pop(ticket).cell

@@ -25,8 +25,6 @@ _SMALL_STEPS, _SMALL_BYTES = 16, MIB
 _SPREAD_SENDS_MAX = 16
 """Credit is checked between pieces, so a session may pass it by this many of them."""
 _KEPT_UPLOADS_MAX, _KEPT_BYTES_MAX = 8, 4 * KIB
-_REUSED_INTAKES_MAX, _REUSED_BYTES_MAX = 64, MIB
-"""For all of a plan's receives. That memory is not charged between their uses."""
 _COMPILED_MAX = 512
 _INSTRUCTION_BYTES = 512
 
@@ -70,22 +68,20 @@ class Spread:
         return cls([send], interned(send.layout), encode(packed(send.layout)))
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(slots=True)
 class Intake:
-    """A receive."""
+    """A receive, with its layout encoded as its parcels must give it."""
 
     result: int
     layout: Layout
     description: bytes
     source: str
     ticket: int
-    reuses_memory: bool
-    """It is small and dies within its replay, so the next replay's may land in the same place."""
 
     @classmethod
-    def of(cls, receive: ins.Receive, reuses_memory: bool = False) -> "Intake":
+    def of(cls, receive: ins.Receive) -> "Intake":
         layout, source = interned(receive.layout), receive.source
-        return cls(receive.result, layout, encode(layout), source, receive.ticket, reuses_memory)
+        return cls(receive.result, layout, encode(layout), source, receive.ticket)
 
 
 Item = ins.Instruction | Fused | Spread | Intake
@@ -185,7 +181,7 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         passed_count=register.passed,
         uploads=uploads,
         definitions=definitions,
-        program=_spread(_with_intakes(program, bound)),
+        program=_with_transfers(program),
         values_min=max(kinds, default=-1) + 1,
         value_indices=list(kinds),
         value_kinds=list(kinds.values()),
@@ -193,21 +189,13 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
     )
 
 
-def _with_intakes(program: list[Item], bound: int) -> list[Item]:
-    passing = [item for item in program if isinstance(item, ins.Receive) and item.result >= bound]
-    size_bytes = sum(receive.layout.span_bytes for receive in passing)
-    are_small = len(passing) <= _REUSED_INTAKES_MAX and size_bytes <= _REUSED_BYTES_MAX
-    return [
-        Intake.of(item, are_small and item.result >= bound) if type(item) is ins.Receive else item
-        for item in program
-    ]
-
-
-def _spread(program: list[Item]) -> list[Item]:
+def _with_transfers(program: list[Item]) -> list[Item]:
     joined: list[Item] = []
     for item in program:
         last = joined[-1] if joined else None
-        if not isinstance(item, ins.Send):
+        if isinstance(item, ins.Receive):
+            joined.append(Intake.of(item))
+        elif not isinstance(item, ins.Send):
             joined.append(item)
         elif isinstance(last, Spread) and _may_join(last.sends, item):
             last.sends.append(item)

@@ -86,8 +86,6 @@ class Session:
         self.requests = Requests(host, begin, gate, self.heap, self._interpreter)
         self._scope = _Scope(self.heap.cells, {})
         self._replay_frame: Frame = {}
-        self._last_plan: Plan | None = None
-        """The last that began a replay since the last tick."""
         self._plans: dict[int, Plan] = {}
         self._batches: deque[tuple[msgspec.Raw, int, float]] = deque()
         self._consumed_bytes = 0
@@ -137,9 +135,6 @@ class Session:
     def tick(self, now: float) -> None:
         self.requests.tick(now)
         self.arrivals.give_back_room()
-        if self._last_plan is None:
-            self.arrivals.drop_reused_memory()
-        self._last_plan = None
         self.report(force=True)
 
     def end(self) -> None:
@@ -148,7 +143,6 @@ class Session:
         self._drop_replay_frame()
         self.heap.clear()
         self._plans.clear()
-        self._last_plan = None
         self._batches.clear()
         self.arrivals.clear()
         self.requests.datasets = OpenedDatasets()
@@ -380,10 +374,6 @@ class Session:
         plan = self._plans.get(replay.plan)
         if plan is None:
             raise errors.ProtocolError("a replay names a plan that is not registered")
-        if self._last_plan is not plan:
-            if self._last_plan:
-                self.arrivals.drop_reused_memory()
-            self._last_plan = plan
         frame = self._replay_frame = plan.frame(replay, self.heap)
         for at, landing in enumerate(plan.uploads):
             self._land(frame, landing, replay.uploads[at])
