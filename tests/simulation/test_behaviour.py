@@ -298,3 +298,17 @@ def test_a_new_session_does_not_wait_for_the_kernel_of_a_closed_one(world, ada):
     is_done = at(world, 3, lambda: fetched[0].done())
     world.run(4)
     assert (is_done, len(site.executors)) == ([True], 1)
+
+
+def test_a_reader_of_several_arrivals_fails_with_one_and_waits_for_no_other():
+    with World(sites=3) as world:
+        ada = world.connect()
+        failing, late = ones(ada, "b"), ones(ada, "c")
+        here = ones(ada).device
+        world.pause(world.sites["c"], 20)
+        world.pause(world.sites["b"], 2)
+        bad = failing[torch.tensor([0, 1, 2, 9]).to(failing.device)]
+        total, began = bad.to(here) + late.to(here), world.now
+        with pytest.raises(fp.OperationFailed):
+            total.cpu()
+        assert world.now < began + 5

@@ -68,6 +68,24 @@ def test_nothing_leaves_a_session_whose_open_copy_was_changed(world, ada, way, d
     assert torch.equal(site.dataset("d")["x"].cpu(), VALUE)
 
 
+def test_damage_just_after_the_last_look_does_not_reach_a_transfer(world, ada):
+    x, path = opened_copy(world, ada)
+    (session,) = world.sites["a"].sessions.values()
+    datasets = session.requests.datasets
+    look = datasets.check
+
+    def look_and_damage():
+        look()
+        if session.replies.undrained_bytes >= undrained_bytes + VALUE.nbytes:
+            datasets.check = lambda: None
+            flip_byte(path)
+
+    undrained_bytes, datasets.check = session.replies.undrained_bytes, look_and_damage
+    assert torch.equal(x.to(ada.device("b")).cpu(), VALUE)
+    assert datasets.check is not look_and_damage
+    ada.session.reopen("a")
+
+
 def test_dropping_the_dataset_does_not_clear_what_was_computed_from_the_damage(world, ada):
     x, path = opened_copy(world, ada)
     flip_byte(path)

@@ -223,3 +223,22 @@ def test_a_send_error_that_leaves_the_socket_open_still_ends_the_connection(benc
     near._drain = no_buffers
     near.write(b"lost")
     bench.run(lambda: near in bench.dialled.endings)
+
+
+def test_a_hurried_round_runs_only_the_timers_that_are_nearly_due():
+    loop, ran = Loop(), []
+    for delay_s in (100, 1000):
+        loop.later(delay_s, lambda delay_s=delay_s: ran.append(delay_s))
+
+    def hurry():
+        loop.hurry_s = 500
+        loop.post(next_round)
+
+    def next_round():
+        loop.later(100, lambda: ran.append("unhurried"))
+        loop.stop()
+
+    loop.post(hurry)
+    loop.run()
+    loop.close()
+    assert ran == [100]

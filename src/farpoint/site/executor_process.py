@@ -86,8 +86,8 @@ class _Process:
                     self._tidy_when_idle()
                 # After a turn, so that it delays no departure that an arrival has just allowed.
                 self._tick()
-                wait_s = 0 if self._executor.can_run() else TICK_S
-                for descriptor, _ in readable.poll(wait_s * 1000):
+                is_busy = self._executor.can_run() or self._executor.is_finished
+                for descriptor, _ in readable.poll(0 if is_busy else TICK_S * 1000):
                     if descriptor == self._wake:
                         os.eventfd_read(self._wake)
                     else:
