@@ -23,7 +23,7 @@ from farpoint.wire.replies import Answer, Failure, Reached, Undelivered
 _FLUSH_DELAY_S = 0.004
 _BUSY_FLUSH_DELAY_S = 0.016
 """Each flush takes the interpreter from the issuing thread several times, so a busy one waits."""
-_BUSY_ENTRIES = 128
+_BUSY_INSTRUCTIONS = 128
 _UNSEEN_MAX = 10_000
 _LOSSES_REMEMBERED = 256
 _CLOSED = Failure.of(errors.ObjectLost, "the session is closed")
@@ -78,6 +78,7 @@ class Courier:
         self.is_flush_due = False
         self._end: Failure | None = None
         self._flush_delay_s = _FLUSH_DELAY_S
+        self._last_flush_count = 0
         self.threads = threads
         self._ids = itertools.count(1)
         self.new_id = self._ids.__next__
@@ -226,7 +227,8 @@ class Courier:
 
     def flush(self) -> None:
         queue = self.queue
-        for _ in range(len(queue)):
+        count = len(queue)
+        for _ in range(count):
             entry = queue.popleft()
             if isinstance(entry, tuple):
                 entry[0].add(entry[1], entry[2])
@@ -234,6 +236,8 @@ class Courier:
                 entry.stream.free(entry.id)
             else:
                 entry.stream.add_run(entry)
+                count += entry.count - 1
+        self._last_flush_count = count
         for stream in self.streams.values():
             stream.flush()
 
@@ -287,9 +291,9 @@ class Courier:
 
     def _timed_flush(self) -> None:
         self.is_flush_due = False
-        is_busy = len(self.queue) >= _BUSY_ENTRIES
-        self._flush_delay_s = _BUSY_FLUSH_DELAY_S if is_busy else _FLUSH_DELAY_S
         self.flush()
+        is_busy = self._last_flush_count >= _BUSY_INSTRUCTIONS
+        self._flush_delay_s = _BUSY_FLUSH_DELAY_S if is_busy else _FLUSH_DELAY_S
 
     def _tick(self) -> None:
         if self.is_stopped and not self.streams:
