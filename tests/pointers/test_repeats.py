@@ -113,7 +113,7 @@ def test_pytorch_cannot_tell_its_pointers_from_pythons(device, mode):
             x = torch.zeros(3, 4, dtype=dtype).to(device)
             make(x), make(x)
             assert handlers_entered(make, x) == []
-            for pointer in make(x):
+            for pointer in (*make(x), *x.split(2), *x[1:].split([0, 1, 3], 1)):
                 expected = pytorch.outline_of(point_at(*pointer._location))
                 assert pytorch.outline_of(pointer) == expected
             assert not torch._C._is_alias_of(x.clone(), x.clone())

@@ -6,7 +6,7 @@ import torch
 
 from farpoint.client import repeats
 from farpoint.client.inference import RECIPES_MAX, ViewRecipe, infer_view
-from farpoint.client.pointer import Handler, Pointer, point_at, relocate
+from farpoint.client.pointer import Handler, Pointer, relocate
 from farpoint.client.pytorch import STRIDED, inference_mode, make_wrapper
 from farpoint.client.traits import Traits
 
@@ -43,8 +43,7 @@ def handler_for(traits: Traits) -> Handler:
             return pointer
         repeats.teach_view(called, recipe, layout)
         if recipe.form is None:
-            views = [point_at(storage, layout, offset + shift) for layout, shift in recipe.views]
-            return recipe.nesting(views)
+            return recipe.nesting(repeats.point_at_each(storage, recipe, offset))
         layout, shape, stride, dtype = recipe.form
         start = offset // dtype.itemsize if offset else None
         device = storage.place.device

@@ -6,6 +6,7 @@ very bytes that the handler did. A call that must wait, upload, be recorded or f
 the handler. With no C++ compiler at installation, or an unknown PyTorch, the handlers run alone.
 """
 
+import functools
 import importlib
 import math
 from collections.abc import Sequence
@@ -16,7 +17,7 @@ import torch
 from farpoint.client import issue, pytorch
 from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.inference import Recipe, ViewRecipe
-from farpoint.client.pointer import Pointer
+from farpoint.client.pointer import Pointer, point_at
 from farpoint.client.repeats import binary
 from farpoint.client.storage import Storage
 from farpoint.client.traits import Traits
@@ -46,7 +47,7 @@ def start() -> None:
         slots = len(methods), methods.index("dispatch"), methods.index("detach")
         if binary.is_known() and _configure(module) and _makes_equal_pointers(module):
             native = module if module.step_in(*slots) else None
-    except (ImportError, OSError, ValueError):
+    except (ImportError, OSError, RuntimeError, ValueError):
         pass
 
 
@@ -78,10 +79,24 @@ def teach_call(overload: Any, recipe: Recipe, operands: Sequence[Any], call: ins
 
 
 def teach_view(overload: Any, recipe: ViewRecipe, viewed: Layout) -> None:
-    if not (overload and native and native.wants(overload)):
-        return
-    if not any(layout.is_signed for layout, _ in recipe.views):
-        native.learn(overload, (viewed,), [_form(*view) for view in recipe.views])
+    if overload and native and native.wants(overload) and (forms := _forms(recipe.views)):
+        native.learn(overload, (viewed,), list(forms))
+
+
+def point_at_each(storage: Storage, recipe: ViewRecipe, offset: int) -> list[Pointer]:
+    """For an operation such as `split`. Only PyTorch can put a list on its stack."""
+    if native and type(offset) is int and (forms := _forms(recipe.views)):
+        made: list[Pointer] = native.make_pointers(
+            storage, forms, offset, storage.place.device.index
+        )
+        return made
+    return [point_at(storage, layout, offset + shift) for layout, shift in recipe.views]
+
+
+@functools.lru_cache(maxsize=256)
+def _forms(views: tuple[tuple[Layout, int], ...]) -> tuple[object, ...]:
+    """Empty if any has a sign bit."""
+    return () if any(view[0].is_signed for view in views) else tuple([_form(*it) for it in views])
 
 
 def _number_or_nan(default: object) -> float:
@@ -97,6 +112,7 @@ def _configure(module: Any) -> bool:
     probe = pytorch.wrapper(Pointer, *_TRIALS[0][:2], torch.device(DEVICE_TYPE, 0))
     is_found: bool = module.configure(
         (Pointer, Storage, issue.tracers, torch.ops.aten.detach.default),
+        [binary.slot_offset(Storage, name) for name in ("id", "place", "size_bytes", "_life")],
         binary.library(),
         binary.tags(),
         binary.offsets(probe),
@@ -108,7 +124,7 @@ def _configure(module: Any) -> bool:
 
 def _makes_equal_pointers(module: Any) -> bool:
     return all(
-        pytorch.outline_of(module.make_pointer(None, _form(layout, offset), index))
+        pytorch.outline_of(*module.make_pointers(None, (_form(layout, 0),), offset, index))
         == pytorch.outline_of(
             pytorch.wrapper(Pointer, layout, offset, torch.device(DEVICE_TYPE, index))
         )

@@ -32,8 +32,8 @@ struct NoCollection {
     }
 };
 
-#define ATTRIBUTES(X) X(_location) X(_life) X(id) X(place) X(size_bytes) X(live) X(threads) \
-    X(new_id) X(queue) X(append) X(is_flush_due) X(room) X(room_bytes) X(failure)
+#define ATTRIBUTES(X) X(_location) X(live) X(threads) X(new_id) X(queue) X(append) \
+    X(is_flush_due) X(room) X(room_bytes) X(failure)
 #define AS_NAME(name) PyObject *name;
 inline struct Names { ATTRIBUTES(AS_NAME) } names;
 

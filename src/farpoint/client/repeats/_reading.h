@@ -24,6 +24,12 @@ struct Switch {
     int first, second;
 };
 
+struct Slot {
+    Py_ssize_t offset;
+    PyObject *&of(PyObject *storage) const { return *(PyObject **)((char *)storage + offset); }
+};
+
+inline struct StorageSlots { Slot id, place, size_bytes, life; } slots;
 inline PyObject *pointer_type, *storage_type;
 inline std::vector<Switch> switches;
 
@@ -145,9 +151,8 @@ struct Reading {
         if (!offset || !PyLong_CheckExact(offset)) return false;
         PyObject *storage = PyTuple_GetItem(location, 0), *layout = PyTuple_GetItem(location, 1);
         if ((PyObject *)Py_TYPE(storage) != storage_type) return false;
-        Owned own_place = GET(storage, place);
-        Owned id = own_place ? GET(storage, id) : nullptr;
-        if (!id || (place && place != own_place)) return false;
+        PyObject *own_place = slots.place.of(storage), *id = slots.id.of(storage);
+        if (!own_place || !id || (place && place != own_place)) return false;
         place = own_place;
         operands.push_back({impl, storage, layout, PyLong_AsLongLong(id), PyLong_AsLongLong(offset)});
         return !PyErr_Occurred() && add_part(POINTER, uintptr_t(layout));

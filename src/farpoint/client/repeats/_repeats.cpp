@@ -14,7 +14,7 @@ using pytorch::Tensor;
 using pytorch::TensorImpl;
 using pytorch::Value;
 
-constexpr size_t LESSONS_MAX = 32768, RESULTS_MAX = 4, DEVICES_MAX = 128;
+constexpr size_t LESSONS_MAX = 32768, RESULTS_MAX = 8, DEVICES_MAX = 128;
 
 // A new pointer if it has a layout, or else an operand, or else nothing.
 struct Result {
@@ -74,9 +74,9 @@ Owned new_storage(const Result &form, PyObject *queue) {
     Owned id = new_id ? PyObject_CallNoArgs(new_id) : nullptr;
     Owned life = id ? runs::new_life(queue, reading.stream(), id) : nullptr;
     Owned storage = life ? PyType_GenericAlloc((PyTypeObject *)storage_type, 0) : nullptr;
-    if (!storage || !SET(storage, id, id) || !SET(storage, place, reading.place) ||
-        !SET(storage, size_bytes, form.size_bytes) || !SET(storage, _life, life))
-        return nullptr;
+    if (!storage) return nullptr;
+    slots.id.of(storage) = Py_NewRef(id), slots.size_bytes.of(storage) = Py_NewRef(form.size_bytes);
+    slots.place.of(storage) = Py_NewRef(reading.place), slots.life.of(storage) = Py_NewRef(life);
     runs::encode(instruction, int64_t(PyLong_AsLongLong(id)));
     return storage;
 }
@@ -202,20 +202,24 @@ Tensor detach(void *self, TensorImpl *impl) {
 // What Python calls.
 
 bool read_numbers(PyObject *tuple, std::vector<int64_t> &numbers) {
+    numbers.clear();
     for (Py_ssize_t at = 0; at < PyTuple_Size(tuple); at++)
         numbers.push_back(PyLong_AsLongLong(PyTuple_GetItem(tuple, at)));
     return !PyErr_Occurred();
 }
 
-bool read_result(PyObject *given, Result &form) {
-    if (given == Py_None) return true;
-    if (PyLong_Check(given)) return form.operand = PyLong_AsLong(given), !PyErr_Occurred();
+bool read_form(PyObject *given, Result &form) {
     PyObject *layout, *shape, *stride;
     if (!PyArg_ParseTuple(given, "OOOiLLL", &layout, &shape, &stride, &form.dtype, &form.item_bytes,
                           &form.span_bytes, &form.shift_bytes))
         return false;
     form.layout = Py_NewRef(layout), form.size_bytes = PyLong_FromLongLong(form.span_bytes);
     return form.size_bytes && read_numbers(shape, form.shape) && read_numbers(stride, form.stride);
+}
+
+bool read_result(PyObject *given, Result &result) {
+    if (PyLong_Check(given)) return result.operand = PyLong_AsLong(given), !PyErr_Occurred();
+    return given == Py_None || read_form(given, result);
 }
 
 // Whether the handler took the call as this module read it.
@@ -280,14 +284,20 @@ PyObject *describe(PyObject *, PyObject *args) try {
     return PyErr_NoMemory();
 }
 
-PyObject *make_pointer(PyObject *, PyObject *args) try {
-    PyObject *storage, *given;
-    Result form;
+PyObject *make_pointers(PyObject *, PyObject *args) try {
+    PyObject *storage, *forms;
+    long long offset;
     signed char index;
-    if (!PyArg_ParseTuple(args, "OO!b", &storage, &PyTuple_Type, &given, &index) || !read_result(given, form))
+    if (!PyArg_ParseTuple(args, "OO!Lb", &storage, &PyTuple_Type, &forms, &offset, &index))
         return nullptr;
-    Tensor tensor = point_at(storage, form, form.shift_bytes, index);
-    return tensor.impl ? Py_NewRef(pytorch::object_of(tensor.impl)) : nullptr;
+    Owned pointers = PyList_New(0);
+    Result form;
+    for (Py_ssize_t at = 0; pointers && at < PyTuple_Size(forms); at++) {
+        if (!read_form(PyTuple_GetItem(forms, at), form)) return nullptr;
+        Tensor tensor = point_at(storage, form, offset + form.shift_bytes, index);
+        if (!tensor.impl || PyList_Append(pointers, pytorch::object_of(tensor.impl))) return nullptr;
+    }
+    return Py_XNewRef(pointers);
 } catch (const std::exception &error) {
     return PyErr_Format(PyExc_RuntimeError, "%s", error.what());
 }
@@ -298,8 +308,10 @@ PyObject *configure(PyObject *, PyObject *args) {
     unsigned long long library;
     signed char device_type;
 #define AS_ADDRESS(name) &tags.name,
-    if (!PyArg_ParseTuple(args, "(OOOO)K(IIIIIII)(nn)(bKK)O!", &pointer_type, &storage_type, &tracers,
-                          &detach_overload, &library, TAGS(AS_ADDRESS) &pytorch::object_offset,
+    if (!PyArg_ParseTuple(args, "(OOOO)(nnnn)K(IIIIIII)(nn)(bKK)O!", &pointer_type, &storage_type, &tracers,
+                          &detach_overload, &slots.id.offset, &slots.place.offset,
+                          &slots.size_bytes.offset, &slots.life.offset, &library,
+                          TAGS(AS_ADDRESS) &pytorch::object_offset,
                           &pytorch::keys_offset, &device_type, &device_keys, &python_keys,
                           &PyList_Type, &getters))
         return nullptr;
@@ -331,7 +343,7 @@ PyObject *step_in(PyObject *, PyObject *args) {
 }
 
 PyMethodDef methods[] = {
-    {"configure", configure, METH_VARARGS}, {"make_pointer", make_pointer, METH_VARARGS},
+    {"configure", configure, METH_VARARGS}, {"make_pointers", make_pointers, METH_VARARGS},
     {"step_in", step_in, METH_VARARGS},     {"describe", describe, METH_VARARGS},
     {"wants", wants, METH_O},               {"learn", learn, METH_VARARGS},
     {},

@@ -1,4 +1,4 @@
-"""Where things lie in the installed PyTorch's C++, from its own headers and from a live tensor."""
+"""Where things lie in the installed PyTorch's C++, from its own headers and from live objects."""
 
 import ctypes
 import operator
@@ -68,6 +68,13 @@ def offsets(tensor: torch.Tensor) -> tuple[int, int]:
     words = (ctypes.c_uint64 * _TENSOR_WORDS_MAX).from_address(tensor._cdata)
     keys = pytorch.key_bits_of(tensor)
     return 8 * operator.indexOf(words, id(tensor)), 8 * operator.indexOf(words, keys)
+
+
+def slot_offset(kind: type, name: str) -> int:
+    probe: object = object.__new__(kind)
+    setattr(probe, name, name)
+    words = (ctypes.c_uint64 * (kind.__basicsize__ // 8)).from_address(id(probe))
+    return 8 * operator.indexOf(words, id(name))
 
 
 def dtype_number(dtype: Any) -> int:
