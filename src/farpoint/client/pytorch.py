@@ -1,11 +1,9 @@
 """The private and experimental PyTorch names that the client relies on."""
 
 import contextlib
-import ctypes
 import functools
 import importlib
 import logging
-import operator
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
@@ -31,6 +29,7 @@ STRIDED = torch.strided
 TENSOR_GRAD: Any = vars(torch._C.TensorBase)["grad"]
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
+make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 no_function_modes: Any = torch._C.DisableTorchFunction
 inference_mode: Any = torch._C._InferenceMode
 """Like every guard here it is entered and left in C. Ctrl-C can leave one in Python open, and when
@@ -56,21 +55,9 @@ _AUTOCASTS = _keys("AutocastCPU", AUTOCAST_KEY)
 _ALWAYS_INCLUDED = _keys("BackendSelect", "ADInplaceOrView")
 _VIEW_TRACKING = _keys("ADInplaceOrView")
 _SIGNS = _keys("Conjugate", "Negative")
-_SNAPSHOT_BITS = _keys("PythonTLSSnapshot").raw_repr()
-_keys_word: list[int] = []
 
 DEVICE_NUMBER = int(_C._autograd.DeviceType.PrivateUse1)
-POINTER_KEY_BITS = _keys(DEVICE_KEY).raw_repr(), _keys("Python").raw_repr()
-
-
-def make_wrapper(*args: Any) -> Any:
-    """Without the key under which PyTorch boxes each call a second time."""
-    tensor = torch.Tensor._make_wrapper_subclass(*args)
-    words = (ctypes.c_uint64 * 24).from_address(tensor._cdata)
-    if not _keys_word:
-        _keys_word.append(operator.indexOf(words, key_bits_of(tensor)))
-    words[_keys_word[0]] &= ~_SNAPSHOT_BITS
-    return tensor
+POINTER_KEY_BITS = _keys(DEVICE_KEY).raw_repr(), _keys("Python", "PythonTLSSnapshot").raw_repr()
 
 
 def form_of(layout: Layout) -> Form | None:
