@@ -95,12 +95,21 @@ static inline uint16_t to_bfloat16(float number) {
     return (bits + 0x7FFF + (bits >> 16 & 1)) >> 16;
 }
 
-#define LOOP(formula, b_value)                                               \
-    _Pragma("GCC ivdep") for (int i = 0; i < count; i++) {                   \
-        const Real a = LOAD(as[i]), b = b_value, c = LOAD(cs[i]), result = formula; \
+#define COMPUTE(result, index, formula, b_value)                             \
+    {                                                                        \
+        const int i = index;                                                 \
+        const Real a = LOAD(as[i]), b = b_value, c = LOAD(cs[i]);            \
         (void)a, (void)b, (void)c;                                           \
-        out[i] = STORE(result);                                              \
-        nan |= -(Flag)(result != result);                                    \
+        result = formula;                                                    \
+    }
+/* Both halves at once, since one comparison finds a NaN in either. They may share an element. */
+#define LOOP(formula, b_value)                                               \
+    _Pragma("GCC ivdep") for (int j = 0; j < (count + 1) / 2; j++) {         \
+        Real one, other;                                                     \
+        COMPUTE(one, j, formula, b_value)                                    \
+        COMPUTE(other, j + count / 2, formula, b_value)                      \
+        out[j] = STORE(one), out[j + count / 2] = STORE(other);              \
+        nan |= -(Flag)isunordered(one, other);                               \
     }
 #define AS_CASE(name, formula)                                               \
     case OP_##name:                                                          \
@@ -152,7 +161,7 @@ DEFINE_MAP(map_float64, double, double, int64_t)
 DEFINE_MAP(map_bfloat16, uint16_t, float, int32_t)
 
 /* A step that declines must leave its operands as they were, so a result that would replace one is
- * written aside. It stays there for the steps that follow, until another takes its place. */
+ * written aside. It stays there until another goes aside, or its home gets a new value. */
 typedef struct {
     _Alignas(64) double buffers[2][TILE_ELEMENTS];
     void *home;
@@ -168,9 +177,14 @@ static inline void *whereabouts(Aside *aside, const void *home) {
     return home == aside->home ? aside->buffers[aside->current] : (void *)home;
 }
 
-static inline void keep_aside(Aside *aside, void *home, size_t bytes) {
-    if (home != aside->home) go_home(aside);
-    aside->home = home, aside->bytes = bytes, aside->current = !aside->current;
+/* After a step has written its result, aside or at its home. */
+static inline void settle(Aside *aside, void *home, size_t bytes, int went_aside) {
+    if (went_aside) {
+        go_home(aside);
+        aside->home = home, aside->bytes = bytes, aside->current = !aside->current;
+    } else if (home == aside->home) {
+        aside->home = 0;
+    }
 }
 
 /* The loop's result overlaps an operand only where it would in the kernel, so the same code runs. */
@@ -179,17 +193,17 @@ static int lent_tile(const Machine *machine, const Instruction *in, int64_t firs
     const Loan *loan = (const Loan *)in->map.routine;
     if (!loan->loop) return 0;
     char *data[LOAN_ARGUMENTS], *out = (char *)place(machine, in, 0) + first * in->map.item_bytes;
-    int goes_aside = out == aside->home;
+    int goes_aside = 0;
     for (int i = 1; i < loan->arguments; i++) {
         char *home = loan->data[i];
         if (loan->sources[i] >= 0) home = (char *)place(machine, in, loan->sources[i]) + first * loan->strides[i];
-        goes_aside |= home == out;
         data[i] = whereabouts(aside, home);
+        goes_aside |= data[i] == out;
     }
-    goes_aside &= in->opcode != OP_lent_in_place;
-    data[0] = goes_aside ? (char *)aside->buffers[!aside->current] : whereabouts(aside, out);
+    const int is_in_place = in->opcode == OP_lent_in_place;
+    data[0] = is_in_place ? whereabouts(aside, out) : goes_aside ? (char *)aside->buffers[!aside->current] : out;
     loan->loop(loan->context, data, loan->strides, count, 1);
-    if (goes_aside) keep_aside(aside, out, count * in->map.item_bytes);
+    if (!is_in_place) settle(aside, out, count * in->map.item_bytes, goes_aside);
     return 1;
 }
 
@@ -207,14 +221,14 @@ static int map_tile(const Machine *machine, const Instruction *in, int64_t first
     if (in->map.form >= NUMBER && !(fabs(*(const double *)b) < SCALAR_MAX)) return 0;
     /* There PyTorch's vector loop and its tail give zeros of opposite signs. */
     if (in->opcode == OP_lerp && (float)s == 1) return 0;
-    const int goes_aside = out == aside->home || out == a || out == b || out == c;
-    void *to = goes_aside ? aside->buffers[!aside->current] : out;
     a = whereabouts(aside, a), b = whereabouts(aside, b), c = whereabouts(aside, c);
+    const int goes_aside = out == a || out == b || out == c;
+    void *to = goes_aside ? aside->buffers[!aside->current] : out;
     const int nan = size == 4   ? map_float32(in, first, count, to, a, b, c, s)
                     : size == 8 ? map_float64(in, first, count, to, a, b, c, s)
                                 : map_bfloat16(in, first, count, to, a, b, c, s);
     if (nan && !machine->keeps_nan) return 0;
-    if (goes_aside) keep_aside(aside, out, count * size);
+    settle(aside, out, count * size, goes_aside);
     return 1;
 }
 
