@@ -89,8 +89,9 @@ def upload(place: Place, tensor: torch.Tensor) -> tuple[Storage, Layout]:
     layout = tensors.packed(source_layout)
     data = tensors.value_bytes(tensor, source_layout)
     storage = Storage(place, layout.span_bytes)
-    for start in range(0, max(len(data), 1), limits.UPLOAD_PIECE_BYTES):
-        piece = bytes(data[start : start + limits.UPLOAD_PIECE_BYTES])
+    piece_bytes = limits.PLAN_UPLOAD_BYTES_MAX if tracers else limits.UPLOAD_PIECE_BYTES
+    for start in range(0, max(len(data), 1), piece_bytes):
+        piece = bytes(data[start : start + piece_bytes])
         note = Note(size_bytes=len(piece) + PLAIN.size_bytes)
         issue(place, ins.Upload(storage.id, layout, piece, start), note, (storage,))
     for tracer in list(tracers.values()):

@@ -36,9 +36,10 @@ class Allocator:
                 _libc.mallopt(_M_ARENA_MAX, 1)
             else:
                 # Imported here, so that the door never loads PyTorch.
-                from farpoint.site.kernel_internals import adopt_tensor_memory
+                from farpoint.site import kernel_internals
 
-                self._trim_tensors = adopt_tensor_memory()
+                kernel_internals.adopt_tensor_memory()
+                self._trim_tensors = kernel_internals.trim_tensor_memory
 
     def tick(self, needed_bytes: int) -> None:
         """`needed_bytes` is the most that sessions held since the last tick."""

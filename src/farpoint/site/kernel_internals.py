@@ -15,6 +15,11 @@ Function = Callable[..., Any]
 
 _BINDING_MODULES = (torch._C._VariableFunctions, torch._C._nn, torch._C.TensorBase)
 
+try:
+    _tensor_memory: Any = importlib.import_module("farpoint.site._tensor_memory")
+except ImportError:  # It is optional: there may have been no C compiler at installation.
+    _tensor_memory = None
+
 
 def library(name: str) -> ctypes.CDLL:
     return ctypes.CDLL(str(next((Path(torch.__file__).parent / "lib").glob(f"{name}.*"))))
@@ -44,21 +49,23 @@ class _ZeroedAllocations:
 zeroed_allocations = _ZeroedAllocations()
 
 
-def adopt_tensor_memory() -> Callable[[], None]:
-    """Route PyTorch's allocations through `_tensor_memory.c` if possible, and give its `trim`.
+def adopt_tensor_memory() -> None:
+    """Route PyTorch's allocations through `_tensor_memory.c` if possible.
 
     Call it on the thread that runs kernels, before any has run.
     """
-    try:
-        native = importlib.import_module("farpoint.site._tensor_memory")
-    except ImportError:  # It is optional: there may have been no C compiler at installation.
-        return lambda: None
-    native.install(library("libc10")._handle, library("libtorch_cpu")._handle)
+    if _tensor_memory is None:
+        return
+    _tensor_memory.install(library("libc10")._handle, library("libtorch_cpu")._handle)
     torch.empty(1)
-    if address := native.begin():
+    if address := _tensor_memory.begin():
         zeroed_allocations.flag = ctypes.c_bool.from_address(address)
-    trim: Callable[[], None] = native.trim
-    return trim
+
+
+def trim_tensor_memory() -> None:
+    """Give the system the pages that `_tensor_memory.c` keeps for tensors to come."""
+    if _tensor_memory is not None:
+        _tensor_memory.trim()
 
 
 def wraps_numbers(packet: str) -> bool:

@@ -19,6 +19,7 @@ from farpoint.site.gate import Gate
 from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
 from farpoint.site.interpreter import Awaited, Interpreter, SessionEnded
+from farpoint.site.kernel_internals import trim_tensor_memory
 from farpoint.site.labels import UPLOADED, of_upload
 from farpoint.site.opened_datasets import OpenedDatasets
 from farpoint.site.plans import Fused, Intake, Item, Landing, Plan, Spread, build_plan
@@ -364,6 +365,8 @@ class Session:
 
     def _register(self, register: ins.Register) -> None:
         self._free([register.result])
+        # Its replays will need fewer tensors at a time than its recordings did.
+        trim_tensor_memory()
         plan = self._plans[register.result] = build_plan(register, self._scope.definitions)
         # Charged and not refused, since a refused plan could not poison what it writes.
         self.heap.other_bytes += plan.size_bytes

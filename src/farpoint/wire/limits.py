@@ -19,7 +19,10 @@ assert COLLECT_S + OVERDUE_S + 4 * TICK_S < 5, "dropped pointers go within 5 s"
 
 CHUNK_BYTES = 64 * KIB
 FRAME_BYTES_MAX = 256 * KIB
-UPLOAD_PIECE_BYTES = 4 * MIB
+UPLOAD_PIECE_BYTES = MIB
+"""A site holds several copies of a piece while it passes."""
+PLAN_UPLOAD_BYTES_MAX = 4 * MIB
+"""A plan keeps an upload only as one piece, so a recording's pieces are this large."""
 VALUE_PIECE_BYTES = MIB
 """A fetch or transfer leaves in pieces, so that copying and sending overlap."""
 COMMAND_BYTES_MAX = 64 * MIB

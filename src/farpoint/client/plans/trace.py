@@ -134,7 +134,7 @@ class Trace:
         layout = tensors.layout_of(tensor)
         number = self.local_numbers.get((tensor.data_ptr(), layout))
         self.recent_uploads.append(number)
-        pieces = max(-(-storage.size_bytes // limits.UPLOAD_PIECE_BYTES), 1)
+        pieces = max(-(-storage.size_bytes // limits.PLAN_UPLOAD_BYTES_MAX), 1)
         if number is not None:
             del self.events[-pieces:]
             self.uploads[self.slot_of(storage)] = number, layout

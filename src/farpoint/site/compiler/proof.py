@@ -16,6 +16,7 @@ from typing import Any
 import msgspec
 import numpy as np
 import torch
+from numpy.random import default_rng
 from torch import Tensor
 
 from farpoint.site.compiler import loans, maps, recipes, tape
@@ -267,7 +268,7 @@ def _special(dtype: str) -> Tensor:
 @functools.cache
 def _pool(dtype: str, special: bool) -> Tensor:
     """The values twice over, from a generator that is not the sessions'."""
-    generator = np.random.default_rng(0)
+    generator = default_rng(0)
     pool = torch.from_numpy(generator.standard_normal(POOL_VALUES)).to(DTYPES[dtype])
     if special:
         choices = _special(dtype)
