@@ -18,6 +18,7 @@ import typer
 import farpoint as fp
 from benchmarks import harness
 from farpoint import reference
+from farpoint.site.allocator import Allocator
 
 WARM_UP = 8
 MB = 1e6
@@ -111,6 +112,8 @@ LINKS = {
     "tanh": lambda value, state: torch.tanh(value * 1.01) + state,
     "sigmoid": lambda value, state: torch.sigmoid(value * 1.01) + state,
     "gelu": lambda value, state: torch.nn.functional.gelu(value * 0.5) + state,
+    "silu": lambda value, state: torch.nn.functional.silu(value * 0.5) + state,
+    "clamp": lambda value, state: (value * 0.5 + state).clamp(-1, 1),
     "relu": lambda value, state: torch.relu(value * 0.5) + state,
     "exp": lambda value, state: torch.exp(value.abs().neg()),
     "arithmetic": lambda value, state: value * 0.5 + state - 0.25,
@@ -128,18 +131,21 @@ def large_step(state: torch.Tensor, link: str = "tanh") -> None:
     state.copy_(value).mul_(0.5)
 
 
-def large_state(dtype: str, seed: int) -> torch.Tensor:
+def large_state(dtype: str, rows: int, seed: int) -> torch.Tensor:
     kind = getattr(torch, dtype)
     generator = torch.Generator().manual_seed(seed)
-    return torch.randn(4096 // kind.itemsize, 1024, dtype=kind, generator=generator)
+    return torch.randn(rows or 4096 // kind.itemsize, 1024, dtype=kind, generator=generator)
 
 
-def large_plain(pipe, link: str, dtype: str, steps: int, threads: int, seed: int) -> None:
+def large_plain(
+    pipe, link: str, dtype: str, rows: int, steps: int, threads: int, seed: int
+) -> None:
     """In a fresh process, as a site's executor is, so that both start from the same idle."""
+    Allocator()  # Else glibc may return each freed result, and plain PyTorch runs at a fifth.
     torch.set_num_threads(threads)
     step = functools.partial(large_step, link=link)
     step(torch.zeros(4, 4, dtype=getattr(torch, dtype)))
-    state = large_state(dtype, seed)
+    state = large_state(dtype, rows, seed)
     pipe.send("idle")
     pipe.recv()
     timing = harness.timed(step, [state] * steps, LARGE_WARM_UP)
@@ -169,11 +175,12 @@ def large(
     plan: bool = True,
     link: Annotated[str, typer.Option(help=", ".join(LINKS))] = "tanh",
     dtype: str = "float32",
+    rows: Annotated[int, typer.Option(help="of 1,024 elements; by default, 4 MB of them")] = 0,
     seed: int = 0,
 ) -> None:
     """1,500 intermediates of 4 MB a step: speed, and peak memory over idle."""
     pipe, far_end = multiprocessing.Pipe()
-    arguments = (far_end, link, dtype, steps, threads, seed)
+    arguments = (far_end, link, dtype, rows, steps, threads, seed)
     child = multiprocessing.get_context("spawn").Process(target=large_plain, args=arguments)
     child.start()
     pipe.recv()
@@ -190,7 +197,7 @@ def large(
         step = functools.partial(fp.plan(large_step) if plan else large_step, link=link)
         processes = psutil.Process().children(recursive=True)
         with growth_of(processes) as upload_mb:
-            state = large_state(dtype, seed).to(site.device)
+            state = large_state(dtype, rows, seed).to(site.device)
             session.synchronize()
             # Until the upload's buffers have gone back, the steps could hide in them.
             time.sleep(TRIMMED_AFTER_S)

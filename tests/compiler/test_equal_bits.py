@@ -3,7 +3,9 @@
 import pytest
 import torch
 
+from farpoint.site.block import Block
 from farpoint.site.compiler import StepFailed, compile_block, release_scratch
+from farpoint.wire.tensors import layout_of
 from tests.compiler import blocks, workloads
 from tests.compiler.random_blocks import LARGE_SHAPES, SMALL_SHAPES, Program
 
@@ -26,11 +28,15 @@ def outcome(run, block, inputs):
     except StepFailed as failure:
         step, cause = block.steps[failure.index], failure.__cause__
         left = dict(zip(block.inputs, inputs, strict=True)) | failure.live
-        slots = sorted(left.keys() - {step.operands[at] for at in step.kernel.written})
+        needed = {slot for later in block.steps[failure.index :] for slot in later.operands}
+        lost = {*block.spent} - needed | {step.operands[at] for at in step.kernel.written}
+        slots = sorted(left.keys() - lost)
         tensors = [*map(left.get, slots), torch.get_rng_state()]
         return failure.index, type(cause), str(cause), slots, blocks.bits(tensors)
     assert all(tensor.data_ptr() % 64 == 0 for tensor in outputs)
-    return blocks.bits([*outputs, *inputs, torch.get_rng_state()])
+    kept = [x for slot, x in zip(block.inputs, inputs, strict=True) if slot not in block.spent]
+    assert len({tensor.data_ptr() for tensor in (*outputs, *kept)}) == len(outputs) + len(kept)
+    return blocks.bits([*outputs, *kept, torch.get_rng_state()])
 
 
 def assert_faithful(runner, block, inputs, values, outputs):
@@ -60,6 +66,23 @@ def check_program(seed, shapes, threads):
     if seed % 2:
         release_scratch()
     assert_faithful(runner, block, traced.fresh_inputs(), traced.values, used_outputs(block))
+    for values in (traced.values, program.spoiled(traced)[1]):
+        check_second_part(traced, program.random.randrange(len(block.steps)), values, threads)
+
+
+def check_second_part(traced, cut, values, threads):
+    """As a plan's next block, whose inputs are results that may be spent."""
+    whole = traced.block
+    early = {slot for step in whole.steps[:cut] for slot in step.results}
+    used = {slot for step in whole.steps[cut:] for slot in step.operands}
+    first = Block(whole.steps[:cut], whole.inputs, whole.written, tuple(sorted(early & used)))
+    inputs = traced.fresh_inputs()
+    inputs += blocks.one_by_one(first, inputs, traced.values)
+    slots, spent = whole.inputs + first.outputs, {*first.outputs} - {*whole.outputs}
+    outputs = tuple(slot for slot in whole.outputs if slot not in early)
+    block = Block(whole.steps[cut:], slots, slots, outputs, tuple(spent))
+    runner = compile_block(block, tuple(map(layout_of, inputs)), threads)
+    assert_faithful(runner, block, inputs, values, used_outputs(block))
 
 
 @pytest.mark.parametrize("batch", range(8))

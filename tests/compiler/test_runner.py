@@ -1,5 +1,6 @@
 """What a runner promises beside equal bits, and the cases that random programs once found."""
 
+import dataclasses
 import os
 import shutil
 import subprocess
@@ -182,6 +183,17 @@ def test_nothing_that_an_earlier_run_left_in_scratch_is_seen():
 def test_a_long_chain_needs_no_more_memory_than_a_plain_program(name):
     runner = check(getattr(workloads, name)(links=10, side=1024))
     assert runner.peak_bytes <= 3 * 4 * 1024**2
+
+
+@needs_tape
+def test_a_spent_input_holds_a_chain_and_becomes_its_output():
+    value, state = torch.randn(300, 256), torch.randn(300, 256)
+    traced = blocks.trace(lambda: [(value * 0.5).relu() + state])
+    block = dataclasses.replace(traced.block, spent=traced.block.inputs[:1])
+    runner, inputs = compile_block(block, traced.layouts, threads=1), traced.fresh_inputs()
+    (output,) = run(runner, traced, inputs)
+    assert output is inputs[0] and torch.equal(output, (value * 0.5).relu() + state)
+    assert runner.peak_bytes == 0 and torch.equal(inputs[1], state)
 
 
 @needs_tape

@@ -58,14 +58,22 @@ MOVES = [
     lambda a, b, place, scale: a + b.sum(0),
     lambda a, b, place, scale: _bump(place * 1, a),
 ]
+LENT_MOVES = [
+    lambda a, b, place, scale: (a * 0.5).sigmoid() + b,
+    lambda a, b, place, scale: nn.functional.gelu(a + b) * 0.5,
+    lambda a, b, place, scale: (a - b).clamp_max(scale).neg(),
+]
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(50))
 def test_random_programs_fail_as_they_do_op_by_op(device, seed):
     # Wide tensors go through the native loop a tile at a time.
     shape = (4, 4) if seed % 2 else (4, 2048)
+    moves = MOVES
+    if seed >= 40:  # Wider ones borrow kernels' loops, and reuse a block's spent inputs.
+        shape, moves = (4, 17_001), MOVES + LENT_MOVES
     draw = random.Random(seed).randrange
-    script = [(draw(len(MOVES)), draw(n), draw(n), draw(3), draw(3)) for n in range(4, 28)]
+    script = [(draw(len(moves)), draw(n), draw(n), draw(3), draw(3)) for n in range(4, 28)]
 
     def program(plan):
         state = [torch.randn(shape, device=device) for _ in range(4)]
@@ -74,7 +82,7 @@ def test_random_programs_fail_as_they_do_op_by_op(device, seed):
         def step(places, scales):
             values, places = list(state), [place.to(device) for place in places]
             for move, a, b, place, scale in script:
-                values.append(MOVES[move](values[a], values[b], places[place], scales[scale]))
+                values.append(moves[move](values[a], values[b], places[place], scales[scale]))
             return values[::3]
 
         for number in range(6):

@@ -32,6 +32,8 @@ class Block:
     """Those of the inputs that it writes."""
     outputs: tuple[int, ...]
     """Slots that it creates and that outlive it. Every other result dies inside it."""
+    spent: tuple[int, ...] = ()
+    """Inputs that nothing reads after it. Their tensors may be overwritten, and become outputs."""
 
     def result_layouts(self) -> dict[int, Layout]:
         """By slot."""

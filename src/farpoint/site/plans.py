@@ -379,8 +379,11 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
         made.update(zip(call.results, kernel.results or (), strict=True))
     outputs = {slot: layout for slot, layout in made.items() if slot not in freed}
     written = tuple(slot for slot, is_written in inputs.items() if is_written)
+    # A block that fails is labelled again, from its indices' values.
+    indices = {slot for call in calls for slot in _indices_of(call, definitions)}
+    spent = tuple(slot for slot in inputs if slot in freed and slot not in indices)
     return Fused(
-        block=Block(tuple(steps), tuple(inputs), written, tuple(outputs)),
+        block=Block(tuple(steps), tuple(inputs), written, tuple(outputs), spent),
         calls=calls,
         definitions=definitions,
         one_by_one=one_by_one,

@@ -1,8 +1,8 @@
 """Decides where a block's intermediates live, and owns the scratch arena that all runners share.
 
-A native result lies in the arena, at an offset fixed at compile time, or in the tensor of a later
-output. It is written in full before anything reads it, so nothing that an earlier run left there
-can be seen. A kernel's result is PyTorch's own allocation, dropped at its last use.
+A native result lies in the arena, at an offset fixed at compile time, or in the tensor of a spent
+input or a later output. It is written in full before anything reads it, so nothing that was left
+there can be seen. A kernel's result is PyTorch's own allocation, dropped at its last use.
 """
 
 import threading
@@ -20,6 +20,8 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, view
 
 VIEWS_CACHED_MAX = 65_536
+SPENT_BYTES_MIN = 1 << 16
+"""A smaller input is left alone: little is saved, and a plan may keep it for its next upload."""
 
 
 @dataclass(slots=True)
@@ -27,7 +29,7 @@ class MemoryPlan:
     offsets: dict[int, int] = field(default_factory=dict)
     """Of the slots in the arena."""
     hosts: dict[int, int] = field(default_factory=dict)
-    """For the slots that lie in an output's tensor before it is made, that output."""
+    """For the slots that lie in the tensor of an input or an output, that other slot."""
     arena_bytes: int = 0
     allocated_bytes_max: int = 0
 
@@ -37,13 +39,13 @@ class MemoryPlan:
 
 
 def deaths(block: Block) -> list[list[int]]:
-    """For each step, the intermediates that nothing uses after it."""
+    """For each step, the intermediates and spent inputs that nothing uses after it."""
     last_use = {
         slot: index
         for index, step in enumerate(block.steps)
         for slot in (*step.operands, *step.results)
     }
-    lasting = {*block.inputs, *block.outputs}
+    lasting = {*block.inputs, *block.outputs}.difference(block.spent)
     dying: list[list[int]] = [[] for _ in block.steps]
     for slot, index in last_use.items():
         if slot not in lasting:
@@ -61,47 +63,82 @@ class _Buffer:
     size_bytes: int
     layouts: dict[int, Layout] = field(default_factory=dict)
     """Of the slots that live in it, one after another."""
+    host: int | None = None
+    """The input or output whose tensor it is. All its slots then have one layout."""
+
+    def holds_only(self, layout: Layout) -> bool:
+        items = self.layouts.values() if self.host is None else [self.layouts[self.host]]
+        return all(item == layout for item in items)
+
+
+class _Buffers:
+    def __init__(self) -> None:
+        self.of: dict[int, _Buffer] = {}
+        self._free: defaultdict[int, list[_Buffer]] = defaultdict(list)
+
+    def free(self, slot: int) -> None:
+        self._free[self.of[slot].size_bytes].append(self.of[slot])
+
+    def take(self, slot: int, layout: Layout, is_output: bool) -> None:
+        """The buffer that was freed last is likely still in cache."""
+        size = _aligned(layout)
+        free = self._free[size]
+        for at in reversed(range(len(free))):
+            if not (is_output or free[at].host is not None) or free[at].holds_only(layout):
+                buffer = free.pop(at)
+                break
+        else:
+            buffer = _Buffer(size)
+        self.of[slot], buffer.layouts[slot] = buffer, layout
+        if is_output and buffer.host is None:
+            buffer.host = slot
 
 
 def plan(
-    block: Block, dying: Sequence[Sequence[int]], recipes: Sequence[Recipe | None]
+    block: Block,
+    layouts: Sequence[Layout],
+    dying: Sequence[Sequence[int]],
+    recipes: Sequence[Recipe | None],
 ) -> MemoryPlan:
-    """Reuses the buffer of the same size that was freed last, which is likely still in cache.
+    """A tiled result takes over an operand that dies there. For one tile that would cost a copy.
 
-    A tiled result takes over an operand that dies there. For a single tile that would only cost
-    a copy. A tiled output takes a free buffer for good, which then needs no room in the arena.
+    A large spent input is one more buffer, and a tiled output takes a free buffer for good.
     """
-    memory = MemoryPlan()
-    outputs = set(block.outputs)
-    sizes: dict[int, int] = {}
-    buffers: dict[int, _Buffer] = {}
-    free: defaultdict[int, list[_Buffer]] = defaultdict(list)
+    memory, buffers = MemoryPlan(), _Buffers()
+    outputs, spent = set(block.outputs), set(block.spent)
+    for slot, layout in zip(block.inputs, layouts, strict=True):
+        if slot in spent and layout.span_bytes >= SPENT_BYTES_MIN:
+            buffers.of[slot] = _Buffer(_aligned(layout), {slot: layout}, slot)
+    allocated: dict[int, int] = {}
     allocated_bytes = 0
     for step, recipe, dead in zip(block.steps, recipes, dying, strict=True):
         is_tiled = recipe is not None and recipe.elements > TILE_ELEMENTS
-        early = [s for s in dead if is_tiled and s in buffers and _is_overwritable(step, s)]
+        freed = [slot for slot in dead if slot in buffers.of]
+        early = [slot for slot in freed if is_tiled and _is_overwritable(step, slot)]
         for slot in early:
-            free[sizes[slot]].append(buffers[slot])
+            buffers.free(slot)
         for slot, layout in zip(step.results, step.kernel.results or (), strict=True):
-            size = sizes[slot] = -(-layout.span_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
-            if slot in outputs:
-                if is_tiled and free[size] and set(free[size][-1].layouts.values()) == {layout}:
-                    memory.hosts.update(dict.fromkeys(free[size].pop().layouts, slot))
-            elif is_planned(recipe):
-                buffers[slot] = free[size].pop() if free[size] else _Buffer(size)
-                buffers[slot].layouts[slot] = layout
-            else:
-                allocated_bytes += size
+            if is_tiled if slot in outputs else is_planned(recipe):
+                buffers.take(slot, layout, slot in outputs)
+            elif slot not in outputs:
+                allocated[slot] = _aligned(layout)
+                allocated_bytes += allocated[slot]
         memory.allocated_bytes_max = max(memory.allocated_bytes_max, allocated_bytes)
         for slot in dead:
-            if slot not in buffers:
-                allocated_bytes -= sizes[slot]
-            elif slot not in early:
-                free[sizes[slot]].append(buffers[slot])
-    for buffer in dict.fromkeys(buffers[slot] for slot in buffers if slot not in memory.hosts):
-        memory.offsets.update(dict.fromkeys(buffer.layouts, memory.arena_bytes))
-        memory.arena_bytes += buffer.size_bytes
+            allocated_bytes -= allocated.get(slot, 0)
+            if slot in buffers.of and slot not in early:
+                buffers.free(slot)
+    for buffer in dict.fromkeys(buffers.of.values()):
+        if buffer.host is None:
+            memory.offsets.update(dict.fromkeys(buffer.layouts, memory.arena_bytes))
+            memory.arena_bytes += buffer.size_bytes
+        else:
+            memory.hosts.update(dict.fromkeys(buffer.layouts.keys() - {buffer.host}, buffer.host))
     return memory
+
+
+def _aligned(layout: Layout) -> int:
+    return -(-layout.span_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
 
 
 def _is_overwritable(step: Step, slot: int) -> bool:

@@ -46,11 +46,12 @@ class Runner:
 
     def __init__(self, block: Block, layouts: tuple[Layout, ...], threads: int) -> None:
         dying = memory.deaths(block)
-        recipes, plan = _fit(block, dying, _recipes(block, threads))
+        recipes, plan = _fit(block, layouts, dying, _recipes(block, threads))
         self.peak_bytes, self._arena_bytes = plan.peak_bytes, plan.arena_bytes
         self.native_steps = sum(recipe is not None for recipe in recipes)
         homes, base_count = _homes(block, layouts, plan)
-        self._block, self._homes, self._guests = block, homes, frozenset(plan.hosts)
+        self._block, self._homes = block, homes
+        self._guests = plan.hosts.keys() - block.outputs
         self._literals = array("d")
         self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
         scalars = (item for step in block.steps for item in step.scalars)
@@ -58,12 +59,13 @@ class Runner:
         self._base_count = base_count
         pairs = zip(block.steps, recipes, strict=True)
         made = {slot for step, recipe in pairs if is_planned(recipe) for slot in step.results}
+        made.difference_update(plan.hosts)
         self.refills = frozenset(at for at, slot in enumerate(block.outputs) if slot in made)
 
     def run(
         self, inputs: list[Tensor], outputs: list[Tensor | None], values: Values
     ) -> list[Tensor]:
-        """One tensor for each of the block's outputs. Those in `outputs` may be overwritten."""
+        """One tensor for each of the block's outputs. It may overwrite those in `outputs`."""
         results: Held = list(outputs)
         for at, tensor in self.bind(inputs, outputs, ())(values):
             results[at] = tensor
@@ -86,6 +88,7 @@ class Runner:
         bases[LITERALS] = tape.address(self._literals)
         new = [at for at, tensor in enumerate(kept) if tensor is None]
         blank = [self._homes[block.outputs[at]] for at in new if at in self.refills]
+        made = [(at, self._homes[block.outputs[at]].base) for at in new]
         passing = [FIRST_TENSOR + at for at in changing] + [first_output + at for at in new]
 
         def run(values: Values) -> list[tuple[int, Tensor]]:
@@ -102,7 +105,7 @@ class Runner:
                     tensor = held[home.base] = allocate(home.layout)
                     bases[home.base] = tensor.data_ptr()
                 self._run_stages(held, bases, values)
-                return [(at, held[first_output + at]) for at in new]
+                return [(at, held[base]) for at, base in made]
             except BaseException:
                 for base in range(first_output + len(kept), len(held)):
                     held[base] = None
@@ -147,7 +150,7 @@ def _stages(
     threads: int,
 ) -> list[KernelStage | NativeStage]:
     stages: list[KernelStage | NativeStage] = []
-    lasting = {ARENA, *(homes[slot].base for slot in block.outputs)}
+    lasting = {ARENA, *(homes[slot].base for slot in (*block.inputs, *block.outputs))}
     for index, (step, recipe) in enumerate(zip(block.steps, recipes, strict=True)):
         last = stages[-1] if stages else None
         if recipe is None:
@@ -195,15 +198,18 @@ def _recipe(step: Step, threads: int) -> Recipe | None:
 
 
 def _fit(
-    block: Block, dying: Sequence[Sequence[int]], recipes: list[Recipe | None]
+    block: Block,
+    layouts: tuple[Layout, ...],
+    dying: Sequence[Sequence[int]],
+    recipes: list[Recipe | None],
 ) -> tuple[list[Recipe | None], MemoryPlan]:
-    plain = memory.plan(block, dying, [None] * len(recipes))
+    plain = memory.plan(block, layouts, dying, [None] * len(recipes))
     for size_max in PLANNED_BYTES_MAX:
         recipes = [
             None if is_planned(recipe) and step.kernel.result_bytes > size_max else recipe
             for step, recipe in zip(block.steps, recipes, strict=True)
         ]
-        plan = memory.plan(block, dying, recipes)
+        plan = memory.plan(block, layouts, dying, recipes)
         if plan.peak_bytes <= plain.peak_bytes * PEAK_RATIO_MAX + PEAK_SLACK_BYTES:
             break
     return recipes, plan
@@ -219,9 +225,8 @@ def _homes(
     homes = {slot: Home(ARENA, offset, layout_of[slot]) for slot, offset in plan.offsets.items()}
     base = FIRST_TENSOR
     for slot in (*block.inputs, *block.outputs, *layout_of):
-        if slot in plan.hosts:
-            homes[slot] = homes[plan.hosts[slot]]
-        elif slot not in homes:
+        if slot not in homes:
             homes[slot] = Home(base, 0, layout_of[slot])
             base += 1
+    homes.update({slot: homes[host] for slot, host in plan.hosts.items()})
     return homes, base
