@@ -159,6 +159,37 @@ def test_a_window_that_shrinks_below_what_is_on_its_way_does_not_wait_for_a_beat
     assert receiver.messages == sender.sent
 
 
+@pytest.mark.parametrize("size_bytes", [15_000, 30_000, 60_000, 110_000])
+@pytest.mark.parametrize("round_trip_s", [0.02, 0.04, 0.08, 0.16])
+def test_a_message_for_each_one_way_delay_never_waits_for_the_window(size_bytes, round_trip_s):
+    sender, receiver = sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+    source, message, now, beat_at = random.Random(0), bytes(size_bytes), 3.0, 0.0
+    for _ in range(2000):
+        sender.channel.send(message, now)
+        now += round_trip_s / 2 + source.uniform(0.001, 0.002)
+        answered_bytes = len(receiver.written)
+        receiver.read(sender, len(sender.written), now)
+        assert receiver.messages.pop() == message
+        sender.read(receiver, answered_bytes, now)
+        if now >= beat_at:
+            receiver.beat()
+            beat_at = now + source.uniform(0.45, 0.55) - round_trip_s / 4
+
+
+def test_a_window_that_a_trickle_does_not_fill_closes_within_seconds():
+    sender, receiver = sides = [Side(), Side()]
+    reconnect(sides, 0.0)
+    for now, size_bytes in [(0.0, MIB)] * 32 + [(tenth / 10, 100) for tenth in range(100)]:
+        sender.channel.send(bytes(size_bytes), now)
+        for _ in range(4):
+            receiver.read(sender, len(sender.written), now)
+            receiver.beat()
+            sender.read(receiver, len(receiver.written), now)
+    sender.send(MIB, 10.0)
+    assert len(sender.written) < 6 * CHUNK_BYTES
+
+
 def test_a_message_of_endless_empty_chunks_is_refused():
     receiver = channel.Channel(MIB)
     with pytest.raises(ProtocolError, match="limit"):

@@ -109,6 +109,7 @@ class Channel:
             window.begin_period(now, is_idle=not self._flying)
         while waiting:
             is_full = self._flying_bytes >= window.size_bytes
+            window.was_full |= is_full
             # A window that has shrunk may be full with no answer due. One more chunk asks for it.
             if is_full and self._asked_for > self._acknowledged:
                 return
@@ -125,9 +126,8 @@ class Channel:
             self._flying.append(piece)
             self._flying_bytes += size_bytes
             self._unasked_bytes += size_bytes
-            # While half of the window is free, the next beat's acknowledgement is soon enough.
-            is_busy = self._flying_bytes * 2 >= window.size_bytes
-            is_due = is_busy and self._unasked_bytes * ACKS_A_WINDOW >= window.size_bytes
+            is_enough = self._unasked_bytes * ACKS_A_WINDOW >= window.size_bytes
+            is_due = is_enough and window.is_busy(self._flying_bytes)
             if wants_ack := is_full or is_due or self._unasked_bytes >= _UNASKED_BYTES_MAX:
                 self._unasked_bytes, self._asked_for = 0, number + 1
             self._owes_ack = False

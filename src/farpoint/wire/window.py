@@ -14,6 +14,8 @@ _THIN_BYTES = 4 * KIB
 _PERIOD_S = 0.5
 _FORECAST_MAX = 8
 """How far a period's start is trusted for the whole of it. A thin link may let a burst pass."""
+_UNFILLED_KEPT = 0.75
+"""What a window keeps after a period in which it was never full, and so did not test the link."""
 _CHUNK_GROWTH_MAX = 3
 
 assert _CHUNK_GROWTH_MAX * CHUNK_BYTES + KIB < FRAME_BYTES_MAX, "a chunk fits in a frame"
@@ -25,9 +27,19 @@ class Window:
         self.chunk_bytes = CHUNK_BYTES
         self.period_end = 0.0
         """The channel begins another before it writes after this time."""
+        self.was_full = False
+        """In this period. The channel sets it."""
         self._period_start = 0.0
         self._period_bytes = 0
         self._began_idle = True
+
+    def is_busy(self, flying_bytes: int) -> bool:
+        """Whether the next beat's acknowledgement may come too late.
+
+        After a pause the window is at its floor, and only an acknowledgement opens it.
+        """
+        parts = ACKS_A_WINDOW if self.size_bytes == self._floor_bytes else 2
+        return flying_bytes * parts >= self.size_bytes
 
     def restart(self, now: float, *, was_fruitless: bool) -> None:
         """For a new connection."""
@@ -35,13 +47,15 @@ class Window:
             # The link may be too thin to carry a whole chunk before renewals are late.
             self._floor_bytes = _THIN_BYTES
         self._period_bytes, self.period_end = 0, now
+        self._resize(self._floor_bytes)
 
     def begin_period(self, now: float, *, is_idle: bool) -> None:
         periods = max((now - self._period_start) / _PERIOD_S, 1)
         recent_bytes = int(self._period_bytes / periods) if periods < 2 else 0
-        self._resize(max(recent_bytes, self._floor_bytes))
+        kept_bytes = int(self.size_bytes * _UNFILLED_KEPT) if periods < 2 else 0
+        self._resize(max(recent_bytes, 0 if self.was_full else kept_bytes, self._floor_bytes))
         self._period_start, self.period_end, self._period_bytes = now, now + _PERIOD_S, 0
-        self._began_idle = is_idle
+        self._began_idle, self.was_full = is_idle, False
 
     def carried(self, size_bytes: int, now: float) -> None:
         """This much more has been acknowledged."""
