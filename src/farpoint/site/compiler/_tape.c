@@ -14,7 +14,7 @@
 
 #include "_tape.h"
 
-enum { PARALLEL_ELEMENTS_MIN = 32768 };
+enum { PARALLEL_ELEMENTS_MIN = 32768, HELPED_LENGTH_MIN = 8 };
 enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
 
 /* Beyond this a number may have been rounded twice, or be one that PyTorch refuses. */
@@ -259,11 +259,16 @@ static void chain_tile(Chain *chain, int64_t tile) {
 }
 
 /* A thread starts with the share that PyTorch would give it, which its cache may still hold, and
- * then helps the others. */
+ * then helps the others. For a short chain, fetching their tiles would cost more than it saves. */
 static void chain_worker(void *argument) {
     Chain *chain = argument;
     const int threads = chain->machine->pool.threads, own = chain->machine->pool.thread_number();
     const int64_t share = (chain->tiles + threads - 1) / threads;
+    if (chain->first->map.chain_length < HELPED_LENGTH_MIN && chain->machine->pool.team_size() == threads) {
+        for (int64_t tile = own * share; tile < LEAST((own + 1) * share, chain->tiles); tile++)
+            chain_tile(chain, tile);
+        return;
+    }
     for (int turn = 0; turn < threads; turn++) {
         const int owner = (own + turn) % threads;
         for (int64_t claim; (claim = chain->claims[owner].count++) < share;)
@@ -451,15 +456,16 @@ static int execute(const Machine *machine, const Instruction *in) {
 static PyObject *run(PyObject *module, PyObject *arguments) {
     const char *code;
     Py_ssize_t code_bytes, at;
-    unsigned long long bases, progress, parallel, thread_number;
+    unsigned long long bases, progress, parallel, thread_number, team_size;
     Machine machine;
-    if (!PyArg_ParseTuple(arguments, "y#nKKKKIp", &code, &code_bytes, &at, &bases, &progress,
-                          &parallel, &thread_number, &machine.pool.threads, &machine.keeps_nan))
+    if (!PyArg_ParseTuple(arguments, "y#nKKKKKIp", &code, &code_bytes, &at, &bases, &progress,
+                          &parallel, &thread_number, &team_size, &machine.pool.threads, &machine.keeps_nan))
         return NULL;
     machine.bases = (char **)bases;
     machine.progress = (int32_t *)progress;
     machine.pool.parallel = (void *)parallel;
     machine.pool.thread_number = (void *)thread_number;
+    machine.pool.team_size = (void *)team_size;
     const Instruction *tape = (const Instruction *)code;
     const Py_ssize_t end = code_bytes / sizeof(Instruction);
     Py_BEGIN_ALLOW_THREADS

@@ -20,7 +20,7 @@ typedef void Vml(int, const void *, void *, long long);
 /* PyTorch's OpenMP pool. */
 typedef struct {
     void (*parallel)(void (*)(void *), void *, unsigned, unsigned);
-    int (*thread_number)(void);
+    int (*thread_number)(void), (*team_size)(void);
     unsigned threads;
 } Pool;
 

@@ -17,7 +17,7 @@ from farpoint.site.kernel_internals import library
 T = TypeVar("T")
 PLACES, PARAMETERS = 5, 12
 _FORMAT = struct.Struct(f"={1 + 2 * PLACES + PARAMETERS}q")
-_OPENMP_ROUTINES = ("GOMP_parallel", "omp_get_thread_num")
+_OPENMP_ROUTINES = ("GOMP_parallel", "omp_get_thread_num", "omp_get_num_threads")
 
 try:
     _native: Any = importlib.import_module("farpoint.site.compiler._tape")
