@@ -1,5 +1,7 @@
 """A compiled block gives the bits, and the failures, of its calls run one by one."""
 
+from types import SimpleNamespace
+
 import pytest
 import torch
 
@@ -66,8 +68,22 @@ def check_program(seed, shapes, threads):
     if seed % 2:
         release_scratch()
     assert_faithful(runner, block, traced.fresh_inputs(), traced.values, used_outputs(block))
+    check_bound_twice(runner, traced)
     for values in (traced.values, program.spoiled(traced)[1]):
         check_second_part(traced, program.random.randrange(len(block.steps)), values, threads)
+
+
+def check_bound_twice(runner, traced):
+    """If the first run meets NaNs, the second leaves everything to the kernels."""
+    block, inputs, outputs = traced.block, traced.fresh_inputs(), used_outputs(traced.block)
+    bound = runner.bind(inputs, outputs, range(0, len(inputs), 2))
+
+    def run(inputs, _, values):
+        new = dict(bound(values))
+        return [new.get(at, old) for at, old in enumerate(outputs)]
+
+    for _ in range(2):
+        assert_faithful(SimpleNamespace(run=run), block, inputs, traced.values, outputs)
 
 
 def check_second_part(traced, cut, values, threads):

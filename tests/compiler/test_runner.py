@@ -23,6 +23,7 @@ from farpoint.site.compiler import (
     release_scratch,
     tape,
 )
+from farpoint.site.compiler.runner import RUNS_BY_KERNELS
 from farpoint.site.kernels import prepare
 from farpoint.wire.layout import Layout
 from farpoint.wire.signature import Operand, Signature
@@ -120,6 +121,26 @@ def test_a_nan_in_one_tile_does_not_apply_a_write_twice():
     data = torch.ones(5 * tape.TILE_ELEMENTS)
     data[2 * tape.TILE_ELEMENTS + 1] = float("inf")
     check(lambda: [data.add_(1).sub(data * 2).add_(data).mul(3)])
+
+
+@needs_tape
+@pytest.mark.parametrize("elements", [64, 70_001])
+def test_data_that_keeps_its_nans_goes_to_the_kernels_for_a_while(elements, monkeypatch):
+    data, state = torch.randn(elements), torch.randn(elements)
+    traced, runner = compiled(lambda: [(data * 0.5).tanh() + state.mul_(0.9), (state - data).neg()])
+    inputs, outputs = traced.fresh_inputs(), [torch.empty(elements), None]
+    bound, tapes_run, run_tape = runner.bind(inputs, outputs, [0]), [], tape.Tape.run
+    monkeypatch.setattr(tape.Tape, "run", lambda *given: tapes_run.append(turn) or run_tape(*given))
+    for turn in range(RUNS_BY_KERNELS + 4):
+        inputs[0] = torch.randn(elements)
+        inputs[0][7] = torch.nan if turn in (1, 2, 3) else 0
+        copies = [tensor.clone() for tensor in inputs]
+        expected = blocks.one_by_one(traced.block, copies, traced.values)
+        with torch.inference_mode():
+            ((at, new),) = bound(traced.values)
+        assert at == 1
+        assert blocks.bits([outputs[0], new, *inputs]) == blocks.bits([*expected, *copies])
+    assert set(tapes_run) == {0, 1, RUNS_BY_KERNELS + 2, RUNS_BY_KERNELS + 3}
 
 
 def test_the_step_with_a_bad_target_is_named():

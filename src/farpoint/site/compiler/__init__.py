@@ -1,6 +1,7 @@
 """Compiles a block of calls into a runner that gives the bits of running them one by one.
 
 `recipes` guesses native instructions for a step and `proof` compares them with its kernel.
+`loans` borrows a kernel's own loop for a step that has no formula of ours.
 `memory` places the intermediates, and `runner` lines up `stages`: tapes and kernel calls.
 """
 

@@ -1,5 +1,6 @@
 """Lays a block out as stages: native tapes, with kernel calls for the steps in between."""
 
+import functools
 import math
 from array import array
 from collections.abc import Callable, Sequence
@@ -25,15 +26,21 @@ from farpoint.site.compiler.stages import (
     Values,
 )
 from farpoint.site.kernel_results import copy_as
+from farpoint.wire import tensors
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
-from farpoint.wire.tensors import allocate
 
 # The arena is held for a whole run, so it can raise the peak above that of a plain program.
 # These are tried in turn as the largest result that stays in it.
 PLANNED_BYTES_MAX = (math.inf, 1 << 16, 0)
 PEAK_RATIO_MAX = 1.05
 PEAK_SLACK_BYTES = 1 << 20
+# A step that declines costs several times its kernel, and data with NaNs tends to keep them.
+# So after a run in which this share of the steps declined, the next runs use only kernels.
+DECLINED_SHARE_MAX = 1 / 8
+RUNS_BY_KERNELS = 64
+
+Run = Callable[[Values], list[tuple[int, Tensor]]]
 
 
 class Runner:
@@ -44,9 +51,13 @@ class Runner:
     refills: frozenset[int]
     """The positions of the outputs that it can write over an earlier tensor."""
 
-    def __init__(self, block: Block, layouts: tuple[Layout, ...], threads: int) -> None:
+    def __init__(
+        self, block: Block, layouts: tuple[Layout, ...], threads: int, *, is_native: bool = True
+    ) -> None:
         dying = memory.deaths(block)
-        recipes, plan = _fit(block, layouts, dying, _recipes(block, threads))
+        none: list[Recipe | None] = [None] * len(block.steps)
+        recipes, plan = _fit(block, layouts, dying, _recipes(block, threads) if is_native else none)
+        self._layouts, self._threads = layouts, threads
         self.peak_bytes, self._arena_bytes = plan.peak_bytes, plan.arena_bytes
         self.native_steps = sum(recipe is not None for recipe in recipes)
         homes, base_count = _homes(block, layouts, plan)
@@ -73,7 +84,7 @@ class Runner:
 
     def bind(
         self, inputs: list[Tensor], outputs: list[Tensor | None], changing: Sequence[int]
-    ) -> Callable[[Values], list[tuple[int, Tensor]]]:
+    ) -> Run:
         """A function for many runs, which gives the outputs that are new, with their positions.
 
         It reads `inputs` again at each run, but only at the positions in `changing`.
@@ -85,15 +96,22 @@ class Runner:
         held: Held = [None] * self._base_count
         held[FIRST_TENSOR : first_output + len(kept)] = [*inputs, *kept]
         bases = array("Q", [0 if tensor is None else tensor.data_ptr() for tensor in held])
+        for at in changing:
+            held[FIRST_TENSOR + at] = None
         bases[LITERALS] = tape.address(self._literals)
         new = [at for at, tensor in enumerate(kept) if tensor is None]
         blank = [self._homes[block.outputs[at]] for at in new if at in self.refills]
         made = [(at, self._homes[block.outputs[at]].base) for at in new]
         passing = [FIRST_TENSOR + at for at in changing] + [first_output + at for at in new]
 
+        declined_max = DECLINED_SHARE_MAX * len(block.steps)
+        detours: list[Run] = []
+
         def run(values: Values) -> list[tuple[int, Tensor]]:
             if len(values) < self._values_min:
                 raise ValueError("the values do not match the block")
+            if detours:
+                return detours.pop()(values)
             if values:
                 numbers = array("d", values)
                 bases[VALUES] = tape.address(numbers)
@@ -102,9 +120,10 @@ class Runner:
                     tensor = held[FIRST_TENSOR + at] = inputs[at]
                     bases[FIRST_TENSOR + at] = tensor.data_ptr()
                 for home in blank:
-                    tensor = held[home.base] = allocate(home.layout)
+                    tensor = held[home.base] = tensors.allocate(home.layout)
                     bases[home.base] = tensor.data_ptr()
-                self._run_stages(held, bases, values)
+                if self._run_stages(held, bases, values) > declined_max:
+                    detours.extend([self._bind_kernels(inputs, kept, changing)] * RUNS_BY_KERNELS)
                 return [(at, held[base]) for at, base in made]
             except BaseException:
                 for base in range(first_output + len(kept), len(held)):
@@ -116,17 +135,44 @@ class Runner:
 
         return run
 
-    def _run_stages(self, held: Held, bases: "array[int]", values: Values) -> None:
+    @functools.cached_property
+    def _by_kernels(self) -> "Runner":
+        runner = Runner(self._block, self._layouts, self._threads, is_native=False)
+        refilled = (self._homes[self._block.outputs[at]].layout.span_bytes for at in self.refills)
+        self.peak_bytes = max(self.peak_bytes, runner.peak_bytes + sum(refilled))
+        return runner
+
+    def _bind_kernels(
+        self, inputs: list[Tensor], kept: list[Tensor | None], changing: Sequence[int]
+    ) -> Run:
+        """The same run, with no native step."""
+        bound = self._by_kernels.bind(inputs, kept, changing)
+
+        def run(values: Values) -> list[tuple[int, Tensor]]:
+            new = []
+            for at, tensor in bound(values):
+                if (old := kept[at]) is None:
+                    new.append((at, tensor))
+                else:
+                    tensors.memory(old)[:] = tensors.memory(tensor)
+            return new
+
+        return run
+
+    def _run_stages(self, held: Held, bases: "array[int]", values: Values) -> int:
+        """Gives the number of steps that declined."""
+        declined = 0
         with arena.lock:
             bases[ARENA] = arena.reserve(self._arena_bytes)
             try:
                 for stage in self._stages:
-                    stage.run(held, bases, values)
+                    declined += stage.run(held, bases, values) or 0
                     for base in stage.dying:
                         held[base] = None
             except StepFailed as failed:
                 failed.live = self._live_at(failed.index, held)
                 raise
+        return declined
 
     def _live_at(self, index: int, held: Held) -> dict[int, Tensor]:
         steps = self._block.steps

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from torch import Tensor
 
 from farpoint.site.block import Step
@@ -205,45 +206,61 @@ class NativeStage:
         self._tape = tape.Tape(self._instructions, elements_max, threads)
         self._instructions, self._chain, self._chains = [], None, []
 
-    def run(self, held: Held, bases: "array[int]", values: Values) -> None:
-        table = bases.buffer_info()[0]
+    def run(self, held: Held, bases: "array[int]", values: Values) -> int:
+        """Gives the number of steps that their kernels had to complete."""
+        table, redone = bases.buffer_info()[0], 0
         position = self._run_from(0, table, values) if self._loans else self._tape.run(table)
         while position >= 0:
             length, share = self._chain_shapes.get(position, (1, 0))
-            for link in range(length):
-                self._complete(position, link, share, held, values)
+            edges = tape.tile_edges(self._steps[position][2].elements, share)
+            progress = np.asarray(self._tape.progress)[: len(edges) - 1]
+            for link in range(progress.min() if length > 1 else 0, length):
+                is_partly_done = len(progress) > 1 and progress.max() > link
+                spans = _spans(edges, progress <= link) if is_partly_done else None
+                self._complete(position + link, spans, held, values)
+                redone += 1
             position = self._run_from(position + length, table, values)
+        return redone
 
     def _run_from(self, position: int, table: int, values: Values) -> int:
         run = functools.partial(self._tape.run, table, position)
         return loans.holding(self._loans.values(), values, run)
 
-    def _complete(self, position: int, link: int, share: int, held: Held, values: Values) -> None:
-        """Runs the kernel of a step that declined, and keeps the tiles that had gone past it."""
-        index, step, recipe = self._steps[position + link]
-        tiles = tape.tile_lengths(recipe.elements, share)
-        done = np.asarray(self._tape.progress)[: len(tiles)] > link
-        if len(tiles) and done.all():
-            return
+    def _complete(
+        self, position: int, spans: Sequence[Sequence[int]] | None, held: Held, values: Values
+    ) -> None:
+        """Runs the kernel of a step that declined, for the elements in these spans or for all."""
+        index, step, _ = self._steps[position]
         starts = (0,) * len(step.results) or step.offsets
-        targets = zip(
-            step.results or step.operands, destinations(step.kernel), starts, strict=False
-        )
+        layouts = destinations(step.kernel)
+        targets = zip(step.results or step.operands, layouts, starts, strict=False)
         written = [
-            np.asarray(memory(self._homes[slot].viewer(layout, start)(held)))
-            for slot, layout, start in targets
+            memory(self._homes[slot].viewer(layout, start)(held)) for slot, layout, start in targets
         ]
-        before = written[0].copy() if done.any() else None
+        before = bytes(written[0]) if spans and not step.results else None
         try:
-            results = KernelStage(index, step, self._homes).call(held, values)
+            results = [*map(memory, KernelStage(index, step, self._homes).call(held, values))]
         except StepFailed as failed:
             # Some tiles are past this step. Its scalars suited them, so memory has run out.
-            raise failed if before is None else MemoryError() from failed.__cause__
-        for data, result in zip(written, results, strict=False):
-            data[:] = memory(result)
+            raise MemoryError() if spans else failed from failed.__cause__
+        if not spans:
+            for data, result in zip(written, results, strict=False):
+                data[:] = result
+            return
+        source = results[0] if before is None else memoryview(before)
         if before is not None:
-            kept = np.repeat(done, tiles * destinations(step.kernel)[0].item_bytes)
-            np.copyto(written[0], before, where=kept)
+            bounds = [0, *(edge for span in spans for edge in span), layouts[0].elements]
+            spans = list(zip(bounds[::2], bounds[1::2], strict=True))
+        for first, end in spans:
+            part = slice(first * layouts[0].item_bytes, end * layouts[0].item_bytes)
+            written[0][part] = source[part]
+
+
+def _spans(edges: NDArray[np.int64], is_chosen: NDArray[np.bool_]) -> list[list[int]]:
+    """The first element and the end of each run of chosen tiles."""
+    changes = np.diff(is_chosen, prepend=False, append=False)
+    spans: list[list[int]] = edges[changes].reshape(-1, 2).tolist()
+    return spans
 
 
 class LoneStage(NativeStage):
@@ -261,11 +278,11 @@ class LoneStage(NativeStage):
         self.add(index, step, recipe)
         self._index, self._results = index, [homes[slot] for slot in step.results]
 
-    def run(self, held: Held, bases: "array[int]", values: Values) -> None:
+    def run(self, held: Held, bases: "array[int]", values: Values) -> int:
         for home in self._results:
             try:
                 held[home.base] = result = allocate(home.layout)
             except RuntimeError as error:
                 raise StepFailed(self._index) from error
             bases[home.base] = result.data_ptr()
-        super().run(held, bases, values)
+        return super().run(held, bases, values)

@@ -17,6 +17,7 @@ from farpoint.site.kernel_internals import library
 T = TypeVar("T")
 PLACES, PARAMETERS = 5, 12
 _FORMAT = struct.Struct(f"={1 + 2 * PLACES + PARAMETERS}q")
+_EDGES_CACHED_MAX = 64
 _OPENMP_ROUTINES = ("GOMP_parallel", "omp_get_thread_num", "omp_get_num_threads")
 
 try:
@@ -103,12 +104,13 @@ def borrow(
     return result
 
 
-def tile_lengths(elements: int, share: int) -> NDArray[np.int64]:
-    """In elements, in the order of a tape's `progress`."""
+@functools.lru_cache(maxsize=_EDGES_CACHED_MAX)
+def tile_edges(elements: int, share: int) -> NDArray[np.int64]:
+    """Where each tile starts, in the order of a tape's `progress`, and where the last ends."""
     share = share or elements or 1
     parts = range(0, elements, share)
     starts = [np.arange(at, min(at + share, elements), TILE_ELEMENTS) for at in parts]
-    return np.diff(np.concatenate([*starts, [elements]]))
+    return np.concatenate([*starts, [elements]])
 
 
 def address(numbers: "array[Any]") -> int:
