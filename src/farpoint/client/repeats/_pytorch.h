@@ -13,6 +13,12 @@
 
 #include "_python.h"
 
+// Strings, vectors and pointers must lie in memory as PyTorch's own do. The module is optional.
+#if !defined(__GLIBCXX__) || !_GLIBCXX_USE_CXX11_ABI || defined(_GLIBCXX_DEBUG)
+#error "PyTorch is built with the usual layouts of libstdc++"
+#endif
+static_assert(sizeof(void *) == 8);
+
 namespace pytorch {
 
 struct TensorImpl;

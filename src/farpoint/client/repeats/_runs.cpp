@@ -23,16 +23,24 @@ void put(std::string &out, int marker, uint64_t bits, int size_bytes) {
     while (size_bytes--) out.push_back(char(bits >> 8 * size_bytes));
 }
 
-void release(PyObject *object) {
-    PyObject *type = (PyObject *)Py_TYPE(object);
-    PyObject_Free(object);
+void release(void *object, void (*free_memory)(void *)) {
+    PyObject *type = (PyObject *)Py_TYPE((PyObject *)object);
+    free_memory(object);
     Py_DECREF(type);
 }
 
+// A closed session's queue is never emptied, and its streams lead back to it.
+int traverse_run(Run *run, visitproc visit, void *arg) {
+    Py_VISIT(run->stream);
+    Py_VISIT(run->definitions);
+    return visit((PyObject *)run_type, arg);
+}
+
 void end_run(Run *run) {
+    PyObject_GC_UnTrack(run);
     Py_XDECREF(run->stream), Py_XDECREF(run->definitions);
     std::destroy_at(&run->encoded);
-    release((PyObject *)run);
+    release(run, PyObject_GC_Del);
 }
 
 PyObject *encoded_of(Run *run, void *) {
@@ -57,7 +65,7 @@ void end_life(Life *life) {
     if (!queue_free(life)) PyErr_WriteUnraisable(nullptr);
     PyErr_Restore(kind, error, traceback);
     for (PyObject *part : {life->queue, life->stream, life->live, life->id}) Py_DECREF(part);
-    release((PyObject *)life);
+    release(life, PyObject_Free);
 }
 
 #define MEMBER(name, kind) {#name, kind, offsetof(Run, name), READONLY}
@@ -67,13 +75,15 @@ PyMemberDef run_members[] = {
 };
 PyGetSetDef run_properties[] = {{"encoded", (getter)encoded_of}, {}};
 PyType_Slot run_slots[] = {
-    {Py_tp_dealloc, (void *)end_run}, {Py_tp_members, run_members}, {Py_tp_getset, run_properties}, {},
+    {Py_tp_dealloc, (void *)end_run}, {Py_tp_traverse, (void *)traverse_run},
+    {Py_tp_members, run_members},     {Py_tp_getset, run_properties},
+    {},
 };
 PyType_Slot life_slots[] = {{Py_tp_dealloc, (void *)end_life}, {}};
 
-// The cycle collector sees neither type, so a life ends only with its storage.
 constexpr unsigned FLAGS = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION;
-PyType_Spec run_spec = {"farpoint.Run", sizeof(Run), 0, FLAGS, run_slots};
+PyType_Spec run_spec = {"farpoint.Run", sizeof(Run), 0, FLAGS | Py_TPFLAGS_HAVE_GC, run_slots};
+// The cycle collector cannot see a life, so it ends only with its storage.
 PyType_Spec life_spec = {"farpoint.Life", sizeof(Life), 0, FLAGS, life_slots};
 
 }  // namespace
