@@ -15,7 +15,7 @@ LARGE_SHAPES = ((), (2049,), (70, 96), (96, 70), (300, 256), (76_800,), (5, 12, 
 ONE_THREAD_ELEMENTS_MAX = 32_768
 SPECIAL = (0.0, -0.0, 1.0, float("inf"), -float("inf"), 1e-40, -1e-45, 3e38)
 SCALARS = (0.1, -0.7, 0.5, 2.5, 0.0, -0.0, 1.0, 1e-8, 1e-42, 0, 1, -1, 3, 259, -70_001, 2**25 + 3)
-RARE_SCALARS = (float("nan"), float("inf"), 1e39, 2**60 + 2**36 + 1)
+RARE_SCALARS = (float("nan"), -float("nan"), float("inf"), 1e39, 2**60 + 2**36 + 1)
 OTHER_DTYPES = (torch.float64, torch.bfloat16, torch.float16, torch.int64, torch.int32, torch.uint8)
 UNARY = "neg abs relu tanh sqrt exp log sin cos erf sigmoid".split()  # noqa: SIM905
 UNARY += "sigmoid reciprocal rsqrt expm1 log2 atan erfc sign round sinh".split()  # noqa: SIM905
@@ -116,7 +116,7 @@ class Program:
                 ),
                 lambda: getattr(aten, pick.choice(("gelu", "silu", "elu", "mish")) + suffix)(x),
                 lambda: functional.gelu(x, approximate="tanh"),
-                lambda: method(pick.choice(("pow", "clamp_min", "fmod")))(
+                lambda: method(pick.choice(("pow", "clamp_min", "fmod", "copysign")))(
                     self.other(shape, suffix)
                 ),
                 lambda: method("pow")(pick.choice((2, 3.0, 0.5, -1.0, 1.0, 0))),

@@ -99,6 +99,20 @@ def test_numbers_that_change_the_kernels_mind():
             assert_faithful(runner, traced.block, traced.fresh_inputs(), [power, least], outputs)
 
 
+@pytest.mark.parametrize("as_inputs", [False, True])
+@pytest.mark.parametrize("number", [0.0, torch.nan])
+def test_numbers_that_differ_only_in_sign_get_loops_of_their_own(number, as_inputs):
+    data = torch.randn(ELEMENTS)
+    traced = blocks.trace(
+        lambda: [data.neg().copysign(number) - data.abs().copysign(-number)], lambda: as_inputs
+    )
+    runner = compile_block(traced.block, traced.layouts, torch.get_num_threads())
+    assert runner.native_steps == 5
+    for values in (traced.values, traced.values[::-1]):
+        outputs = used_outputs(traced.block)
+        assert_faithful(runner, traced.block, traced.fresh_inputs(), values, outputs)
+
+
 def test_a_number_that_the_kernel_refuses_fails_its_own_step():
     data = torch.rand(ELEMENTS)
     traced = blocks.trace(lambda: [data.neg().clamp_min(0.2).neg()], lambda: True)

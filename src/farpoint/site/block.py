@@ -1,10 +1,17 @@
 """A block: a run of a plan's calls that is checked and executed as if it were one call."""
 
+import struct
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 
 from farpoint.site.kernels import Kernel
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
+
+
+def exactly(scalars: Iterable[int | float | Input]) -> Hashable:
+    """A key that tells apart 1 and 1.0, the two zeros, and NaNs of any sign and payload."""
+    return tuple(struct.pack("d", item) if type(item) is float else item for item in scalars)
 
 
 @dataclass(frozen=True, slots=True)

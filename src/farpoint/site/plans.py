@@ -1,11 +1,11 @@
 """Turns a registered plan into a program: the same instructions, with frees and fused runs."""
 
 import functools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from farpoint.errors import ProtocolError
-from farpoint.site.block import Block, Step
+from farpoint.site.block import Block, Step, exactly
 from farpoint.site.compiler import Runner, compile_block
 from farpoint.site.definitions import Defined, Runnable
 from farpoint.site.heap import NOTHING, Cell, Frame, Heap, fits
@@ -397,12 +397,14 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
 
 def compile_for(block: Block, layouts: tuple[Layout, ...], threads: int) -> Compiled | None:
     """None if an operand lies outside its storage, which running one by one will report."""
-    # 0.0 equals -0.0, so the constants' text is part of the key.
-    return _compile(block, layouts, threads, repr([step.scalars for step in block.steps]))
+    constants = exactly(scalar for step in block.steps for scalar in step.scalars)
+    return _compile(block, layouts, threads, constants)
 
 
 @functools.lru_cache(maxsize=_COMPILED_MAX)
-def _compile(block: Block, layouts: tuple[Layout, ...], threads: int, _: str) -> Compiled | None:
+def _compile(
+    block: Block, layouts: tuple[Layout, ...], threads: int, _: Hashable
+) -> Compiled | None:
     input_sizes = [layout.span_bytes for layout in layouts]
     sizes = dict(zip(block.inputs, input_sizes, strict=True))
     for step in block.steps:

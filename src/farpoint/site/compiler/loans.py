@@ -10,11 +10,12 @@ import contextlib
 import ctypes
 import functools
 from array import array
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 
 import torch
 from torch import Tensor
 
+from farpoint.site.block import exactly
 from farpoint.site.compiler import tape
 from farpoint.site.compiler.recipe import LENT_OPCODES, Call, Recipe, destinations
 from farpoint.site.compiler.tape import Form, Instruction, Map
@@ -93,7 +94,7 @@ class _Lender:
         self.share = 0
         """Zero if the kernel does not lend."""
         numbers = tuple(kind(3.3) for kind in kernel.scalar_kinds)
-        if offer := self._offer(numbers, ""):
+        if offer := self._offer(numbers, None):
             self._shape = offer[1][_GRAIN:]
             self.share = self._measure(numbers, offer[1])
 
@@ -101,7 +102,9 @@ class _Lender:
         kernel = self._kernel
         return functools.partial(kernel.operation.overload, **kernel.arguments(operands, numbers))
 
-    def _offer(self, numbers: Numbers, _: str) -> "tuple[Callable[[], Tensor], array[int]] | None":
+    def _offer(
+        self, numbers: Numbers, _: Hashable
+    ) -> "tuple[Callable[[], Tensor], array[int]] | None":
         """The call and its terms, if one loop does all its work, straight from operands to result.
 
         A mark written in that loop's place must come back as the result, at the same address.
@@ -178,8 +181,7 @@ class Loan:
     def hold(self, values: Numbers, work: Callable[[], int]) -> int:
         """Does the work exactly once: with the loop, if the kernel lends it for these values."""
         numbers = tuple(values[s.index] if isinstance(s, Input) else s for s in self._scalars)
-        # 0.0 equals -0.0, so the numbers' text is part of the key.
-        offer, words = self._lender.offer(numbers, repr(numbers)), self._words
+        offer, words = self._lender.offer(numbers, exactly(numbers)), self._words
         outcomes: list[int | BaseException] = []
 
         def meanwhile() -> None:

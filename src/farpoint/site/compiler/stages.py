@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from torch import Tensor
 
-from farpoint.site.block import Step
+from farpoint.site.block import Step, exactly
 from farpoint.site.compiler import loans, tape
 from farpoint.site.compiler.memory import arena
 from farpoint.site.compiler.recipe import Recipe, destinations
@@ -171,8 +171,7 @@ class NativeStage:
             self._instructions.append(Instruction(opcode, resolved, parameters))
         self._steps[len(self._instructions) - 1] = (index, step, recipe)
         if recipe.is_lent:
-            # 0.0 equals -0.0, so the scalars' text is the key.
-            key = (step.kernel, repr(step.scalars))
+            key = (step.kernel, exactly(step.scalars))
             loan = self._loans.setdefault(key, loans.Loan(step.kernel, step.scalars))
             self._instructions[-1] = loan.named_in(self._instructions[-1])
         if recipe.elements <= tape.TILE_ELEMENTS:
