@@ -1,4 +1,4 @@
-# Four kernels of our own, with PyTorch's bits
+# Five kernels of our own, with PyTorch's bits
 
 Figures are from a 32-core AMD EPYC (Zen 5) virtual machine under other load, with PyTorch 2.13.0.
 
@@ -22,8 +22,10 @@ hash of MKL's version and of 67,000 of its results, misroundings included, is on
 PyTorch 2.11, 2.13 and 2.14 share one. Running the comparison in each executor, over the range that matters, was
 estimated at 0.7 s, which is too much when 40 sites start at once.
 
-The same trick does not suit the others. MKL's `exp` errs by 0.565 units, `erf` by 0.77 and `log` by
-0.93, so 13% to 86% of values would be in doubt.
+MKL's `exp` errs by 0.565 units, `erf` by 0.77 and `log` by 0.93, so 13% to 86% of values would be in doubt, and we
+first thought that the trick suited none of them. But AVX-512 gathers the doubtful values without a branch. `_exp.c` computes
+in pairs of floats and asks MKL about one value in six. No float differs, and the chain with `exp` went from 1.14 times plain
+to between 1.7 and 2.1.
 
 ## Products: the same order on wider vectors
 

@@ -70,7 +70,7 @@ On 8 threads:
 | One counter for all threads | a9430cb | 6.7, 8.2 | 1.75, 2.0 | 0.68, 0.68 |
 | PyTorch's share first, then help the others (chosen) | 7f87bb9 | 6.4 | 1.9 | 0.98 |
 
-`sigmoid` has no recipe, so every third step of that chain is a kernel. With one counter a tile goes
+`sigmoid` had no recipe, so every third step of that chain was a kernel. With one counter a tile goes
 to any core, and the next kernel, which splits its loop evenly, probably finds its share in another
 core's cache.
 
@@ -96,11 +96,12 @@ Equal bits say nothing about speed, so time each new loop.
 
 ## What is not gained
 
-- `sigmoid` and `gelu` have no recipe. PyTorch's `sigmoid` uses one `exp` in its vector loop and another
-  in the tail, so its bits depend on where threads split the loop, and `gelu` goes through oneDNN.
-  On paper a native `sigmoid` would bring that chain to 1.45 times at best.
-- float16, integers, and a broadcast operand that varies along two separate groups of axes.
-- Dead steps are not dropped: one that fails must still report its error. They were not counted.
+- The last two rows above have since moved: see `lent-loops.md`.
+- Integers, and a broadcast operand that varies along two separate groups of axes.
+- Dead steps are not dropped. The five model families have 0 to 5 among 81 to 385 steps: `empty`, one `arange`,
+  and two `stack`s of an LSTM's last state. Nothing could be gained.
+- An LSTM spends 77% of its time in oneDNN's generated code, as plain PyTorch does. The site also zeroes 125 MB a step for it,
+  which is 6%, so it can run at 0.9 times plain. Half of that is the workspace, which the kernel does not fill and a session may fetch.
 
 ## Compiling
 

@@ -18,7 +18,7 @@ vector loop and its scalar tail can differ within one kernel.
 Declining settles NaN payloads and errors at once, with no error text or rule written twice. The
 other way, weighed on paper only, was to pin each formula's operand order to that of PyTorch's
 binary, which would hold for one build alone. The price is that steps whose data has NaNs run at
-their kernels' speed, or somewhat slower. With the check for NaN switched off, 16 of 357 random
+their kernels' speed (`lent-loops.md` has what that took). With the check for NaN switched off, 16 of 357 random
 programs differed, so payloads do matter.
 
 In a tiled chain each tile records how many steps it finished. The kernel then redoes each step on

@@ -44,7 +44,34 @@ With and without the module, by turns:
 | Peak of the `sigmoid` chain, as a plan | 67, 64 MB | 25, 25 MB |
 | Large LSTM on 8 threads, a step | 20.7, 22.8, 21.2 ms | 17.8, 18.4, 18.8 ms |
 
-## What is left
+## Down to plain's luckiest peak
 
-Beyond its three tensors the site holds 2 MB op by op, and about 6 MB with a plan of 1,500 steps. About 4 MB of that arrives when the plan is registered and compiled.
-A chain that kernels break holds a fourth tensor. So the site is under plain PyTorch's usual peak, but at 1.5 times its luckiest.
+That left 18 to 25 MB with a plan, against plain's 12.6 at best. Each mapping of the executor was then read after each step.
+
+| Cause | Change | Peak of the `sigmoid` chain |
+|---|---|---|
+| A kernel's result beside the planned ones | Lent loops, and a chain that lives in its output's tensor (a5d8db2) | 19.2 MB |
+| The plan's 4 to 5 MB of objects came on top of the three free tensors that its recordings had left | Trim the region when a plan is registered (d38b725) | 16.6 MB |
+| A long chain is cut into blocks. Each held its input and its output, and the last one the arena | A block overwrites an input that nothing reads after it (4a1b08b) | 13.0 MB |
+
+The peak is now that of the recordings, which run op by op. Replays take about 10 MB.
+
+An upload of 4 MB took 28 MB, because the door and the executor each held three or four copies of its one piece. With pieces of 1 MB
+it takes 11 to 14 MB, the tensor included.
+
+## Tiny tensors
+
+A million frees took an executor 0.70 s of CPU, counted until the memory was back with the system. A third was in glibc, and a
+ninth in one load from each storage's header. `posix_memalign` cuts an aligned block from a longer one, and
+other objects fill the scraps, so one tensor's parts lay far apart and each missed the cache.
+
+| Design | Million frees for each CPU second |
+|---|---|
+| glibc | 1.4 |
+| Blocks up to 1 KB in pages of one size, with a bitmap kept elsewhere (chosen, 7ef9435) | 2.0 to 2.7, mostly 2.6 |
+| The same without glibc's fast bins | 2.1 to 2.9: within the noise, so not taken |
+
+A tensor of one element also shrank from 680 to 560 bytes. We had expected the Python loop over the cells to be the cost. It was a sixth.
+
+The stricter count showed a fault too. The executor trimmed only when idle, or when the tensors' own bytes had fallen by 12 MB, so a busy one
+kept the 600 MB behind a million one-element tensors. It now counts each object's overhead.
