@@ -158,3 +158,30 @@ not built: it takes the one slot that profilers and debuggers use, and cannot gi
 
 Attributes set on a pointer needed 160 more probes, which made 532 version tags. An empty dictionary needs only
 `any`, and a pointer's only its length, which leaves 188 tags. The least time of a replay fell from 124 to 116 µs.
+
+## What no name leads to
+
+The docs still listed three places beyond the guards: the insides of compiled and standard objects, what a package reads from
+files, clocks and its caches, and names that a package computes. We wrote 63 small programs that read such a value and then
+changed it (`tests/plans/test_unnamed_state.py`). 54 replayed the old value, among them an `Event`, a `multiprocessing.Value` and a
+log level. So did MONAI's `LoadImage`, an HDF5 dataset and a scripted module after `train()`. Now 47 are guarded and 16 run op by op.
+
+Names alone could not close these. They lead to far more code than runs, so an `open` anywhere in a package would stop every
+plan. So a recording now runs under the profile hook, which we had turned down, and what ran is treated strictly.
+
+| State | Now | Why that way |
+|---|---|---|
+| Compiled functions | A list of modules whose functions are pure. Any other call runs op by op | A list of readers would miss the next extension |
+| Files that compiled code reads | Linux's count of the thread's reads must not rise | Constructors, operators and Cython's functions are hidden from the hook |
+| A compiled object | Its bytes, or else its pickle, up to 1 MiB | Refusing them all would stop a model that only holds a data frame |
+| A standard object | The attributes that the user's code names, or the standard code that ran | Taken whole, a logger leads to every other |
+| A package's globals, closures and caches | In full, for the code that ran | Its special methods were never followed, since nothing names them |
+| A computed name | Whatever reached that call is taken whole | `contextlib` calls `getattr` with constants, so the bytecode must tell the two apart |
+
+The guards must hold what a value was before the call. So a recording that finds new code does not count, and the next snapshot
+follows its leads. Guards built after the run would have saved that recording, but they miss a flag that the function reads and then sets.
+An audit hook was not used: it cannot be removed, and sees no clock.
+
+A Python hook adds points at which a signal's handler can raise, such as just before a lock's `__exit__`. Signals that land in it
+are held until a point that Python has anyway. `cProfile` and hooks written in Python are put back. Under any other, nothing is recorded.
+

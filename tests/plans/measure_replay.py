@@ -12,6 +12,7 @@ import farpoint as fp
 from farpoint import reference
 from farpoint.client.plans import pytorch, reach
 from farpoint.client.plans.exact import Fingerprints
+from farpoint.client.plans.leads import Leads
 
 CALLS = 2000
 BURST = 12
@@ -59,7 +60,7 @@ def report(session, title, function, after=lambda: None):
             print("    scheduler   ", microseconds(after))
     print(
         "  new snapshot  ",
-        microseconds(lambda: reach.snapshot(function, [], "", Fingerprints()), 20),
+        microseconds(lambda: reach.snapshot(function, [], "", Fingerprints(), Leads()), 20),
     )
     kept = []
 

@@ -1,6 +1,5 @@
 """State that changes between calls is noticed; a function that cannot be replayed just runs."""
 
-import hashlib
 import itertools
 import queue
 import random
@@ -192,10 +191,10 @@ def test_the_warning_comes_once_and_names_the_line(device):
     assert caught[0].filename == __file__
 
 
-def test_a_value_from_beyond_the_guards_is_caught_by_the_second_recording(device):
+def test_a_value_from_beyond_the_guards_is_caught_by_the_second_recording(device, monkeypatch):
     x = torch.ones(3, device=device)
-    hidden = hashlib.sha256()
-    step = fp.plan(lambda: x * (hidden.update(b"1") or int(hidden.hexdigest()[:4], 16)))
+    monkeypatch.setattr(torch.farpoint, "count", itertools.count(2).__next__, raising=False)
+    step = fp.plan(lambda: x * torch.farpoint.count())
     with pytest.warns(PlanWarning, match="no two calls ran alike"):
         assert len({step()[0].item() for _ in range(14)}) > 1
     assert step.replays == 0

@@ -134,10 +134,9 @@ def test_a_graph_saved_before_a_replay_that_writes_its_tensors_raises(device):
 def test_race_26_a_free_during_a_recording_is_no_part_of_the_plan(device, settles_at):
     x = torch.ones(3, device=device)
     unrelated = [torch.ones(3, device=device) for _ in range(2)]
-    drop = unrelated.pop
     survivor = unrelated[0]
     # Out of the guards' reach, like a collection or another thread.
-    torch.farpoint.drop_one = lambda: unrelated and drop()
+    torch.farpoint.drop_one = functools.partial(next, map(unrelated.pop, [-1, -1]), None)
     try:
         step = fp.plan(lambda: (torch.farpoint.drop_one() is None, x + 1)[1])
         assert [step().sum().item() for _ in range(6)] == [6] * 6

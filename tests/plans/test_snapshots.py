@@ -23,7 +23,7 @@ def snapshots(monkeypatch):
     def checked(self, key, roots):
         scope = scope_of(self, key, roots)
         fresh, world = (
-            snapshot(self._function, roots, self._package, self._fingerprints),
+            snapshot(self._function, roots, self.package, self._fingerprints, self.leads),
             scope.world,
         )
         assert fresh.fingerprint is world.fingerprint

@@ -7,6 +7,7 @@ replayed only when all that the function could observe equals what two recording
     gradients   the `.grad` of every reachable leaf  `tape`            numbers and CPU tensors
     optimizers  their own code, run on stand-ins     `variant`         which numbers are inputs
 
+`witness` sees what a recording really calls, and gives the next snapshot `leads` to it.
 `tripwires` spare most of those checks, and `succession` keeps a snapshot through assignments.
 """
 

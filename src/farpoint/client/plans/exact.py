@@ -16,14 +16,16 @@ PLAIN = frozenset(
     {type(None), type(...), bool, int, float, complex, str, bytes, range}
     | {torch.dtype, torch.device, torch.layout, torch.memory_format, torch.Size}
 )
-ARRAYS = frozenset({np.ndarray, bytearray, array.array})
+ARRAYS = frozenset({np.ndarray, bytearray, array.array, np.void})
 _PLAIN_BASES = (enum.Enum, np.generic, np.dtype, PurePath)
 _DTYPES = frozenset(tensors.DTYPES.values())
 
 
 def is_plain(value: object) -> bool:
     """Whether a value is immutable and refers to nothing."""
-    return type(value) in PLAIN or issubclass(type(value), _PLAIN_BASES)
+    kind = type(value)
+    # A row of a structured array is a view of it.
+    return kind in PLAIN or (issubclass(kind, _PLAIN_BASES) and kind is not np.void)
 
 
 def is_local_tensor(value: Any) -> bool:

@@ -2,18 +2,21 @@
 
 import functools
 import gc
+import io
 import operator
+import pickle
 import random
 import threading
 import types
 import weakref
 from collections import deque
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import Any
 
 import numpy as np
 import torch
 
+from farpoint.client.plans import source
 from farpoint.client.plans.exact import Identity, frozen
 from farpoint.client.plans.watches import MAPPINGS, MISSING
 
@@ -26,6 +29,17 @@ UNTRACEABLE_DRAWS = NEW_GENERATORS | {"fork_rng", "set_rng_state", "setstate"}
 """Names that make a generator or restore one, so that a draw changes no state that lasts."""
 READERS = frozenset({operator.attrgetter, operator.methodcaller})
 MEMO: type = type(functools.cache(id))
+WHOLE_RUNTIME_MODULES = frozenset({"collections", "queue", "configparser"})
+OPEN_RUNTIME_MODULES = WHOLE_RUNTIME_MODULES | {"types", "argparse", "_thread"}
+"""Their objects hold the user's values, and are guarded as the user's own are."""
+_INERT_MODULES = frozenset(
+    {"builtins", "types", "typing", "abc", "functools", "operator", "collections", "re", "struct"}
+    | {"datetime", "zoneinfo", "json", "contextvars", "thread", "io", "queue", "socket", "select"}
+    | {"sqlite3", "torch"}
+)
+"""Their compiled objects never change, or tell of it only through calls that a recording sees."""
+_INERT_CLASSES = frozenset({"Decimal", "ufunc", "_ArrayFunctionDispatcher"})
+_HEAP_TYPE = 1 << 9
 _ARRAY_BYTES_MAX = 1 << 20
 _VIEWS = frozenset({type({}.keys()), type({}.values()), type({}.items())})
 
@@ -57,6 +71,82 @@ def parts_of_wrapper(value: Any) -> list[Any] | None:
 def is_small(array: Any) -> bool:
     """Whether its contents can be compared at each call."""
     return np.asarray(array).nbytes <= _ARRAY_BYTES_MAX
+
+
+@functools.lru_cache(maxsize=4096)
+def hides_state(kind: type) -> bool:
+    """Whether its objects have a compiled part that may change."""
+    compiled = [base for base in kind.__mro__ if _is_compiled(base)]
+    if not compiled:
+        return False
+    base = kind if compiled[0].__name__ == "pybind11_object" else compiled[0]
+    module = source.module_of(base).partition(".")[0].lstrip("_")
+    if module == "builtins" and base.__flags__ & _HEAP_TYPE:
+        return True  # an extension's class that names no module
+    is_scripted = module == "torch" and base.__name__ in ("ScriptModule", "ScriptObject")
+    return is_scripted or not (module in _INERT_MODULES or base.__name__ in _INERT_CLASSES)
+
+
+def _is_compiled(kind: type) -> bool:
+    return kind.__basicsize__ > object.__basicsize__ and any(
+        (type(member) is types.BuiltinFunctionType and member.__self__ is kind)
+        or (
+            type(member) in (types.WrapperDescriptorType, types.MethodDescriptorType)
+            and member.__objclass__ is kind
+        )
+        for member in vars(kind).values()
+    )
+
+
+def is_cython_function(value: Any) -> bool:
+    """The profile hook is not told of its calls."""
+    return "cython_function" in type(value).__name__
+
+
+def reader_of(value: Any) -> Callable[[], Hashable] | None:
+    """For an object that hides state: a function that gives it all, if it is small."""
+    for read in (_buffer_of, _pickle_of):
+        try:
+            if read(value) == read(value):
+                return functools.partial(_or_unequal, read, value)
+        except Exception:
+            continue
+    return None
+
+
+def _or_unequal(read: Callable[[Any], bytes], value: Any) -> Hashable:
+    try:
+        return read(value)
+    except Exception:
+        return object()
+
+
+def _buffer_of(value: Any) -> bytes:
+    with memoryview(value) as view:
+        # The names of a structure's fields lie between colons.
+        has_addresses = not set("&PXOzZ").isdisjoint("".join(view.format.split(":")[::2]))
+        if has_addresses or view.nbytes > _ARRAY_BYTES_MAX:
+            raise BufferError
+        return view.tobytes()
+
+
+class _SmallFile(io.BytesIO):
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > _ARRAY_BYTES_MAX:
+            raise BufferError
+        return super().write(data)
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        if issubclass(type(value), torch.Tensor):
+            raise pickle.PicklingError  # A pointer would be fetched.
+        return NotImplemented
+
+
+def _pickle_of(value: Any) -> bytes:
+    _Pickler(file := _SmallFile(), pickle.HIGHEST_PROTOCOL).dump(value)
+    return file.getvalue()
 
 
 def attributes_of(value: Any) -> dict[str, Any] | None:

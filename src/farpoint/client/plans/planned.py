@@ -10,9 +10,10 @@ from typing import Any, Generic, ParamSpec, TypeVar
 
 from farpoint import errors
 from farpoint.client import issue
-from farpoint.client.plans import pytorch, reach
+from farpoint.client.plans import pytorch, reach, witness
 from farpoint.client.plans.arguments import Arguments, holds_a_batch
 from farpoint.client.plans.call import Call
+from farpoint.client.plans.leads import Leads
 from farpoint.client.plans.numbers import is_named_in
 from farpoint.client.plans.observer import Observer
 from farpoint.client.plans.program import TooLarge
@@ -118,6 +119,7 @@ class Plan(Generic[P, R]):
         """Forget every recording, and let go of what the function captured."""
         with self._busy:
             self._repertoire, self._patience = Repertoire(), {}
+            self._scopes.leads = Leads()
             self._scopes.clear()
 
     def _call(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
@@ -147,12 +149,16 @@ class Plan(Generic[P, R]):
     def _record(
         self, call: Call, key: Hashable, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
+        if not witness.can_watch():
+            self.reason = f"{self._line}: it cannot be recorded under this profiler"
+            return self._function(*args, **kwargs)
         self.recordings += 1
         varying = self._repertoire.varying_numbers(call.arguments)
         if call.world.looks_at_types or call.shares_containers() or not self._tracks_numbers:
             varying = set()
         try:
-            result, outcome = Recorder(call, varying, self._line).run(self._function, args, kwargs)
+            recorder = Recorder(call, varying, self._line, self._scopes)
+            result, outcome = recorder.run(self._function, args, kwargs)
         except Exception as error:
             if not varying or not (isinstance(error, TypeError) or is_named_in(str(error))):
                 raise

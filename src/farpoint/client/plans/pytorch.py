@@ -13,7 +13,6 @@ from torch.optim import optimizer as _optimizer
 from torch.utils._device import DeviceContext
 from torch.utils.hooks import RemovableHandle
 
-from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.plans.exact import frozen
 from farpoint.wire import switches
 
@@ -25,6 +24,8 @@ plain_access: Any = torch._C.DisableTorchFunction
 redispatch: Any = getattr(torch.overrides, "redispatch_function", None)
 """Calls a function with the current mode still active inside it. Not in every release."""
 
+_DEVICE_TYPE = "privateuseone"
+"""PyTorch's own name for it, which works before the first `connect` too."""
 _function_modes: Callable[[], list[Any]] = torch.overrides._get_current_function_mode_stack
 _function_mode_count: Callable[[], int] = torch._C._len_torch_function_stack
 _saved_tensor_hooks: Any = vars(torch._C._autograd)["_top_saved_tensors_default_hooks"]
@@ -65,7 +66,7 @@ def numerics() -> Hashable:
     """The switches that change what an operation computes."""
     return (
         torch.get_default_dtype(),
-        torch.is_autocast_enabled(DEVICE_TYPE) and torch.get_autocast_dtype(DEVICE_TYPE),
+        torch.is_autocast_enabled(_DEVICE_TYPE) and torch.get_autocast_dtype(_DEVICE_TYPE),
         torch.is_autocast_enabled("cpu") and torch.get_autocast_dtype("cpu"),
         switches.snapshot(),
     )

@@ -14,6 +14,7 @@ import sys
 import types
 from collections import deque
 from collections.abc import Hashable, Iterable
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import PurePath
@@ -33,6 +34,7 @@ from farpoint.client.plans.exact import (
     is_local_tensor,
     is_plain,
 )
+from farpoint.client.plans.leads import Leads, shape_of
 from farpoint.client.plans.optimizers import is_stock, is_tunable
 from farpoint.client.plans.watches import MAPPINGS, MISSING, views_of
 from farpoint.client.plans.world import World
@@ -44,14 +46,9 @@ OWN_ATTRIBUTE = "_farpoint_plans"
 VALUES_MAX = 500_000
 _HEAP_TYPE = 1 << 9
 _BUILT_IN_READERS = {"open": open, "input": input}
-_REFLECTION = frozenset(
-    {"getattr", "setattr", "vars", "attrgetter", "methodcaller", "getmembers", "eval"}
-    | {"asdict", "astuple", "__dict__", "__getattribute__", "__match_args__"}
-)
 _CONSTRUCTORS = frozenset({"__init__", "__new__"})
 _NEVER_CALLED = frozenset({"__repr__", "__setstate__", "__getstate__"})
-_WHOLE_RUNTIME_MODULES = frozenset({"collections", "queue", "configparser"})
-_OPEN_RUNTIME_MODULES = _WHOLE_RUNTIME_MODULES | {"types", "argparse", "_thread"}
+_METHODS = (types.FunctionType, property, staticmethod, classmethod)
 
 
 @dataclass(slots=True)
@@ -60,14 +57,17 @@ class _Namespace:
 
     target: Any
     taken: set[str] = field(default_factory=set)
+    is_standard: bool = False
+    """An object of the standard library's, which leads to much that no function can observe."""
+    is_exposed: bool = False
 
 
 def snapshot(
-    function: Any, roots: Iterable[Any], package: str, fingerprints: Fingerprints
+    function: Any, roots: Iterable[Any], package: str, fingerprints: Fingerprints, leads: Leads
 ) -> World:
     """`package` counts as the user's code even if it is installed."""
     try:
-        return _Walk(package, World(fingerprints)).run(function, list(roots))
+        return _Walk(package, World(fingerprints), leads).run(function, list(roots))
     except Exception as error:  # from some object's own code, or another thread's change to it
         world = World(fingerprints, obstacle=f"it can reach an object that raises {error!r}")
         world.is_complete = False
@@ -76,7 +76,8 @@ def snapshot(
 
 
 class _Walk:
-    def __init__(self, package: str, world: World) -> None:
+    def __init__(self, package: str, world: World, leads: Leads) -> None:
+        self._leads = leads
         self._is_library = partial(_is_library, package)
         self._arguments: set[int] = set()
         self._world = world
@@ -89,7 +90,7 @@ class _Walk:
         self._survey = libraries.Survey(world, self._tokens, self._pending, self._is_library)
         """Its names count for data only: a method that shares one is not taken to be called."""
         self._outside = outside.Outside()
-        self._lent: set[int] = set()
+        self._lent = self._survey.lent
         """The `id` of each object that a third party's object holds."""
         self._calls_any_type = False
         self._constructed: set[type] = set()
@@ -101,6 +102,7 @@ class _Walk:
         self._arguments.update(map(id, roots))
         self._pending += [function, *roots, *pytorch.GLOBAL_HOOK_TABLES, torch.Tensor]
         self._pending += self._world.watch_whole(autocast.cached_casts())
+        self._follow_leads()
         settled = 0
         while self._pending:
             while self._pending:
@@ -119,11 +121,35 @@ class _Walk:
                 for group in optimizer.param_groups:
                     self._tokens += map(repr, self._world.watch_items(group, _tunables(group)))
         self._take_environment()
+        asked = self._outside.settings(self._names | self._survey.names_that_ran)
+        self._tokens += map(self._world.add_contents, asked)
+        self._note_coverage()
         if draws := opaque.NEW_GENERATORS & self._survey.names:
             self._world.obstacle = f"a library can draw random numbers locally, with {min(draws)}"
         self._world.obstacle = self._world.obstacle or self._outside.obstacle(self._names)
         self._world.seal(self._tokens)
         return self._world
+
+    def _follow_leads(self) -> None:
+        self._pending += [*self._leads.loggers, *self._leads.closures]
+        self._world.coverage.runs.update(self._leads.code)
+        runs = []
+        for (code, module, kind), scope in self._leads.code.items():
+            if self._is_library(module):
+                runs.append((code, scope, kind))
+            else:
+                self._names.add(code.co_name)
+                self._enter_code(code, scope)
+        self._survey.retrace(runs)
+
+    def _note_coverage(self) -> None:
+        coverage = self._world.coverage
+        coverage.reached.update(self._seen)
+        for namespace in self._namespaces:
+            if namespace.is_standard:
+                coverage.standard_names_left_out |= vars(namespace.target).keys() - namespace.taken
+            elif not namespace.is_exposed:
+                coverage.taken_in_part.add(id(namespace.target))
 
     def _visit(self, value: Any) -> None:
         kind: Any = type(value)
@@ -131,6 +157,7 @@ class _Walk:
             self._tokens.append(frozen(value))
             if issubclass(kind, enum.Enum):
                 self._enter_type(kind)
+                self._pending.append(value._value_)
             elif issubclass(kind, PurePath):
                 self._outside.meet(value)
         elif issubclass(kind, type):
@@ -208,7 +235,9 @@ class _Walk:
         if is_local_tensor(value):
             self._world.local_tensors.append(value)
         elif type(value) in ARRAYS and opaque.is_small(value):
-            self._tokens.append(self._world.add_array(value))
+            self._tokens.append(self._world.add_contents(partial(frozen, value)))
+            if (array := np.asarray(value)).dtype.hasobject:
+                self._pending += array.ravel().tolist()
         elif type(value) in ARRAYS:
             self._world.obstacle = "it can reach a large array that is no tensor"
         else:
@@ -232,20 +261,23 @@ class _Walk:
         if self._is_library(module):
             self._survey.follow(function)
             return
-        names = source.names_in(function.__code__)
+        self._pending += self._world.watch_attributes(function, ["__defaults__", "__kwdefaults__"])
+        self._world.probe_attribute(function, "__code__")
+        self._namespaces.append(_Namespace(function))
+        self._enter_code(function.__code__, function.__globals__)
+
+    def _enter_code(self, code: types.CodeType, scope: dict[str, Any]) -> None:
+        names, module = source.names_in(code), scope.get("__name__") or ""
+        self._world.coverage.add_code(code)
         if draws := opaque.UNTRACEABLE_DRAWS & names.of_attributes.union(names.of_globals):
             self._world.obstacle = f"it can draw random numbers locally, with {min(draws)}"
-        self._names |= names.of_attributes | _REFLECTION.intersection(names.of_globals)
+        self._names |= names.of_attributes | source.REFLECTION.intersection(names.of_globals)
         # Farpoint's own code takes types only to rebuild containers and to word errors.
         is_the_users = not module.startswith("farpoint.")
         self._world.looks_at_types |= is_the_users and "type" in names.of_globals
         if names.calls_a_type:
             self._calls_any_type |= is_the_users
-            self._self_constructing.add(function.__qualname__.rpartition(".")[0])
-        self._pending += self._world.watch_attributes(function, ["__defaults__", "__kwdefaults__"])
-        self._world.probe_attribute(function, "__code__")
-        self._namespaces.append(_Namespace(function))
-        scope = function.__globals__
+            self._self_constructing.add(code.co_qualname.rpartition(".")[0])
         named = scope if "globals" in names.of_globals else names.of_globals
         self._take_items(scope, [name for name in named if name in scope])
         for name in sorted(_BUILT_IN_READERS.keys() & names.of_globals - scope.keys()):
@@ -277,6 +309,8 @@ class _Walk:
             if is_class:
                 self._world.probe_attribute(value, "__bases__")
         elif source.is_runtime(module):
+            if not is_class and _is_standard(module):
+                self._libraries.append(_Namespace(value, is_standard=True))
             return
         else:
             self._libraries.append(_Namespace(value))
@@ -289,11 +323,34 @@ class _Walk:
         """Follow those of its members that the code may use."""
         if named := (self._names | libraries.ENTRANCES) - library.taken:
             library.taken |= named
+            if library.is_standard:
+                self._read_standard_module(vars(library.target), named)
+                return
             found = self._survey.read(library.target, named)
             self._pending += () if isinstance(library.target, type) else found
 
+    def _read_standard_module(self, members: dict[str, Any], names: set[str]) -> None:
+        """Its settings, such as `sys.argv`, and whether its functions have been replaced."""
+        for name in sorted(members.keys() & names):
+            value = members[name]
+            if is_plain(value) or type(value) is list:
+                self._world.watch_entry(members, name)
+                self._pending.append(value)
+            elif callable(value):
+                self._world.watch_entry(members, name)
+                self._tokens.append(Identity(value))
+
+    def _enter_hidden_state(self, value: Any, kind: type) -> None:
+        if opaque.is_cython_function(value):
+            if libraries.is_third_party(value.__module__ or ""):
+                self._world.obstacle = f"it can call the compiled function {value.__name__}"
+        elif read := opaque.reader_of(value):
+            self._tokens.append(self._world.add_contents(read))
+        else:
+            self._world.obstacle = f"it can reach a {kind.__name__}, whose state cannot be compared"
+
     def _enter_memo(self, memo: Any) -> None:
-        """The user's `lru_cache`. What it holds may be older than what its function reads."""
+        """An `lru_cache`. What it holds may be older than what its function reads."""
         table, contents = opaque.contents_of_memo(memo)
         self._world.watch_whole(table)
         self._tokens.append(len(contents))
@@ -309,18 +366,22 @@ class _Walk:
         module = source.module_of(kind)
         if hasattr(kind, "__next__") and not issubclass(kind, io.IOBase):
             self._world.obstacle = f"it can reach an iterator, of type {kind.__name__}"
+        elif opaque.hides_state(kind):
+            self._enter_hidden_state(value, kind)
         self._enter_type(kind)
         if kind in opaque.READERS:
             self._names.add(kind.__name__)
         if is_stock(value):
             self._world.optimizers.append(value)
-        elif source.is_runtime(module) and module not in _OPEN_RUNTIME_MODULES:
+        elif source.is_runtime(module) and module not in opaque.OPEN_RUNTIME_MODULES:
             self._tokens.append(Identity(value))
             if "__wrapped__" in getattr(value, "__dict__", ()):
                 self._pending.append(value.__wrapped__)
-                if kind is opaque.MEMO and not self._is_library(value.__module__ or ""):
+                if kind is opaque.MEMO and self._may_be_impure(value.__module__ or ""):
                     self._enter_memo(value)
                 self._namespaces.append(_Namespace(value))
+            elif _has_standard_attributes(value, module):
+                self._namespaces.append(_Namespace(value, is_standard=True))
         elif issubclass(kind, torch.nn.Module):
             self._take_module(value)
         else:
@@ -380,17 +441,40 @@ class _Walk:
     def _take_named(self, namespace: _Namespace) -> None:
         target = namespace.target
         entries = vars(target)
+        is_first = not namespace.taken
+        if is_first and not namespace.is_standard and shape_of(target) in self._leads.exposed:
+            self._take_exposed(namespace)
+        is_named = self._is_named_of_standard if namespace.is_standard else self._is_named
         keys = [
             key
             for key in entries
-            if key not in namespace.taken and key != OWN_ATTRIBUTE and self._is_named(target, key)
+            if key not in namespace.taken and key != OWN_ATTRIBUTE and is_named(target, key)
         ]
-        is_first = not namespace.taken
         namespace.taken.update(keys, (OWN_ATTRIBUTE,))
         if keys or is_first:
             self._take_items(entries, keys)
             if id(target) in self._lent or self._is_third_party(type(target)):
                 self._lent.update(id(entries[key]) for key in keys)
+
+    def _take_exposed(self, namespace: _Namespace) -> None:
+        """All its data. A method is followed only once it has run, which makes it a lead."""
+        entries, namespace.is_exposed = vars(namespace.target), True
+        ours = ("__", "_abc_", OWN_ATTRIBUTE, *pytorch.POINTER_ATTRIBUTES)
+        keys = [key for key in entries if not key.startswith(ours)]
+        is_code = isinstance(namespace.target, type | types.ModuleType)
+        methods = [key for key in keys if is_code and _is_a_named_method(entries[key])]
+        self._tokens += ("exposed", tuple(methods))
+        self._tokens += map(Identity, self._world.watch_items(entries, methods))
+        data = [key for key in keys if key not in methods]
+        namespace.taken.update(data)
+        self._take_items(entries, data)
+
+    def _is_named_of_standard(self, target: Any, key: str) -> bool:
+        ran = self._leads.standard_names, self._survey.names_that_ran
+        return any(key in names for names in (self._names, *ran))
+
+    def _may_be_impure(self, module: str) -> bool:
+        return not self._is_library(module) or libraries.is_third_party(module)
 
     def _take_items(self, mapping: dict[Any, Any], keys: list[Any]) -> None:
         self._tokens.append(tuple(keys))
@@ -416,15 +500,15 @@ class _Walk:
             return key in self._names
         elif not isinstance(target, types.ModuleType) and (
             key in self._survey.names
-            or (id(target) in self._lent and not _REFLECTION.isdisjoint(self._survey.names))
+            or (id(target) in self._lent and not source.REFLECTION.isdisjoint(self._survey.names))
             or any(
-                source.module_of(base) in _WHOLE_RUNTIME_MODULES
+                source.module_of(base) in opaque.WHOLE_RUNTIME_MODULES
                 or not source.is_runtime(source.module_of(base))
                 for base in self._library_bases(type(target))
             )
         ):
             return True
-        return key in self._names or not _REFLECTION.isdisjoint(self._names)
+        return key in self._names or not source.REFLECTION.isdisjoint(self._names)
 
     def _is_third_party(self, kind: type) -> bool:
         return any(map(libraries.is_third_party, map(source.module_of, self._library_bases(kind))))
@@ -435,6 +519,21 @@ class _Walk:
 
 def _is_library(package: str, module: str) -> bool:
     return source.is_library(module) and module.partition(".")[0] != package
+
+
+def _is_standard(module: str) -> bool:
+    """For a module of the runtime."""
+    return not module.startswith("farpoint")
+
+
+def _has_standard_attributes(value: Any, module: str) -> bool:
+    """The environment has a guard of its own."""
+    is_standard = _is_standard(module) or issubclass(type(value), Future)
+    return is_standard and opaque.attributes_of(value) is not None and value is not os.environ
+
+
+def _is_a_named_method(member: Any) -> bool:
+    return type(member) in _METHODS and getattr(member, "__name__", "") != "<lambda>"
 
 
 def _tunables(group: dict[str, Any]) -> list[str]:

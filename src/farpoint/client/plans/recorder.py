@@ -19,10 +19,12 @@ from farpoint.client.plans.gradients import grad_of
 from farpoint.client.plans.numbers import track, untracked
 from farpoint.client.plans.observer import Observer
 from farpoint.client.plans.results import Describer, Node, Results
+from farpoint.client.plans.scopes import Scopes
 from farpoint.client.plans.stepping import OptimizerStep, StepWatcher, watchers
 from farpoint.client.plans.tape import Tape, TapeWriter, deeply_frozen
 from farpoint.client.plans.trace import MovingStorage, Refusal, Trace
 from farpoint.client.plans.watches import MISSING, are_same
+from farpoint.client.plans.witness import Witness
 from farpoint.client.plans.world import location_of
 from farpoint.client.pointer import Pointer, point_at
 from farpoint.wire import frames
@@ -51,7 +53,7 @@ class Recording:
 
 
 class Recorder:
-    def __init__(self, call: Call, varying: set[int], line: str) -> None:
+    def __init__(self, call: Call, varying: set[int], line: str, scopes: Scopes) -> None:
         """`varying` are the positions, among the arguments' values, of the numbers to track."""
         self._call, self._varying, self._line = call, varying, line
         world = call.world
@@ -59,6 +61,8 @@ class Recorder:
         self._trace = Trace(call, self._writer, line)
         self._steps = StepWatcher(world.optimizers, self._trace)
         self._observer = Observer(self._trace, self._writer, self._steps.is_off_limits)
+        self._scopes = scopes
+        self._witness = Witness(scopes.leads, world.coverage, line, scopes.package)
         self._randomness = self._generator_states()
         self._pointers = call.pointers()
         self._versions = list(map(pytorch.version_of, self._pointers.values()))
@@ -79,7 +83,7 @@ class Recorder:
             given = self._with_tracked_numbers(args, kwargs)
             watchers[thread], issue.tracers[thread] = self._steps, self._trace
             with self._observer:
-                result = function(*given[0], **given[1])
+                result = self._witness.run(function, *given)
             if list(map(location_of, arguments.pointers)) != locations:
                 self._refuse("it replaces an argument's shape or data. Use a view, or copy_")
             described = self._describe(result)
@@ -88,6 +92,8 @@ class Recorder:
             watchers.pop(thread, None)
             pytorch.leave_modes(Observer)
             self._writer.is_open = False
+            if not self._witness.was_covered:
+                self._scopes.clear()
             result = substitute((result, args), _ordinary)[0]
             substitute((*kwargs.values(), *arguments.batches.values()), _ordinary)
             self._clean_world()
@@ -95,7 +101,7 @@ class Recorder:
                 if _ordinary(pointer)._location == location:
                     pointer._location = location
         self._check_unchanged(Arguments(args, kwargs, arguments.opens_batches))
-        return result, self._trace.refusal or self._finish(described)
+        return result, self._trace.refusal or self._witness.refusal or self._finish(described)
 
     def _refuse(self, cause: str) -> None:
         self._trace.refuse_function(cause)
@@ -220,6 +226,9 @@ class Recorder:
 
     def _finish(self, results: Results | None) -> Recording | Refusal:
         assert results
+        if not self._witness.was_covered:
+            cause = "it ran code that the guards did not cover yet. Define that code outside"
+            return Refusal(self._line, cause, may_pass=True)
         writer, call = self._writer, self._call
         again = call.arguments.values + call.world.local_tensors
         if not writer.tape.run(again) or any(

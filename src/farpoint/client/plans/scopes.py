@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from farpoint.client.plans import opaque, pytorch, reach
 from farpoint.client.plans.exact import Fingerprints
 from farpoint.client.plans.gradients import Gradients
+from farpoint.client.plans.leads import Leads
 from farpoint.client.plans.optimizers import Shadow
 from farpoint.client.plans.world import World
 from farpoint.client.pointer import Pointer
@@ -61,7 +62,8 @@ class Scope:
 
 class Scopes:
     def __init__(self, function: Callable[..., Any], package: str) -> None:
-        self._function, self._package = function, package
+        self._function, self.package = function, package
+        self.leads = Leads()
         self._fingerprints = Fingerprints()
         self._scopes: dict[Hashable, Scope] = {}
 
@@ -82,7 +84,9 @@ class Scopes:
         shells = [(type(root), id(opaque.attributes_of(root))) for root in roots]
         if scope is None or scope.shells != shells or not scope.is_current():
             self._scopes.pop(key, None)
-            world = reach.snapshot(self._function, roots, self._package, self._fingerprints)
+            world = reach.snapshot(
+                self._function, roots, self.package, self._fingerprints, self.leads
+            )
             scope = Scope(world, [self._tie(root, key) for root in roots], shells)
             if key is not None:
                 remember(self._scopes, key, scope, SCOPES_MAX)

@@ -6,7 +6,7 @@ import importlib.util
 import sys
 from dataclasses import dataclass
 from pathlib import PurePath
-from types import CodeType
+from types import CodeType, FrameType
 from typing import Any
 
 _INSTALLED = frozenset({"site-packages", "dist-packages"})
@@ -14,6 +14,12 @@ _OURS = ("farpoint.client", "farpoint.wire", "farpoint.cluster")
 _GLOBAL_ACCESS = frozenset({"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"})
 _ATTRIBUTE_ACCESS = frozenset(
     {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "STORE_ATTR", "DELETE_ATTR", "IMPORT_FROM"}
+)
+_OBJECT_LOADS = frozenset({"LOAD_FAST", "LOAD_DEREF", "LOAD_GLOBAL"})
+_LOOK_UPS = frozenset({"getattr", "hasattr"})
+REFLECTION = frozenset(
+    {"getattr", "setattr", "vars", "attrgetter", "methodcaller", "getmembers", "eval"}
+    | {"asdict", "astuple", "__dict__", "__getattribute__", "__match_args__"}
 )
 
 
@@ -84,9 +90,36 @@ def _calls_a_type(instructions: list[dis.Instruction]) -> bool:
     return False
 
 
-def _start_of(instruction: dis.Instruction) -> object:
+@functools.lru_cache(maxsize=4096)
+def computes_names(code: CodeType) -> bool:
+    """Whether it may read an attribute whose name it does not hold."""
+    if not (REFLECTION | {"dir"}).difference(_LOOK_UPS, ["setattr"]).isdisjoint(code.co_names):
+        return True
+    instructions = [] if _LOOK_UPS.isdisjoint(code.co_names) else list(dis.get_instructions(code))
+    return any(
+        each.opname != "LOAD_GLOBAL" or not _has_a_constant_name(each, instructions[index + 1 :])
+        for index, each in enumerate(instructions)
+        if each.opcode in dis.hasname and each.argval in _LOOK_UPS
+    )
+
+
+def _has_a_constant_name(look_up: dis.Instruction, rest: list[dis.Instruction]) -> bool:
+    """Whether the call goes on as `(a.b, "name"`, and nothing more is done to that string."""
+    at = next(at for at, each in enumerate(rest) if at and each.opname != "LOAD_ATTR")
+    if rest[0].opname not in _OBJECT_LOADS or rest[at].opname != "LOAD_CONST":
+        return False
+    name, call = _start_of(rest[at]), _start_of(look_up)
+    for each in rest[at + 1 :]:
+        if (start := _start_of(each)) == call:
+            return start != name
+        if start is None or name is None or start <= name:
+            return False
+    return False
+
+
+def _start_of(instruction: dis.Instruction) -> tuple[int, int] | None:
     where = instruction.positions
-    return where and (where.lineno, where.col_offset)
+    return (where.lineno or 0, where.col_offset or 0) if where else None
 
 
 def module_of(kind: type) -> str:
@@ -118,9 +151,9 @@ def is_library(module: str) -> bool:
     return is_installed and module != "__main__" and not module.startswith("farpoint.")
 
 
-def users_line() -> str:
+def users_line(frame: FrameType | None = None) -> str:
     """The innermost line on the stack that is not a library's."""
-    frame = sys._getframe()
+    frame = frame or sys._getframe()
     while frame.f_back and is_library(frame.f_globals.get("__name__") or ""):
         frame = frame.f_back
     return f"{frame.f_code.co_filename}:{frame.f_lineno}"

@@ -18,7 +18,8 @@ from typing import Any
 import torch
 
 from farpoint.client.plans import pytorch, tripwires
-from farpoint.client.plans.exact import Fingerprint, Fingerprints, frozen
+from farpoint.client.plans.exact import Fingerprint, Fingerprints
+from farpoint.client.plans.leads import Coverage
 from farpoint.client.plans.tripwires import Shortcut, Tripwires
 from farpoint.client.plans.watches import (
     MAPPINGS,
@@ -75,7 +76,7 @@ class World:
     """PyTorch's own, whose settings and counters may change from one replay to the next."""
     generators: list[Callable[[], Hashable]] = field(default_factory=list)
     """Each gives the state of a local random generator."""
-    arrays: list[Any] = field(default_factory=list)
+    coverage: Coverage = field(default_factory=Coverage)
     watches: list[Watch] = field(default_factory=list)
     containers: set[int] = field(default_factory=set)
     """The `id` of each mutable container."""
@@ -101,6 +102,7 @@ class World:
     _expected: list[Any] = field(default_factory=list)
     _sizes: list[int] = field(default_factory=list)
     _flags: list[bool] = field(default_factory=list)
+    _readers: list[Callable[[], Hashable]] = field(default_factory=list)
     _contents: list[Hashable] = field(default_factory=list)
     _hook_tables: list[dict[Any, Any]] = field(default_factory=list)
     _objects: list[Any] = field(default_factory=list)
@@ -135,10 +137,10 @@ class World:
             self._flags.append(requires_grad)
         return storage.place.stream.id, number, *location[1:], requires_grad, is_leaf
 
-    def add_array(self, array: Any) -> Hashable:
-        """Gives its part of the fingerprint."""
-        self.arrays.append(array)
-        self._contents.append(frozen(array))
+    def add_contents(self, read: Callable[[], Hashable]) -> Hashable:
+        """For state that is compared by value, as an array's. Gives its part of the fingerprint."""
+        self._readers.append(read)
+        self._contents.append(read())
         return self._contents[-1]
 
     def can_replace(self, number: int, new: Pointer) -> bool:
@@ -299,7 +301,7 @@ class World:
                 and attributes.holds(self._are_pointers_same)
                 and flags.holds(self._are_flags_same)
                 and (not self._graph_numbers or self._are_graphs_kept())
-                and (not self.arrays or self._are_arrays_same())
+                and (not self._readers or self._are_contents_same())
                 and (not self._absent or all(attribute_of(*one) is MISSING for one in self._absent))
             )
         except (KeyError, AttributeError, ValueError):
@@ -307,7 +309,7 @@ class World:
 
     def has_altered_tensors(self) -> bool:
         """Whether a pointer was frozen or thawed, or an array written."""
-        return not (self._are_flags_same() and self._are_arrays_same())
+        return not (self._are_flags_same() and self._are_contents_same())
 
     def _are_flags_same(self) -> bool:
         return list(map(requires_grad_of, self.leaves)) == self._flags
@@ -315,8 +317,8 @@ class World:
     def _are_graphs_kept(self) -> bool:
         return not any(self.pointers[number].is_leaf for number in self._graph_numbers)
 
-    def _are_arrays_same(self) -> bool:
-        return list(map(frozen, self.arrays)) == self._contents
+    def _are_contents_same(self) -> bool:
+        return list(map(operator.call, self._readers)) == self._contents
 
     def _are_pointers_same(self) -> bool:
         return (
