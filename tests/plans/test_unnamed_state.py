@@ -8,6 +8,7 @@ import ctypes
 import dataclasses
 import decimal
 import enum
+import gc
 import hashlib
 import io
 import logging
@@ -384,6 +385,20 @@ def test_a_name_that_a_package_computes_on_a_pointer(device, monkeypatch):
     seen = [step()[0].item() for _ in range(5)]
     seen += [step()[0].item() for x.a_b in [2] * 5 + [3] * 5]
     assert (seen, step.replays >= 6) == ([1] * 5 + [2] * 5 + [3] * 5, True)
+
+
+def test_a_callback_of_the_collector_stops_no_plan(device):
+    x, times = torch.ones(2, device=device), []
+    step, thresholds = fp.plan(lambda: x * 2), gc.get_threshold()
+    gc.callbacks.append(lambda *_: times.append(time.time()))
+    try:
+        gc.set_threshold(1, 10**6, 10**6)
+        for _ in range(5):
+            step()
+    finally:
+        gc.callbacks.pop()
+        gc.set_threshold(*thresholds)
+    assert (step.replays, bool(times)) == (3, True)
 
 
 def test_output_and_unread_attributes_stop_no_plan(device, monkeypatch):

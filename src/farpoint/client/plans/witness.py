@@ -137,10 +137,15 @@ class Witness:
 
     def _author_of(self, frame: types.FrameType) -> _Author:
         code = frame.f_code
-        if id(code) not in self._authors:
-            self._kept.append(code)
-            self._authors[id(code)] = self._classify(code, _module_of(frame))
-        return self._authors[id(code)]
+        if author := self._authors.get(id(code)):
+            return author
+        author = self._classify(code, _module_of(frame))
+        is_foreign = author in (_USER, _PACKAGE) and id(code) not in self._coverage.code
+        if is_foreign and _wraps_the_client(frame):
+            return _ASIDE
+        self._kept.append(code)
+        self._authors[id(code)] = author
+        return author
 
     def _classify(self, code: types.CodeType, module: str) -> _Author:
         top = module.partition(".")[0]
@@ -148,7 +153,7 @@ class Witness:
             return _USER
         if module in _ASIDE_MODULES or code.co_name in _ASIDE_FUNCTIONS.get(module, ()):
             return _ASIDE
-        if code.co_name == "__del__":
+        if code.co_name == "__del__" or _is_told_of_collections(code):
             return _ASIDE
         if top == "farpoint":
             return _CLIENT
@@ -195,7 +200,7 @@ class Witness:
             return
         self._noted.add((id(code), kind))
         if (run := (code, _module_of(frame), kind)) not in self._coverage.runs:
-            if id(code) in self._coverage.code or _wraps_the_client(frame):
+            if id(code) in self._coverage.code:
                 return
             self.was_covered = False
             if len(self._leads.code) < leads.CODE_MAX:
@@ -258,6 +263,10 @@ def _class_of_self(frame: types.FrameType) -> type | None:
 
 def _module_of(frame: types.FrameType) -> str:
     return str(frame.f_globals.get("__name__") or "")
+
+
+def _is_told_of_collections(code: types.CodeType) -> bool:
+    return any(getattr(callback, "__code__", None) is code for callback in gc.callbacks)
 
 
 def _wraps_the_client(frame: types.FrameType) -> bool:
