@@ -401,6 +401,13 @@ def test_a_callback_of_the_collector_stops_no_plan(device):
     assert (step.replays, bool(times)) == (3, True)
 
 
+def test_a_generator_that_is_closed_early_stops_no_plan(device):
+    x = torch.ones(2, device=device)
+    step = fp.plan(lambda: next(x * each for each in (2, 3)))
+    assert [step().tolist() for _ in range(4)] == [[2, 2]] * 4
+    assert step.replays == 2
+
+
 def test_output_and_unread_attributes_stop_no_plan(device, monkeypatch):
     library, x, options = new_library(monkeypatch), torch.ones(2, device=device), Options()
     context = contextlib.contextmanager(lambda options: (yield))

@@ -128,7 +128,11 @@ class Witness:
                     aside, is_printing = frame, arg is print
                     reads.pause()
                 elif author is not _CLIENT and (author is not _PYTORCH or arg is open):
-                    self._see(frame, author, arg)
+                    try:
+                        # In Python 3.12, the call of a generator can come with an exception.
+                        self._see(frame, author, None if event == "call" else arg)
+                    except Exception as error:  # from some object's own code
+                        self.refusal = Refusal(self._line, f"watching it raised {error!r}")
             # These are the points at which Python itself would run a handler.
             if held and event in ("call", "c_return"):
                 engine.deliver(held, frame)
