@@ -185,3 +185,6 @@ An audit hook was not used: it cannot be removed, and sees no clock.
 A Python hook adds points at which a signal's handler can raise, such as just before a lock's `__exit__`. Signals that land in it
 are held until a point that Python has anyway. `cProfile` and hooks written in Python are put back. Under any other, nothing is recorded.
 
+On a busy 32-core AMD EPYC (Zen 5) virtual machine, in three alternated runs of the reference step, a replay's least time went from
+52 to 55 µs to 54 to 57. The second recording went from 48 to 55 ms to 91 to 128. The 16 models of timm, torchvision, `transformers`
+and MONAI that replayed before still do. A step that looks a value up in a pandas object was right before, and now runs op by op.

@@ -161,7 +161,9 @@ class Witness:
             return _ASIDE
         if top == "farpoint":
             return _CLIENT
-        if source.is_runtime(module) or (module not in sys.modules and code.co_filename[0] == "<"):
+        is_generated = module not in sys.modules and code.co_filename.startswith("<")
+        # That package replaces parts of `typing`.
+        if source.is_runtime(module) or is_generated or module == "typing_extensions":
             return _STANDARD
         if top in ("torch", "numpy"):
             return _PYTORCH
