@@ -82,4 +82,9 @@ def dtype_number(dtype: Any) -> int:
 
 
 def _header(path: str) -> str:
-    return re.sub(r"//.*", "", (Path(torch.__file__).parent / "include" / path).read_text())
+    package = Path(torch.__file__).parent
+    header = package / "include" / path
+    if not header.exists():
+        # Conda keeps the headers beside the libraries, to which the package only links.
+        header = (package / "lib" / "libc10.so").resolve().parents[1] / "include" / path
+    return re.sub(r"//.*", "", header.read_text())
