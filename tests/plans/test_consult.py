@@ -1,3 +1,4 @@
+import subprocess
 import sys
 import types
 
@@ -91,3 +92,9 @@ def test_any_outcome_is_guarded_exactly_or_runs_op_by_op(name):
     finally:
         sys.setrecursionlimit(usual)
     assert plan.replays == ANSWERS[name][1]
+
+
+def test_a_plan_can_be_called_before_the_first_connect():
+    program = "import farpoint as fp; p = fp.plan(lambda: 7); print(p(), p(), p(), p.replays)"
+    finished = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert finished.stdout == "7 7 7 1\n", finished.stderr
