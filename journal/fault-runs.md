@@ -207,8 +207,10 @@ passed 12 runs of 12 (seeds 5201 to 5212, 45 s each). At its old rate of failure
 12. **At 24a982b, a client whose machine slept could undo a later save.** A monotonic clock stands still during a suspend, so the
     site's clock seems to jump ahead, and a retry dates its call too late. I found it by reading. In the simulation, a sleep of 10 s
     and a redial undid an acknowledged save. No fault run would find it, since a frozen process's clock keeps going.
-    The call is now dated once. One begun between waking and the next beat is dated too early. It may be refused, and if it
-    lands, an earlier call that is still waiting behind a cut can replace it. That order is linearizable. A dead client's write cannot.
+    The call is now dated once. We thought that a call dated too early could only be refused, but a second reader showed that one
+    begun between waking and the next beat could land, and be replaced by an earlier call still waiting behind a cut. So the client
+    now reads `CLOCK_BOOTTIME`, which makes a suspend the same as a freeze. A virtual machine whose pause stops that clock too keeps
+    the gap, for half a second after waking. The order is linearizable even then, and a dead client's write cannot do it.
 
 At cb28561, the run (seed 90417, 70 s each) had 136,005 calls and no violation, but one simulation seed in 4,000 failed.
 

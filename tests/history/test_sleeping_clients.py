@@ -1,8 +1,12 @@
 import contextlib
+import time
 
 import pytest
+import torch
 
 import farpoint as fp
+from farpoint.wire import frames
+from farpoint.wire import instructions as ins
 from tests.races.test_writes import WRITES, save, saved
 from tests.simulation import client
 from tests.simulation.scenes import ones
@@ -34,3 +38,26 @@ def test_a_client_whose_machine_slept_cannot_undo_a_later_save(monkeypatch, writ
         with contextlib.suppress(fp.OperationFailed):
             WRITES[write](ada.site("a"), x)
         assert saved(successor) == 2
+
+
+def test_a_save_just_after_waking_is_dated_by_a_clock_that_ran_during_the_sleep(monkeypatch):
+    read, slept_s, dates = time.clock_gettime, [0.0], []
+    encode = frames.raw
+
+    def clock_gettime(clock):
+        return read(clock) + slept_s[0] * (clock == time.CLOCK_BOOTTIME)
+
+    def note_dates(message):
+        listed = message if isinstance(message, list) else []
+        dates.extend(each.began_at for each in listed if isinstance(each, ins.Save))
+        return encode(message)
+
+    monkeypatch.setattr(time, "clock_gettime", clock_gettime)
+    monkeypatch.setattr(frames, "raw", note_dates)
+    with fp.LocalCluster(sites=1, rtt_ms=0) as cluster, cluster.connect() as session:
+        site = session.sites["site-00"]
+        fields = {"x": torch.ones(4, device=site.device)}
+        site.save("before", fields)
+        slept_s[0] = 20.0
+        site.save("after", fields)
+    assert dates[-1] - dates[0] > 19

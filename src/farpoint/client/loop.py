@@ -38,6 +38,11 @@ class ThreadLoop(TlsNetwork):
         self._thread.start()
         threading.Thread(target=self._run_notices, name="farpoint-futures", daemon=True).start()
 
+    @staticmethod
+    def now() -> float:
+        """Unlike `time.monotonic` it runs while this machine sleeps, as the sites' clocks do."""
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+
     def post(self, action: Callable[[], None]) -> None:
         if os.getpid() == self._pid:
             # A closed loop drops the action, and `wait` reports that.

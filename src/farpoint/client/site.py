@@ -152,7 +152,7 @@ class Site:
         stream, now = place.stream, self._courier.loop.now
         if not stream.caller.stamp:
             issue.outcome(place, issue.request(place, ins.Mark))
-        # Once: our clock stops while this machine sleeps, and the site's lead then jumps.
+        # Once: the site's lead jumps if our clock stops, as a paused virtual machine's may.
         began_at = now() + stream.caller.clock_lead_s
 
         def attempt(number: int) -> ins.Request:
