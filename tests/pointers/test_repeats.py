@@ -42,7 +42,7 @@ def operands(device):
 def usual_calls(x, y):
     product = torch.add(x.t() @ y, 2, alpha=3)
     largest, _ = F.gelu(torch.cat([product, y]), approximate="tanh").max(0)
-    torch._foreach_mul_([largest, product], 1.5)
+    torch._amp_foreach_non_finite_check_and_unscale_([largest, product], x.sum(), y[0, 0])
     return product.mul_(0.5).sum([0]).add(largest).view(2, 2)[1].detach()
 
 

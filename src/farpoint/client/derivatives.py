@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 
+from farpoint import errors
 from farpoint.client import facades, pytorch
 from farpoint.wire import tensors
 
@@ -46,6 +47,12 @@ class _OwnFormula(torch.autograd.Function):
         found: list[Any] = [None] * len(args)
         if gradient is None:
             return None, *found
+        if torch.is_grad_enabled() and pytorch.count_dispatch_modes():
+            # The node would get its saved result through the mode's `detach`, with no graph.
+            raise errors.OperationFailed(
+                f"a second derivative of {ctx.call.func} cannot run under a dispatch mode at a "
+                "site: take it outside the mode"
+            )
         with torch.enable_grad(), pytorch.plain_dispatch(), pytorch.no_function_modes():
             for at, pointer in zip(ctx.positions, saved, strict=False):
                 layout = tensors.layout_of(pointer)
@@ -82,6 +89,8 @@ class _SharedEvenly(torch.autograd.Function):
     def backward(ctx: Any, gradient: torch.Tensor) -> Any:
         values, result = ctx.saved_tensors
         chosen = (values == result) | (values.isnan() & result.isnan())
+        if pytorch.count_dispatch_modes():  # The CPU then takes the formula for subclasses.
+            return None, chosen * (gradient / chosen.sum())
         zeros = values.new_zeros(values.shape)
         return None, zeros.masked_fill_(chosen, gradient / chosen.sum())
 

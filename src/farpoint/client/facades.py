@@ -33,6 +33,8 @@ def run(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
             "sites cannot run attention or a recurrent layer inside `torch.func` or "
             "`torch.compile`: use `torch.autograd` and `fp.plan`"
         )
+    if pytorch.count_dispatch_modes():
+        pytorch.register_catcher_for_modes(forward)
     _running.device = given[0].device
     try:
         with pytorch.no_function_modes():
@@ -66,13 +68,18 @@ def _facade(known: dict[int, torch.Tensor], value: Any) -> Any:
     layout = value._location[1]
     facade = known.get(id(value))
     if facade is None:
-        facade = known[id(value)] = stand_for(tensors.allocate(layout), value)
+        facade = known[id(value)] = _new_facade(value)
     elif (facade.shape, facade.stride()) != (layout.shape, layout.stride):
-        facade.data = stand_for(tensors.allocate(layout), value)
+        facade.data = _new_facade(value)
     pytorch.set_signs(facade, layout)
     if value.requires_grad and not facade.requires_grad:
         facade.requires_grad_()
     return facade
+
+
+def _new_facade(pointer: Pointer) -> torch.Tensor:
+    with pytorch.no_dispatch_modes():
+        return stand_for(tensors.allocate(pointer._location[1]), pointer)
 
 
 def _behind(value: Any) -> Any:

@@ -30,6 +30,9 @@ TENSOR_GRAD: Any = vars(torch._C.TensorBase)["grad"]
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
+increment_versions: Callable[[Any], None] = torch._C._increment_version
+count_dispatch_modes: Callable[[], int] = torch._C._len_torch_dispatch_stack
+no_dispatch_modes: Any = torch._C._DisableTorchDispatch
 no_function_modes: Any = torch._C.DisableTorchFunction
 inference_mode: Any = torch._C._InferenceMode
 """Like every guard here it is entered and left in C. Ctrl-C can leave one in Python open, and when
@@ -276,6 +279,19 @@ def register_fallthrough(key: str) -> None:
 
 def register_catcher(catcher: Callable[..., Any]) -> None:
     _library("_").fallback(catcher, _CATCHER_KEY)
+
+
+@functools.cache
+def register_catcher_for_modes(catcher: Callable[..., Any]) -> None:
+    """Under a dispatch mode PyTorch looks a Python kernel up by name, and finds no fallback."""
+    for name in _C._dispatch_get_all_op_names():
+        if name.startswith("aten::"):
+            kernel = functools.partial(_catch_by_name, catcher, name[6:])
+            _library("aten").impl(name[6:], kernel, _CATCHER_KEY)
+
+
+def _catch_by_name(catcher: Callable[..., Any], name: str, /, *args: Any, **kwargs: Any) -> Any:
+    return catcher(overload_named(name), *args, **kwargs)
 
 
 def dispatch_directly(kind: type, handlers: dict[int, Any]) -> None:

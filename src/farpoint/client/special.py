@@ -85,6 +85,20 @@ for _overload in _MODELLED:
     replaces(_overload)(functools.partial(_made_elsewhere, _overload))
 
 
+def _write_list(overload: Any, *args: Any, **kwargs: Any) -> None:
+    """Autograd leaves these versions to the CPU kernel's inner calls, which a site makes."""
+    pytorch.increment_versions(kwargs.get("out", args[0]))
+    calls.run(overload, *args, **kwargs)
+
+
+_FOREACH = [getattr(aten, name, None) for name in allow_list.FOREACH if name.endswith("_")]
+_LIST_WRITES = [aten.split_with_sizes_copy.out, aten.unbind_copy.int_out] + [
+    getattr(packet, name) for packet in _FOREACH if packet for name in packet.overloads()
+]
+for _overload in _LIST_WRITES:
+    replaces(_overload)(functools.partial(_write_list, _overload))
+
+
 @replaces(aten._local_scalar_dense.default)
 def _item(pointer: Pointer) -> Any:
     return futures.value_now(*pointer._location).item()

@@ -22,9 +22,9 @@ def handler_for(traits: Traits) -> Handler:
         _: Any, called: Any, __: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None
     ) -> Any:
         pointer = args[0]
-        if _is_inference_mode() and not pointer.is_inference() and not is_in_place:
-            # A view of an ordinary tensor is ordinary, and shares its version counter.
-            with inference_mode(False):
+        if _is_inference_mode() != pointer.is_inference() and not is_in_place:
+            # A view is of its base's kind in any mode, and an ordinary one shares its version.
+            with inference_mode(pointer.is_inference()):
                 return view(None, None, None, args, kwargs)
         storage, layout, offset = pointer._location
         key = (layout, *[tuple(value) if type(value) is list else value for value in args[1:]])
