@@ -1,0 +1,66 @@
+"""Native repeats among other users of PyTorch's hooks, and at the end of a session."""
+
+import gc
+import time
+import weakref
+
+import pytest
+import torch
+from torch.testing._internal.two_tensor import TwoTensor
+
+import farpoint as fp
+from farpoint.client import devices
+from farpoint.client.courier import Courier
+from tests.conftest import RECLAIM_S
+
+
+@pytest.fixture(autouse=True)
+def flush_always_due(monkeypatch):
+    """The call that schedules a flush goes to Python, and which one that is depends on timing."""
+    monkeypatch.setattr(Courier, "_timed_flush", Courier.flush)
+
+
+def test_a_subclass_may_wrap_pointers_or_cpu_tensors_and_make_known_calls(matches):
+    def program(device):
+        results = []
+        for place in (device, "cpu", device):
+            one, other = torch.randn(3, 3).to(place), torch.randn(3, 3).to(place)
+            pair = TwoTensor(one, other).requires_grad_()
+            total = (pair @ pair.t() + other).tanh()[1:].detach() * pair[0]
+            total.sum().backward()
+            results += [one @ one.t() + other, total.a, total.b, pair.grad.a, pair.grad.b]
+        return results
+
+    matches(program)
+
+
+def test_a_known_call_refuses_a_pointer_from_before_a_reopening(session):
+    site = session.sites["site-00"]
+    old = torch.ones(2, device=site.device)
+    for _ in range(3):
+        old = old + old
+    session.reopen(site)
+    new = torch.ones(2, device=site.device)
+    for _ in range(3):
+        new = new + new
+    for one, other in ((old, old), (old, new), (new, old)):
+        with pytest.raises(fp.ObjectLost):
+            one + other
+    assert new.tolist() == [8, 8]
+
+
+def test_a_pointer_that_outlives_its_session_does_not_keep_it_for_ever(cluster):
+    with cluster.connect() as session:
+        device = session.sites["site-00"].device
+        pointer = torch.ones(2, device=device).neg().neg().neg()
+    courier = weakref.ref(session._courier)
+    # As when the device passes to a later session.
+    vacated = type("Vacated", (), {"is_vacated": lambda _: True, "current_place": lambda _: None})
+    devices._tenants[device.index] = vacated()
+    del session, pointer
+    # Its threads take a moment to end, and the collector remembers a stream for a round.
+    deadline = time.monotonic() + RECLAIM_S
+    while courier() and time.monotonic() < deadline:
+        time.sleep(0.05)
+        gc.collect()
+    assert courier() is None
