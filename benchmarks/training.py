@@ -140,11 +140,14 @@ def large(
     rtt_ms: float = 40,
     mb: float = 85,
     rounds: int = 3,
+    pause_s: float = 0,
     profile: Path | None = None,
 ) -> None:
     """`fp.average` of one large model's tensors, against the links' limit.
 
     With a profile it uses that one's first sites, and `--mbit-s` says what their links carry.
+    `consortium prepare` and `serve` set such sites up, and `bare_tcp` shows what their links allow.
+    A pause between rounds, as training makes, lets TCP forget its window.
     """
     sizes = [int(mb * 1e6 / 4 * 2**power / 255) for power in range(8)]
     sources = [torch.Generator().manual_seed(number) for number in range(sites)]
@@ -165,6 +168,7 @@ def large(
         for _ in range(1 + rounds):
             means = None
             session.synchronize()
+            time.sleep(pause_s)
             before, began, began_cpu = (
                 cpu_seconds(),
                 time.perf_counter(),
