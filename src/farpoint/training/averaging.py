@@ -165,6 +165,8 @@ def _bundles(columns: list[list[Tensor]]) -> list[_Bundle]:
         positions.setdefault((kind, *[tensor.device for tensor in column]), []).append(position)
     bundles = []
     for group in positions.values():
+        # The largest go first, so that they are copied out while the rest are still on their way.
+        group.sort(key=lambda position: -columns[position][0].numel())
         tensors = [list(own) for own in zip(*[columns[each] for each in group], strict=True)]
         bundles.append(_Bundle(group, tensors, [[] for _ in tensors]))
     return bundles
