@@ -3,10 +3,19 @@
 from collections import deque
 
 from farpoint import errors
+from farpoint.wire.network import Flow
 from farpoint.wire.replies import Failure
 
 _OPENED, _CLOSED = "opened", "closed"
 _PACKET_BYTES = 4096
+
+
+class _Unlimited:
+    def limit(self, bytes_s):
+        assert bytes_s > 0
+
+    def flow(self):
+        return Flow(0, 0, 0)
 
 
 class End:
@@ -24,6 +33,9 @@ class End:
         if self.is_open and self.other.handler:
             for piece in self._network.split(bytes(data), self.process.name, self.remote):
                 self.other.carry(piece)
+
+    def pace(self):
+        return _Unlimited()
 
     def close(self):
         if self.is_open:

@@ -234,6 +234,9 @@ class Site:
     def now(self):
         return self.world.clock.time
 
+    def later(self, delay_s, action):
+        self.process.after(delay_s, action)
+
     def dial(self, site, handler):
         return self.world.network.dial(self.process, site, handler)
 

@@ -242,3 +242,22 @@ def test_a_hurried_round_runs_only_the_timers_that_are_nearly_due():
     loop.run()
     loop.close()
     assert ran == [100]
+
+
+def test_a_paced_connection_keeps_to_its_limit_and_accounts_for_its_bytes(bench):
+    near, far = bench.pair()
+    throttle, data = near.pace(), random.Random(0).randbytes(4 * MIB)
+    throttle.flow()
+    throttle.limit(MIB)
+    began = time.monotonic()
+    near.write(data)
+    bench.run(lambda: len(bench.served.data[far]) >= MIB)
+    # Linux lets the first ten packets pass, and on loopback each has 64 KiB.
+    assert time.monotonic() - began > 0.1
+    flow = throttle.flow()
+    assert flow.carried_bytes > MIB // 2 and 0 <= flow.queue_s < PATIENCE_S
+    throttle.limit(float("inf"))
+    bench.run(lambda: bench.served.data[far] == data)
+    near.abort()
+    throttle.limit(MIB)
+    assert throttle.flow() == (0, 0, 0)

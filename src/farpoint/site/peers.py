@@ -1,20 +1,31 @@
-"""Carries parcels to other sites, over leased streams that a few sessions share."""
+"""Carries parcels to other sites, over leased streams that a few sessions share.
 
+Bulk goes over links of its own, which are paced. Unpaced, links that fill a site's line lose
+packets in bursts and end up with unequal shares, and a mean waits for the slowest. Pacing would
+delay a small parcel by much of a round trip, and Linux cannot switch it off again.
+"""
+
+import math
 from collections import deque
 from collections.abc import Callable
+from typing import TypeVar
 
 import msgspec
 
 from farpoint import errors
+from farpoint.site.bursts import Bursts
 from farpoint.site.orders import Destination, Transfer
+from farpoint.site.pacer import PERIOD_S, Pacer
 from farpoint.wire import frames
 from farpoint.wire.caller import Caller
-from farpoint.wire.network import Network
+from farpoint.wire.network import Network, Throttle
 from farpoint.wire.replies import Failure
+
+K = TypeVar("K")
 
 _IDLE_S = 120.0
 _EXTRA_IDLE_S = 10.0
-"""For the links to a site other than the first."""
+"""For the links to a site other than the first, and the first that is paced."""
 _SESSIONS_A_LINK = 4
 """A full network gives each connection an equal share, so connections must follow sessions."""
 _LINKS_A_SITE_MAX = 64
@@ -31,24 +42,38 @@ class Delivery(msgspec.Struct, gc=False):
     """With its lead, the encoded parcel. All destinations share the bytes."""
     counted_bytes: int
     """What it counts for against its session's credit."""
+    is_bulk: bool
+
+    @property
+    def transfer(self) -> tuple[str, int]:
+        return self.source, self.destination.ticket
 
 
 Outcome = Callable[[Delivery, Failure | str], None]
 """Takes why a parcel was not delivered, or else the incarnation of the site that has it."""
 
 
+def _count_down(counts: dict[K, int], key: K) -> None:
+    if left := counts.pop(key) - 1:
+        counts[key] = left
+
+
 class _Link:
-    def __init__(self, network: Network, site: str, peers: "Peers") -> None:
-        self.site = site
+    def __init__(self, network: Network, site: str, peers: "Peers", *, is_paced: bool) -> None:
+        self.site, self.is_paced = site, is_paced
         self.undelivered: deque[Delivery] = deque()
         self.sources: dict[str, int] = {}
         """How many of the undelivered parcels each session has."""
+        self.transfers: dict[tuple[str, int], int] = {}
+        """And how many each transfer has."""
         self.used_at = network.now()
+        self.throttle: Throttle | None = None
         self.caller = Caller(network, site, self)
         self._peers = peers
 
     def connected(self) -> None:
-        """Nothing urgent travels between sites."""
+        if self.is_paced:
+            self.throttle = self.caller.pace()
 
     def message(self, data: bytes | memoryview) -> None:
         raise errors.ProtocolError("a peer sent a message against the flow of its link")
@@ -56,9 +81,8 @@ class _Link:
     def delivered(self) -> None:
         assert self.caller.incarnation
         delivery = self.undelivered.popleft()
-        self.sources[delivery.source] -= 1
-        if not self.sources[delivery.source]:
-            del self.sources[delivery.source]
+        _count_down(self.sources, delivery.source)
+        _count_down(self.transfers, delivery.transfer)
         self._peers.settle(delivery, self.caller.incarnation)
 
     def ended(self, failure: Failure) -> None:
@@ -90,6 +114,9 @@ class Peers:
         self._network = network
         self._site_name = site_name
         self._links: dict[str, list[_Link]] = {}
+        self._bursts = Bursts()
+        self._pacer = Pacer()
+        self._is_pacing = False
         self.sharers = Sharers()
 
     @property
@@ -99,20 +126,24 @@ class Peers:
     def send(self, transfer: Transfer) -> None:
         first, *others = transfer.destinations
         source, counted_bytes = transfer.stream, len(transfer.parcel)
-        self._deliver(Delivery(source, first, b"", transfer.parcel, counted_bytes))
+        size_bytes = counted_bytes * len(transfer.destinations)
+        is_bulk = self._bursts.add(source, size_bytes, self._network.now())
+        self._deliver(Delivery(source, first, b"", transfer.parcel, counted_bytes, is_bulk))
         if others:
             parcel = frames.decode_parcel(transfer.parcel)
             data, parcel.data = parcel.data, frames.NO_BYTES
             for other in others:
                 parcel.stream, parcel.ticket = other.stream, other.ticket
                 lead = frames.lead(parcel, len(data))
-                self._deliver(Delivery(source, other, lead, data, counted_bytes))
+                self._deliver(Delivery(source, other, lead, data, counted_bytes, is_bulk))
 
     def tick(self) -> None:
         every = [link for links in self._links.values() for link in links]
         self.sharers.sample(len({source for link in every for source in link.sources}))
+        self._bursts.tick(self._network.now())
         for link in every:
-            idle_s = _IDLE_S if link is self._links[link.site][0] else _EXTRA_IDLE_S
+            first = next(each for each in self._links[link.site] if each.is_paced == link.is_paced)
+            idle_s = _IDLE_S if link is first else _EXTRA_IDLE_S
             if not link.undelivered and self._network.now() - link.used_at > idle_s:
                 link.caller.end(Failure.of(errors.SiteUnreachable, "the link is idle"))
             else:
@@ -135,15 +166,36 @@ class Peers:
         link.undelivered.clear()
 
     def _deliver(self, delivery: Delivery) -> None:
-        link = self._link_for(delivery.source, delivery.destination.site)
+        link = self._link_for(delivery)
         link.used_at = self._network.now()
         link.undelivered.append(delivery)
         link.sources[delivery.source] = link.sources.get(delivery.source, 0) + 1
+        link.transfers[delivery.transfer] = link.transfers.get(delivery.transfer, 0) + 1
         link.caller.send(delivery.data, delivery.lead)
+        if link.is_paced and not self._is_pacing:
+            self._pace()
 
-    def _link_for(self, source: str, site: str) -> _Link:
-        """A session changes links only with nothing on its way, so its parcels stay in order."""
-        links = self._links.setdefault(site, [])
+    def _pace(self) -> None:
+        paced = [link for links in self._links.values() for link in links if link.is_paced]
+        throttles = [link.throttle for link in paced if link.throttle]
+        self._is_pacing = any(link.undelivered for link in paced)
+        if self._is_pacing:
+            self._network.later(PERIOD_S, self._pace)
+            bytes_s = self._pacer.limit([each.flow() for each in throttles], self._network.now())
+        else:
+            self._pacer.rest()
+            bytes_s = math.inf
+        for throttle in throttles:
+            throttle.limit(bytes_s)
+
+    def _link_for(self, delivery: Delivery) -> _Link:
+        """A transfer changes links only with nothing on its way, so its parcels stay in order."""
+        source, site, transfer = delivery.source, delivery.destination.site, delivery.transfer
+        every = self._links.setdefault(site, [])
+        for link in every:
+            if transfer in link.transfers:
+                return link
+        links = [link for link in every if link.is_paced == delivery.is_bulk]
         for link in links:
             if source in link.sources:
                 return link
@@ -152,6 +204,6 @@ class Peers:
                 return link
         if len(links) >= _LINKS_A_SITE_MAX:
             return min(links, key=lambda link: len(link.sources))
-        links.append(link := _Link(self._network, site, self))
+        every.append(link := _Link(self._network, site, self, is_paced=delivery.is_bulk))
         link.caller.tick()
         return link

@@ -6,6 +6,7 @@ import socket
 from collections import deque
 
 from farpoint.sockets.loop import READ, WRITE, Loop
+from farpoint.sockets.pacing import TcpThrottle
 from farpoint.wire.limits import KIB
 from farpoint.wire.network import Handler
 from farpoint.wire.replies import Failure
@@ -50,6 +51,10 @@ class Endpoint:
         elif not self._is_flush_due:
             self._is_flush_due = True
             self._loop.flushes.append(self._flush)
+
+    def pace(self) -> TcpThrottle:
+        assert self._socket
+        return TcpThrottle(self._socket)
 
     def close(self) -> None:
         """It goes on reading for a while: closing with bytes unread would drop those unsent."""

@@ -43,6 +43,9 @@ class TlsNetwork:
         self._workspace = Workspace()
         self._dials: Counter[str] = Counter()
 
+    def later(self, delay_s: float, action: Callable[[], None]) -> None:
+        self._loop.later(delay_s, action)
+
     def dial(self, site: str, handler: Handler) -> Connection:
         dial = _Dial(self._loop, self._workspace, handler)
         address, turn = self._addresses.get(site), self._dials[site]

@@ -12,7 +12,7 @@ from farpoint import errors
 from farpoint.wire import frames
 from farpoint.wire.channel import Channel
 from farpoint.wire.limits import FRAME_BYTES_MAX, LEASE_S, MESSAGE_BYTES_MAX, VERSION
-from farpoint.wire.network import Connection, Network
+from farpoint.wire.network import Connection, Network, Throttle
 from farpoint.wire.replies import Failure
 
 _QUIET_S = 3.0
@@ -84,6 +84,11 @@ class Caller:
 
     def send(self, message: bytes | memoryview, lead: bytes = b"") -> None:
         self._channel.send(message, self._network.now(), lead)
+
+    def pace(self) -> Throttle:
+        """For the connection that the site has just accepted."""
+        assert self._connection
+        return self._connection.pace()
 
     def send_urgent(self, message: bytes) -> None:
         if self._is_accepted:
