@@ -24,7 +24,7 @@ class End:
     def __init__(self, network, process, remote, handler):
         self.process, self.remote, self.handler = process, remote, handler
         self.other = None
-        self.is_open = False
+        self.is_open = self.is_paced = False
         self.incoming = deque()
         self._network = network
         self._sent_until = 0.0
@@ -35,6 +35,7 @@ class End:
                 self.other.carry(piece)
 
     def pace(self):
+        self.is_paced = True
         return _Unlimited()
 
     def close(self):

@@ -47,22 +47,22 @@ def test_an_idle_site_goes_back_to_one_fresh_executor(world, ada):
     assert ones(world.connect("bob")).tolist() == [1] * 4
 
 
-def paced_links(world):
-    return [link for link in world.sites["a"].door.peers._links["b"] if link.is_paced]
+def test_a_link_is_paced_from_a_bulk_until_small_parcels_take_over(world, ada):
+    values = [torch.arange(size, dtype=torch.float32) for size in (30_000, 3 * MIB)]
+    small, large = (value.to(ada.device("a")) for value in values)
 
+    def send(source, value, times):
+        copies = []
+        for _ in range(times):
+            copies.append(source.to(ada.device("b")))
+            world.run(0.1)
+        assert all(torch.equal(copy.cpu(), value) for copy in copies)
+        return [end for end in world.network.ends if end.is_paced]
 
-def test_only_bulk_is_paced(world, ada):
-    small, large = (torch.arange(size, dtype=torch.float32) for size in (30_000, 3 * MIB))
-    sources = [value.to(ada.device("a")) for value in (small, large)]
-    for _ in range(60):
-        assert torch.equal(sources[0].to(ada.device("b")).cpu(), small)
-    assert not paced_links(world)
-    # The first begins before the burst shows, and its pieces must not part ways.
-    copies = [sources[1].to(ada.device("b")) for _ in range(2)]
-    assert all(torch.equal(copy.cpu(), large) for copy in copies)
-    (link,) = paced_links(world)
+    assert not send(small, values[0], 30)
+    (paced,) = send(large, values[1], 1)
     world.run(15)
-    used_at = link.used_at
-    assert torch.equal(sources[0].to(ada.device("b")).cpu(), small)
-    assert (paced_links(world), link.used_at) == ([link], used_at)
     assert not world.sites["a"].door.peers._is_pacing
+    assert send(small, values[0], 2) == send(large, values[1], 1) == [paced]
+    assert not send(small, values[0], 60)
+    assert len(send(large, values[1], 1)) == 1

@@ -246,8 +246,10 @@ def test_a_hurried_round_runs_only_the_timers_that_are_nearly_due():
 
 def test_a_paced_connection_keeps_to_its_limit_and_accounts_for_its_bytes(bench):
     near, far = bench.pair()
+    far.write(bytes(MIB))
+    bench.run(lambda: len(bench.dialled.data[near]) == MIB)
+    assert far.pace().flow().carried_bytes < MIB // 2
     throttle, data = near.pace(), random.Random(0).randbytes(4 * MIB)
-    throttle.flow()
     throttle.limit(MIB)
     began = time.monotonic()
     near.write(data)

@@ -1,14 +1,13 @@
 """Carries parcels to other sites, over leased streams that a few sessions share.
 
-Bulk goes over links of its own, which are paced. Unpaced, links that fill a site's line lose
-packets in bursts and end up with unequal shares, and a mean waits for the slowest. Pacing would
-delay a small parcel by much of a round trip, and Linux cannot switch it off again.
+A link that carries bulk is paced, since bursts into a full line lose packets. Pacing delays a small
+parcel by much of a round trip, and Linux cannot switch it off, so a link that goes back to small
+parcels takes a fresh connection.
 """
 
 import math
 from collections import deque
 from collections.abc import Callable
-from typing import TypeVar
 
 import msgspec
 
@@ -18,18 +17,18 @@ from farpoint.site.orders import Destination, Transfer
 from farpoint.site.pacer import PERIOD_S, Pacer
 from farpoint.wire import frames
 from farpoint.wire.caller import Caller
+from farpoint.wire.limits import TICK_S
 from farpoint.wire.network import Network, Throttle
 from farpoint.wire.replies import Failure
 
-K = TypeVar("K")
-
 _IDLE_S = 120.0
 _EXTRA_IDLE_S = 10.0
-"""For the links to a site other than the first, and the first that is paced."""
+"""For the links to a site other than the first."""
 _SESSIONS_A_LINK = 4
 """A full network gives each connection an equal share, so connections must follow sessions."""
 _LINKS_A_SITE_MAX = 64
 _SAMPLES_SMOOTHED = 8
+_LIGHT_TICKS_MAX = 8
 
 
 class Delivery(msgspec.Struct, gc=False):
@@ -42,38 +41,42 @@ class Delivery(msgspec.Struct, gc=False):
     """With its lead, the encoded parcel. All destinations share the bytes."""
     counted_bytes: int
     """What it counts for against its session's credit."""
-    is_bulk: bool
-
-    @property
-    def transfer(self) -> tuple[str, int]:
-        return self.source, self.destination.ticket
 
 
 Outcome = Callable[[Delivery, Failure | str], None]
 """Takes why a parcel was not delivered, or else the incarnation of the site that has it."""
 
 
-def _count_down(counts: dict[K, int], key: K) -> None:
-    if left := counts.pop(key) - 1:
-        counts[key] = left
-
-
 class _Link:
-    def __init__(self, network: Network, site: str, peers: "Peers", *, is_paced: bool) -> None:
-        self.site, self.is_paced = site, is_paced
+    def __init__(self, network: Network, site: str, peers: "Peers") -> None:
+        self.site = site
         self.undelivered: deque[Delivery] = deque()
         self.sources: dict[str, int] = {}
         """How many of the undelivered parcels each session has."""
-        self.transfers: dict[tuple[str, int], int] = {}
-        """And how many each transfer has."""
         self.used_at = network.now()
-        self.throttle: Throttle | None = None
         self.caller = Caller(network, site, self)
+        self.is_paced = False
+        self.throttle: Throttle | None = None
+        self._light_ticks = 0
+        """Those since the last bulk in which the link was used."""
         self._peers = peers
 
+    def pace(self) -> None:
+        self.is_paced, self._light_ticks = True, 0
+        self.throttle = self.throttle or self.caller.pace()
+
+    def tick(self, now: float) -> None:
+        if self.is_paced and now - self.used_at <= TICK_S:
+            self._light_ticks += 1
+            if self._light_ticks > _LIGHT_TICKS_MAX:
+                if self.throttle:
+                    self.throttle.limit(math.inf)
+                self.is_paced, self.throttle = False, None
+                self.caller.reconnect()
+        self.caller.tick()
+
     def connected(self) -> None:
-        if self.is_paced:
-            self.throttle = self.caller.pace()
+        self.throttle = self.caller.pace() if self.is_paced else None
 
     def message(self, data: bytes | memoryview) -> None:
         raise errors.ProtocolError("a peer sent a message against the flow of its link")
@@ -81,8 +84,9 @@ class _Link:
     def delivered(self) -> None:
         assert self.caller.incarnation
         delivery = self.undelivered.popleft()
-        _count_down(self.sources, delivery.source)
-        _count_down(self.transfers, delivery.transfer)
+        self.sources[delivery.source] -= 1
+        if not self.sources[delivery.source]:
+            del self.sources[delivery.source]
         self._peers.settle(delivery, self.caller.incarnation)
 
     def ended(self, failure: Failure) -> None:
@@ -128,26 +132,26 @@ class Peers:
         source, counted_bytes = transfer.stream, len(transfer.parcel)
         size_bytes = counted_bytes * len(transfer.destinations)
         is_bulk = self._bursts.add(source, size_bytes, self._network.now())
-        self._deliver(Delivery(source, first, b"", transfer.parcel, counted_bytes, is_bulk))
+        self._deliver(Delivery(source, first, b"", transfer.parcel, counted_bytes), is_bulk)
         if others:
             parcel = frames.decode_parcel(transfer.parcel)
             data, parcel.data = parcel.data, frames.NO_BYTES
             for other in others:
                 parcel.stream, parcel.ticket = other.stream, other.ticket
                 lead = frames.lead(parcel, len(data))
-                self._deliver(Delivery(source, other, lead, data, counted_bytes, is_bulk))
+                self._deliver(Delivery(source, other, lead, data, counted_bytes), is_bulk)
 
     def tick(self) -> None:
         every = [link for links in self._links.values() for link in links]
         self.sharers.sample(len({source for link in every for source in link.sources}))
-        self._bursts.tick(self._network.now())
+        now = self._network.now()
+        self._bursts.tick(now)
         for link in every:
-            first = next(each for each in self._links[link.site] if each.is_paced == link.is_paced)
-            idle_s = _IDLE_S if link is first else _EXTRA_IDLE_S
-            if not link.undelivered and self._network.now() - link.used_at > idle_s:
+            idle_s = _IDLE_S if link is self._links[link.site][0] else _EXTRA_IDLE_S
+            if not link.undelivered and now - link.used_at > idle_s:
                 link.caller.end(Failure.of(errors.SiteUnreachable, "the link is idle"))
             else:
-                link.caller.tick()
+                link.tick(now)
 
     def lose(self, link: _Link, failure: Failure) -> None:
         self._links[link.site].remove(link)
@@ -158,29 +162,30 @@ class Peers:
         message = f"{self._site_name} cannot send a tensor to {link.site}: {failure.message}"
         for delivery in link.undelivered:
             if is_retried:
-                self._deliver(delivery)
+                self._deliver(delivery, link.is_paced)
             else:
                 origin = f"{delivery.source}/ticket {delivery.destination.ticket}"
                 self.settle(delivery, Failure.of(errors.SiteUnreachable, message, origin))
         # The link and its caller are a cycle, and a quiet door's collector may never run.
         link.undelivered.clear()
 
-    def _deliver(self, delivery: Delivery) -> None:
-        link = self._link_for(delivery)
+    def _deliver(self, delivery: Delivery, is_bulk: bool) -> None:
+        link = self._link_for(delivery.source, delivery.destination.site)
         link.used_at = self._network.now()
         link.undelivered.append(delivery)
         link.sources[delivery.source] = link.sources.get(delivery.source, 0) + 1
-        link.transfers[delivery.transfer] = link.transfers.get(delivery.transfer, 0) + 1
+        if is_bulk:
+            link.pace()
+            if not self._is_pacing:
+                self._share_line()
         link.caller.send(delivery.data, delivery.lead)
-        if link.is_paced and not self._is_pacing:
-            self._pace()
 
-    def _pace(self) -> None:
+    def _share_line(self) -> None:
         paced = [link for links in self._links.values() for link in links if link.is_paced]
         throttles = [link.throttle for link in paced if link.throttle]
         self._is_pacing = any(link.undelivered for link in paced)
         if self._is_pacing:
-            self._network.later(PERIOD_S, self._pace)
+            self._network.later(PERIOD_S, self._share_line)
             bytes_s = self._pacer.limit([each.flow() for each in throttles], self._network.now())
         else:
             self._pacer.rest()
@@ -188,14 +193,9 @@ class Peers:
         for throttle in throttles:
             throttle.limit(bytes_s)
 
-    def _link_for(self, delivery: Delivery) -> _Link:
-        """A transfer changes links only with nothing on its way, so its parcels stay in order."""
-        source, site, transfer = delivery.source, delivery.destination.site, delivery.transfer
-        every = self._links.setdefault(site, [])
-        for link in every:
-            if transfer in link.transfers:
-                return link
-        links = [link for link in every if link.is_paced == delivery.is_bulk]
+    def _link_for(self, source: str, site: str) -> _Link:
+        """A session changes links only with nothing on its way, so its parcels stay in order."""
+        links = self._links.setdefault(site, [])
         for link in links:
             if source in link.sources:
                 return link
@@ -204,6 +204,6 @@ class Peers:
                 return link
         if len(links) >= _LINKS_A_SITE_MAX:
             return min(links, key=lambda link: len(link.sources))
-        every.append(link := _Link(self._network, site, self, is_paced=delivery.is_bulk))
+        links.append(link := _Link(self._network, site, self))
         link.caller.tick()
         return link

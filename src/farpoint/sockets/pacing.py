@@ -20,6 +20,7 @@ class TcpThrottle:
     def __init__(self, sock: socket.socket) -> None:
         self._socket = sock
         self._acked_bytes = self._bytes_s = 0
+        self.flow()
         self.limit(_BYTES_S_MAX)
 
     def limit(self, bytes_s: float) -> None:

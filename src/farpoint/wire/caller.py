@@ -80,15 +80,18 @@ class Caller:
         self._hang_ups = 0
         self._heard_at = self._renewed_at = network.now()
         self._opened_at = self._dialled_at = self._beaten_at = float("-inf")
-        self._is_lagging = False
+        self._is_lagging = self._is_worn = False
 
     def send(self, message: bytes | memoryview, lead: bytes = b"") -> None:
         self._channel.send(message, self._network.now(), lead)
 
-    def pace(self) -> Throttle:
-        """For the connection that the site has just accepted."""
-        assert self._connection
-        return self._connection.pace()
+    def pace(self) -> Throttle | None:
+        """For the present connection, if there is one."""
+        return self._connection.pace() if self._connection else None
+
+    def reconnect(self) -> None:
+        """Move to a fresh connection. This one serves until that is open."""
+        self._is_worn = True
 
     def send_urgent(self, message: bytes) -> None:
         if self._is_accepted:
@@ -143,7 +146,7 @@ class Caller:
             dial.close()
         is_quiet = now - max(self._heard_at, self._opened_at) > _QUIET_S
         lacks_beats = now - max(self._beaten_at, self._opened_at) > _RENEWAL_LAG_S_MAX
-        if self._connection is None or is_quiet or lacks_beats or self._is_lagging:
+        if self._connection is None or is_quiet or lacks_beats or self._is_lagging or self._is_worn:
             self._redial(now)
         else:
             self._cancel_dials()
@@ -155,7 +158,7 @@ class Caller:
         self._connection = connection
         self._reader = frames.FrameReader(frames.decode_site_frame, FRAME_BYTES_MAX)
         self._opened_at = self._network.now()
-        self._is_lagging = False
+        self._is_lagging = self._is_worn = False
         self._attempt += 1
         opening = frames.Opening(
             self.id,
