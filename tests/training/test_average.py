@@ -100,6 +100,9 @@ def test_a_value_larger_than_the_credit_is_split(devices):
         ([1, 1, 1, 1], 85_000_000, (0, 1, 2, 3)),
         ([256, 256], 85_000_000, ()),
         ([8, 4, 1, 1], 110_000, ()),
+        ([16, 8, 4, 1], 110_000, ()),
+        ([32, 8, 4, 1], 110_000, (3,)),
+        ([1, 1, 1, 1], 2_000_000, (0, 1, 2, 3)),
         ([256, 4, 64, 8], 110_000, (1,)),
         ([256, 128, 128, 256], 110_000, (1, 2)),
         ([64, 64, 64, 64], 110_000, (0, 1, 2, 3)),
@@ -112,7 +115,7 @@ def test_the_quietest_sites_add_up(monkeypatch, sharers, size_bytes, summers):
 
 def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
     cluster = make_cluster(sites=3, rtt_ms=40)
-    values = [drawn(seed, [(100_000,)], [torch.float32])[0] for seed in range(3)]
+    values = [drawn(seed, [(300_000,)], [torch.float32])[0] for seed in range(3)]
     with contextlib.ExitStack() as sessions:
         ours, *others = [sessions.enter_context(cluster.connect()) for _ in range(13)]
         homes = tuple(site.device for site in ours.sites.values())

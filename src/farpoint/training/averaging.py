@@ -24,6 +24,8 @@ Weights = Sequence[float] | None
 
 SPLIT_SAVING_BYTES = 2 << 20
 """A split sum takes a second one-way delay, in which a link of 1 Gbit/s carries about this much."""
+FULL_BYTES = 8 << 20
+"""What such a link carries in both delays of a split sum between distant sites."""
 PIECE_BYTES = 8 << 20
 AHEAD_BYTES = 16 << 20
 """Sent before the oldest piece is summed, so that the links stay busy while the sites add."""
@@ -91,8 +93,11 @@ def summers_of(homes: Sequence[torch.device], size_bytes: int) -> tuple[int, ...
         return max(sharers[quietest[count - 1]] * (1 + (sites - 2) / count), most)
 
     count = min(range(1, sites + 1), key=load)
-    saving_bytes = (most * (sites - 1) - load(count)) * size_bytes
-    return tuple(sorted(quietest[:count])) if saving_bytes > SPLIT_SAVING_BYTES else ()
+    whole_bytes = most * (sites - 1) * size_bytes
+    saving_bytes = whole_bytes - load(count) * size_bytes
+    # Others' bytes pass while this mean is on its way, so they count only on a link that is full.
+    is_worth = saving_bytes > SPLIT_SAVING_BYTES * (1 if whole_bytes > FULL_BYTES else most)
+    return tuple(sorted(quietest[:count])) if is_worth else ()
 
 
 def _checked_weights(weights: Any, keys: list[Any]) -> Weights:
