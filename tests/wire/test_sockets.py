@@ -244,6 +244,16 @@ def test_a_hurried_round_runs_only_the_timers_that_are_nearly_due():
     assert ran == [100]
 
 
+def test_a_hurried_round_leaves_the_timers_that_it_sets():
+    loop, ran = Loop(), []
+    loop.later(100, lambda: loop.later(100, lambda: ran.append("again")))
+    loop.hurry_s = 500
+    loop.post(loop.stop)
+    loop.run()
+    loop.close()
+    assert not ran
+
+
 def test_a_paced_connection_keeps_to_its_limit_and_accounts_for_its_bytes(bench):
     near, far = bench.pair()
     far.write(bytes(MIB))

@@ -100,7 +100,9 @@ class Loop:
                 for _ in range(len(posted)):
                     posted.popleft()()
             now, self.hurry_s = time.monotonic() + self.hurry_s, 0.0
-            while timers and timers[0][0] <= now:
+            # A short timer that sets itself again would otherwise spin through a hurried round.
+            newest = next(self._order)
+            while timers and timers[0][0] <= now and timers[0][1] < newest:
                 heapq.heappop(timers)[2]()
             while flushes:
                 flushes.popleft()()
