@@ -47,3 +47,10 @@ def test_other_traffic_s_queue_does_not_starve_the_links():
         rates.append(min(limit, 1e7))
         limit = pacer.limit([Flow(int(rates[-1] * PERIOD_S), MIB, 0.2)] * 3, period * PERIOD_S)
     assert statistics.fmean(rates[-1500:]) > 0.85e7
+
+
+def test_links_that_are_stuck_keep_a_limit_that_lets_them_start_again():
+    pacer = Pacer()
+    rates_on_a_line(pacer, LINE_BYTES_S)
+    stuck = [Flow(0, MIB, 0.2)] * 3
+    assert min(pacer.limit(stuck, 6 + period * PERIOD_S) for period in range(5000)) > 100_000

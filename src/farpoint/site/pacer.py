@@ -22,6 +22,8 @@ _QUEUE_S = 0.03
 """The aim: enough to keep the line full, and less than most routers hold."""
 _CORRECTION_S = 0.1
 _GAIN_MIN = 0.85
+_BYTES_S_MIN = 128 * KIB
+"""Linux fixes the wait after a packet as it leaves, so a tiny limit would outlast its cause."""
 _RATE_S = 0.3
 """The time over which a rate is measured."""
 _FORGETTING_S = 5.0
@@ -53,7 +55,7 @@ class Pacer:
         if queue_s < _QUEUE_S_MIN or not self._line_bytes_s:
             return math.inf
         gain = max(1 + (_QUEUE_S - queue_s) / _CORRECTION_S, _GAIN_MIN)
-        return gain * self._line_bytes_s / len(busy)
+        return max(gain * self._line_bytes_s / len(busy), _BYTES_S_MIN)
 
     def rest(self) -> None:
         """Nothing is left to send. The line's rate is kept for the next time."""
