@@ -54,3 +54,10 @@ def test_links_that_are_stuck_keep_a_limit_that_lets_them_start_again():
     rates_on_a_line(pacer, LINE_BYTES_S)
     stuck = [Flow(0, MIB, 0.2)] * 3
     assert min(pacer.limit(stuck, 6 + period * PERIOD_S) for period in range(5000)) > 100_000
+
+
+@pytest.mark.parametrize(("packet_bytes", "is_held"), [(1500, True), (60_000, False)])
+def test_a_few_packets_from_each_link_are_no_queue(packet_bytes, is_held):
+    pacer, flows = Pacer(), [Flow(16_000, MIB, 0.06, packet_bytes)] * 15
+    limits = [pacer.limit(flows, period * PERIOD_S) for period in range(50)]
+    assert (limits[-1] < 16_000 / PERIOD_S) == is_held

@@ -20,6 +20,8 @@ _QUEUE_S_MIN = 0.01
 """A shorter one may be jitter, or delayed acknowledgements."""
 _QUEUE_S = 0.03
 """The aim: enough to keep the line full, and less than most routers hold."""
+_QUEUE_PACKETS = 5
+"""From each link. It is the aim on a line so thin that they take longer."""
 _CORRECTION_S = 0.1
 _GAIN_MIN = 0.85
 _BYTES_S_MIN = 128 * KIB
@@ -44,6 +46,9 @@ class Pacer:
         busy = [flow for flow in flows if flow.backlog_bytes >= _BUSY_BYTES]
         # The median, since one peer's thin line is no reason to slow the rest.
         queue_s = statistics.median_low([flow.queue_s for flow in busy]) if len(busy) > 1 else 0
+        if self._line_bytes_s:
+            packets_s = sum(flow.packet_bytes for flow in busy) / self._line_bytes_s
+            queue_s -= max(_QUEUE_PACKETS * packets_s - _QUEUE_S, 0)
         is_too_long = queue_s > _QUEUE_S
         self._measure(sum(flow.carried_bytes for flow in flows), now, is_full=is_too_long)
         if not is_too_long:

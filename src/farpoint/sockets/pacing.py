@@ -36,4 +36,5 @@ class TcpThrottle:
         except (OSError, struct.error):
             return Flow(0, 0, 0)
         carried_bytes, self._acked_bytes = acked - self._acked_bytes, acked
-        return Flow(carried_bytes, packets * packet_bytes + unsent_bytes, (rtt_us - least_us) / 1e6)
+        backlog_bytes = packets * packet_bytes + unsent_bytes
+        return Flow(carried_bytes, backlog_bytes, (rtt_us - least_us) / 1e6, packet_bytes)

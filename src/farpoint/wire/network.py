@@ -14,6 +14,7 @@ class Flow(NamedTuple):
     backlog_bytes: int
     queue_s: float
     """How much longer than the shortest its round trips are now."""
+    packet_bytes: int = 0
 
 
 class Throttle(Protocol):
