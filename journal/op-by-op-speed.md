@@ -120,8 +120,8 @@ Not built:
 
 - **Plain tensors with native view kernels.** It has the most room, at the price given above.
 - **Kernels through the stable C interface.** It has no way to make a tensor of a subclass.
-- **A shorter path at the site.** One site takes 1.5 to 2.3 ms for its share of a step, of which the kernels are about a third
-  and nothing else a tenth.
+- **A shorter path at the site.** One site takes 1.5 to 2.3 ms for its share of a step, of which the kernels are about a third.
+  The rest is spread thinly over decoding, labels and the heap.
 
 The benchmark itself, `averaging --no-plan`, run alternately before (7ef9435) and after:
 
@@ -137,7 +137,7 @@ handlers (uploads, transfers and `split`) and 12% in the other threads. The rest
 **The price** is a dependence on PyTorch's binary interface, with none of its headers at build time. Tags and method
 slots are read from the installed headers at the first `connect`, offsets from live objects, and functions by their
 symbols. The module then makes three tensors and compares them with PyTorch's. If any of that fails, or the release is
-not one that was tested, the handlers run alone. The pointer tests pass on 2.11.0, 2.12.1, 2.13.0 and 2.14.1. PyTorch's
+not one that was tested, the handlers run alone, at 0.17 of plain. The tests of pointers and plans pass on 2.11.0, 2.12.1, 2.13.0 and 2.14.1. PyTorch's
 sample databases, with each case run four times so that the later runs were repeats, gave 21,488 matches and none wrong.
 
 Wrong guesses, all found after the first version worked:
