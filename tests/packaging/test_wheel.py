@@ -12,7 +12,7 @@ import pytest
 ROOT = Path(__file__).parents[2]
 EXTENSIONS = (
     "farpoint/site/compiler/_tape.abi3.so",
-    "farpoint/client/_shortcuts.abi3.so",
+    "farpoint/client/_device_guard.abi3.so",
     "farpoint/client/repeats/_repeats.abi3.so",
     "farpoint/client/_alive.abi3.so",
     "farpoint/client/plans/_tripwires.abi3.so",

@@ -25,7 +25,7 @@ from typing import Any
 import torch
 
 from farpoint import errors
-from farpoint.client import shortcuts
+from farpoint.client import device_guard
 
 _SLOTS = 1024
 """Each call overwrites the next slot. An exception needs its own only while the engine unwinds."""
@@ -70,7 +70,7 @@ def answer_natively(device_type: int) -> None:
     assert table_address.value
     prefix_bytes = _TABLE_PREFIX * ctypes.sizeof(ctypes.c_void_p)
     ctypes.memmove(_table, table_address.value - prefix_bytes, ctypes.sizeof(_table))
-    answers = shortcuts.native.guard_methods(device_type)
+    answers = device_guard.native.guard_methods(device_type)
     for slot, answer in GUARD_METHODS.values():
         _table[_TABLE_PREFIX + slot] = answers[answer]
     table_address.value = ctypes.addressof(_table) + prefix_bytes

@@ -12,7 +12,7 @@ import torch
 from torch.utils import backend_registration
 
 from farpoint import errors
-from farpoint.client import engine, shortcuts
+from farpoint.client import device_guard, engine
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
 
@@ -322,7 +322,7 @@ def register_backend(name: str, module: object) -> None:
     methods = {"type_": engine.giving(_C._autograd.DeviceType.PrivateUse1)}
     guard = type("Guard", (_C._acc.DeviceGuard,), methods)()
     backend_registration._setup_privateuseone_for_python_backend(name, module, None, guard)
-    if shortcuts.native:
+    if device_guard.native:
         engine.answer_natively(DEVICE_NUMBER)
     autograd: Any = torch.autograd
     autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)

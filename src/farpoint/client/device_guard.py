@@ -4,6 +4,6 @@ import importlib
 from typing import Any
 
 try:
-    native: Any = importlib.import_module("farpoint.client._shortcuts")
+    native: Any = importlib.import_module("farpoint.client._device_guard")
 except ImportError:
     native = None

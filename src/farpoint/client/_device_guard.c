@@ -20,6 +20,6 @@ static PyObject *guard_methods(PyObject *module, PyObject *device_type) {
 }
 
 static PyMethodDef methods[] = {{"guard_methods", guard_methods, METH_O, NULL}, {0}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_shortcuts", NULL, 0, methods};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_device_guard", NULL, 0, methods};
 
-PyMODINIT_FUNC PyInit__shortcuts(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__device_guard(void) { return PyModule_Create(&definition); }
