@@ -129,16 +129,28 @@ class Chain:
         return tracer.finish(kept + self.made[-1:])
 
 
+class Bound:
+    """Bound once, as at a site, so that a run can depend on the one before."""
+
+    def __init__(self, runner, traced):
+        self._inputs, self._outputs = traced.fresh_inputs(), used_outputs(traced.block)
+        self._run = runner.bind(self._inputs, self._outputs, range(len(self._inputs)))
+
+    def run(self, inputs, _, values):
+        self._inputs[:] = inputs
+        return [*(dict(enumerate(self._outputs)) | dict(self._run(values))).values()]
+
+
 def check_chain(seed, threads):
     """Gives the operations that ran in a borrowed loop."""
     chain = Chain(seed)
     traced = chain.trace(calls=chain.random.choice((3, 5, 12)))
     block = traced.block
     runner = compile_block(block, traced.layouts, threads)
-    assert_faithful(runner, block, traced.fresh_inputs(), traced.values, used_outputs(block))
-    for _ in range(3 * bool(traced.values)):
-        values = [chain.number(type(value)) for value in traced.values]
-        assert_faithful(runner, block, traced.fresh_inputs(), values, used_outputs(block))
+    bound, values = Bound(runner, traced), traced.values
+    for _ in range(4):
+        assert_faithful(bound, block, traced.fresh_inputs(), values, None)
+        values = [chain.number(type(value)) for value in values]
     check_second_part(traced, chain.random.randrange(len(block.steps)), traced.values, threads)
     recipes = ((step, proof.proven(step.kernel, step.offsets, threads)) for step in block.steps)
     return [step.kernel.operation.name for step, recipe in recipes if recipe and recipe.is_lent]
