@@ -107,7 +107,9 @@ class Chain:
     def call(self):
         pick = self.random
         if self.made and pick.random() < 0.25:
-            return pick.choice((torch.neg, torch.exp, torch.tanh, torch.abs))(self.tensor(False, True))
+            return pick.choice((torch.neg, torch.exp, torch.tanh, torch.abs))(
+                self.tensor(False, True)
+            )
         operation = pick.choice(operations())
         given = {
             parameter.name: self.argument(parameter, at == 0)

@@ -1,4 +1,4 @@
-"""Plans of long chains and transfers, whose inputs are spent and overwritten, equal plain PyTorch."""
+"""Plans of long chains and transfers, which overwrite their spent inputs, equal plain PyTorch."""
 
 import random
 import warnings

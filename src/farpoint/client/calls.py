@@ -1,6 +1,7 @@
 """Turns an ATen call on pointers into an instruction for their site, and into new pointers."""
 
 import functools
+import struct
 import sys
 from typing import Any
 
@@ -123,8 +124,8 @@ def gather(value: Any, is_scalar: bool, operands: list[torch.Tensor], scalars: l
     if kind is list or kind is tuple:
         return tuple([gather(item, is_scalar, operands, scalars) for item in value])
     if kind is float or kind is bool or kind is complex:
-        # As text, since 1 == 1.0 == True and 0.0 == -0.0.
-        return (kind, repr(value))
+        # As bits, since 1 == 1.0 == True and 0.0 == -0.0, and a NaN has a sign and a payload.
+        return (kind, struct.pack("dd", value.real, value.imag))
     if isinstance(value, torch.Tensor):
         operands.append(value)
         return (kind, tensors.packed(tensors.layout_of(value)))
