@@ -61,7 +61,7 @@ One block of 21 links against plain PyTorch, by turns in one process, with glibc
 | `sigmoid`, `silu` | 1.5 to 1.9 | 2.2 |
 | `clamp`, `leaky_relu`, `pow` | 2.1 to 2.7 | |
 | `where(value > 0, ...)` | 3.9 | 3.8 |
-| `gelu` | 1.5 to 1.9 | 1.3 to 1.5 |
+| `gelu` | 1.5 to 1.9 | 1.3 to 1.5; through a site, 1.2 |
 | `softplus`, `erf`, `log`, `gelu` by `tanh` | 1.1 | |
 | `sigmoid` in float64, bfloat16, float16 | 2.2, 1.3, 0.96 | |
 

@@ -71,6 +71,9 @@ other objects fill the scraps, so one tensor's parts lay far apart and each miss
 | Blocks up to 1 KB in pages of one size, with a bitmap kept elsewhere (chosen, 7ef9435) | 2.0 to 2.7, mostly 2.6 |
 | The same without glibc's fast bins | 2.1 to 2.9: within the noise, so not taken |
 
+With the machine's cores mostly busy, six runs by turns gave 1.45 to 2.2 million. glibc gave 0.8 and 1.4, and in its other four runs
+the memory was not back within 5 s.
+
 A tensor of one element also shrank from 680 to 560 bytes. We had expected the Python loop over the cells to be the cost. It was a sixth.
 
 The stricter count showed a fault too. The executor trimmed only when idle, or when the tensors' own bytes had fallen by 12 MB, so a busy one
