@@ -16,7 +16,6 @@ from torch.utils.hooks import RemovableHandle
 from farpoint.client.plans.exact import frozen
 from farpoint.wire import switches
 
-increment_versions: Callable[[Any], None] = torch._C._increment_version
 use_count: Callable[[torch.Tensor], int] = vars(torch._C.TensorBase)["_use_count"]
 base_of = operator.attrgetter("_base")
 plain_access: Any = torch._C.DisableTorchFunction

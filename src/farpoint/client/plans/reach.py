@@ -8,6 +8,7 @@ counters and logs disturb no plan.
 import contextlib
 import contextvars
 import enum
+import importlib
 import io
 import os
 import sys
@@ -46,6 +47,7 @@ OWN_ATTRIBUTE = "_farpoint_plans"
 VALUES_MAX = 500_000
 _HEAP_TYPE = 1 << 9
 _BUILT_IN_READERS = {"open": open, "input": input}
+_MODULE_FINDERS = frozenset({"import_module", "__import__", "f_globals"})
 _CONSTRUCTORS = frozenset({"__init__", "__new__"})
 _NEVER_CALLED = frozenset({"__repr__", "__setstate__", "__getstate__"})
 _METHODS = (types.FunctionType, property, staticmethod, classmethod)
@@ -250,6 +252,7 @@ class _Walk:
             self._outside.meet(function)
         if source.is_runtime(module):
             self._pending.append(getattr(function, "__wrapped__", None))
+            self._pending.append(getattr(function, "registry", None))  # of `singledispatch`
             return
         for name, cell in zip(
             function.__code__.co_freevars, function.__closure__ or (), strict=True
@@ -284,6 +287,17 @@ class _Walk:
             self._outside.meet(_BUILT_IN_READERS[name])
         for name in names.of_imports:
             self._take_import(source.imported(name, scope))
+        if is_the_users and _looks_modules_up(names, scope):
+            self._take_users_modules()
+
+    def _take_users_modules(self) -> None:
+        """Code that asks for a module by a string may get any."""
+        self._world.watch_whole(sys.modules)
+        for name, module in sys.modules.copy().items():
+            # By its package, since the parts of a compiled one have no file.
+            is_the_users = not self._is_library(name.partition(".")[0])
+            if is_the_users and issubclass(type(module), types.ModuleType):
+                self._pending.append(module)
 
     def _take_import(self, name: str | None) -> None:
         """The first call may be the one that loads it."""
@@ -519,6 +533,16 @@ class _Walk:
 
 def _is_library(package: str, module: str) -> bool:
     return source.is_library(module) and module.partition(".")[0] != package
+
+
+def _looks_modules_up(names: source.Names, scope: dict[str, Any]) -> bool:
+    in_hand = {id(scope.get(name)) for name in names.of_globals}
+    has_sys = id(sys) in in_hand or "sys" in names.of_imports
+    return (
+        id(importlib.import_module) in in_hand
+        or not _MODULE_FINDERS.isdisjoint(names.of_attributes.union(names.of_globals))
+        or (has_sys and "modules" in names.of_attributes)
+    )
 
 
 def _is_standard(module: str) -> bool:

@@ -17,6 +17,7 @@ from farpoint.client.plans.scopes import Binding, Scope
 from farpoint.client.plans.trace import Slot
 from farpoint.client.plans.world import World
 from farpoint.client.pointer import Pointer
+from farpoint.client.pytorch import increment_versions
 from farpoint.client.storage import Storage
 from farpoint.client.stream import Note, Stream
 from farpoint.wire import instructions as ins
@@ -97,7 +98,7 @@ class Variant:
             if not entries or next(unsent, None):
                 _roll_back(undo)
             raise
-        pytorch.increment_versions([*binding.written, *map(call.pointer, self._written_elsewhere)])
+        increment_versions([*binding.written, *map(call.pointer, self._written_elsewhere)])
         result, assigned = self._leave_results(materials)
         if reused is None:
             fresh = {leaf: node.build(materials) for leaf, node in self._results.gradients}

@@ -23,6 +23,7 @@ from farpoint.client.plans import leads, libraries, opaque, outside, source
 from farpoint.client.plans.exact import PLAIN
 from farpoint.client.plans.trace import Refusal
 from farpoint.client.plans.watches import MAPPINGS, views_of
+from farpoint.client.pytorch import run_composite
 
 
 class _Author(enum.Enum):
@@ -276,9 +277,14 @@ def _is_told_of_collections(code: types.CodeType) -> bool:
 
 
 def _wraps_the_client(frame: types.FrameType) -> bool:
-    """As an instrument does that stands in for a part of it. A plan calls the user's own code."""
-    caller = _module_of(frame.f_back or frame)
-    return caller.startswith("farpoint.client.") and not caller.startswith(__package__)
+    """As an instrument does that stands in for a part of it.
+
+    A plan calls the user's own code, and so does a composite that the user has registered.
+    """
+    caller = frame.f_back or frame
+    module = _module_of(caller)
+    is_the_clients = module.startswith("farpoint.client.") and not module.startswith(__package__)
+    return is_the_clients and caller.f_code is not run_composite.__code__
 
 
 def _is_in_the_hook(frame: types.FrameType | None) -> bool:
