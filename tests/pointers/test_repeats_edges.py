@@ -1,7 +1,10 @@
 """Native repeats among other users of PyTorch's hooks, and at the end of a session."""
 
+import ctypes
 import gc
+import sys
 import time
+import tracemalloc
 import weakref
 
 import pytest
@@ -12,6 +15,7 @@ import farpoint as fp
 from farpoint.client import devices
 from farpoint.client.courier import Courier
 from tests.conftest import RECLAIM_S
+from tests.pointers.test_repeats import usual_calls
 
 
 @pytest.fixture(autouse=True)
@@ -64,3 +68,50 @@ def test_a_pointer_that_outlives_its_session_does_not_keep_it_for_ever(cluster):
         time.sleep(0.05)
         gc.collect()
     assert courier() is None
+
+
+class HeapUse(ctypes.Structure):
+    """glibc's `mallinfo2`."""
+
+    _fields_ = (
+        ("before", ctypes.c_size_t * 4),
+        ("mapped_bytes", ctypes.c_size_t),
+        ("between", ctypes.c_size_t * 2),
+        ("used_bytes", ctypes.c_size_t),
+        ("after", ctypes.c_size_t * 2),
+    )
+
+
+def heap_bytes():
+    """What C++ has allocated, which Python does not trace."""
+    if not (read := getattr(ctypes.CDLL(None), "mallinfo2", None)):
+        pytest.skip("needs glibc 2.33")
+    read.restype = HeapUse
+    return (use := read()).mapped_bytes + use.used_bytes
+
+
+@pytest.mark.parametrize(("heap", "count"), [("Python", 3000), ("C++", 8000)])
+def test_no_buffer_grows_by_an_integer_a_round(session, device, heap, count):
+    """`malloc`'s caches take up to 60 kB at first, so its heap needs more rounds."""
+    x, y = torch.randn(3, 4).to(device), torch.randn(4, 4).to(device)[1:]
+    elsewhere = torch.ones(3, 4, device=session.sites["site-01"].device)
+
+    def size_after(rounds):
+        for turn in range(1, rounds + 1):
+            usual_calls(x, y), x.max(0), x * torch.tensor(2.0), x.split(2)
+            with pytest.raises(fp.OperationFailed, match="one device"):
+                x + elsewhere
+            # The books of a long backlog would take more room than the leak.
+            if turn % 20 == 0:
+                session.synchronize()
+        gc.collect()
+        sys._clear_type_cache()
+        return tracemalloc.get_traced_memory()[0] if heap == "Python" else heap_bytes()
+
+    if heap == "Python":
+        tracemalloc.start()
+    try:
+        before, after = size_after(500), size_after(count)
+    finally:
+        tracemalloc.stop()
+    assert after - before < count * 20
