@@ -41,12 +41,14 @@ def test_a_queue_that_the_links_do_not_share_limits_none(queues_s):
     assert {pacer.limit(flows, period * PERIOD_S) for period in range(100)} == {math.inf}
 
 
-def test_other_traffic_s_queue_does_not_starve_the_links():
+@pytest.mark.parametrize("dip_s", [0.2, 0.028])
+def test_other_traffic_s_queue_does_not_starve_the_links(dip_s):
     pacer, limit, rates = Pacer(), math.inf, []
     for period in range(3000):
         rates.append(min(limit, 1e7))
-        limit = pacer.limit([Flow(int(rates[-1] * PERIOD_S), MIB, 0.2)] * 3, period * PERIOD_S)
-    assert statistics.fmean(rates[-1500:]) > 0.85e7
+        queue_s = 0.2 if period % 50 else dip_s
+        limit = pacer.limit([Flow(int(rates[-1] * PERIOD_S), MIB, queue_s)] * 3, period * PERIOD_S)
+    assert statistics.fmean(rates[-1500:]) > 0.95e7
 
 
 def test_links_that_are_stuck_keep_a_limit_that_lets_them_start_again():

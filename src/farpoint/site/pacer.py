@@ -29,17 +29,17 @@ _BYTES_S_MIN = 128 * KIB
 _RATE_S = 0.3
 """The time over which a rate is measured."""
 _FORGETTING_S = 5.0
-_PATIENCE_S = 2.0
-"""A queue that outlasts this much holding back is other traffic's, and yielding would starve us."""
-_STANDING_DOWN_S = 4.0
+_YIELDED_MAX = 0.25
+"""Giving up this much of its best rate shows that the queue is other traffic's."""
+_STANDING_DOWN_S = 20.0
 
 
 class Pacer:
     def __init__(self) -> None:
-        self._line_bytes_s = 0.0
+        self._line_bytes_s = self._best_bytes_s = 0.0
         self._carried_bytes = 0
         self._history: deque[tuple[float, int]] = deque()
-        self._too_long_since: float | None = None
+        self._stands_down_until = -math.inf
 
     def limit(self, flows: Sequence[Flow], now: float) -> float:
         """Bytes a second for each link. Call it once a period while any has something to send."""
@@ -49,13 +49,12 @@ class Pacer:
         if self._line_bytes_s:
             packets_s = sum(flow.packet_bytes for flow in busy) / self._line_bytes_s
             queue_s -= max(_QUEUE_PACKETS * packets_s - _QUEUE_S, 0)
-        is_too_long = queue_s > _QUEUE_S
-        self._measure(sum(flow.carried_bytes for flow in flows), now, is_full=is_too_long)
-        if not is_too_long:
-            self._too_long_since = None
-        elif self._too_long_since is None:
-            self._too_long_since = now
-        elif (now - self._too_long_since) % (_PATIENCE_S + _STANDING_DOWN_S) > _PATIENCE_S:
+        self._measure(sum(flow.carried_bytes for flow in flows), now, is_full=queue_s > _QUEUE_S)
+        self._best_bytes_s = max(self._best_bytes_s, self._line_bytes_s)
+        if self._line_bytes_s < (1 - _YIELDED_MAX) * self._best_bytes_s:
+            self._stands_down_until = now + _STANDING_DOWN_S
+        if now < self._stands_down_until:
+            self._best_bytes_s = self._line_bytes_s
             return math.inf
         if queue_s < _QUEUE_S_MIN or not self._line_bytes_s:
             return math.inf
@@ -65,7 +64,6 @@ class Pacer:
     def rest(self) -> None:
         """Nothing is left to send. The line's rate is kept for the next time."""
         self._history.clear()
-        self._too_long_since = None
 
     def _measure(self, carried_bytes: int, now: float, *, is_full: bool) -> None:
         history = self._history
