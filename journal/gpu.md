@@ -38,6 +38,16 @@ CPU's strides and autocast lists. Kernels that add atomically equal nothing, not
 The client expects 16-bit statistics from a 16-bit normalisation, where CUDA gives float32, so those
 calls would be errors.
 
+## What is wrong with the second
+
+These come from reading, and d844f05 still has them.
+
+| Fault | Remedy |
+|---|---|
+| All graphs record the address of their stream's one cuBLAS workspace. In PyTorch 2.13, but not 2.11, the end of any graph frees it (PyTorch #193402). Another session's replay would then write on whichever tensor came to lie there | Clear the workspaces before and after each capture, so that a graph has one in its own pool |
+| A slice of a dataset is copied to the start of an allocation. A reduction may add in another order there than at the slice's own alignment | Keep the slice's offset modulo 512 bytes |
+| Many layers and losses check shapes in each device's own code, and the argument checks cover only what the CPU's code omits | Have the CPU's kernel accept each such signature once, and run malformed calls on the GPU amid junk |
+
 ## What a GPU must still settle
 
 With the CPU standing in, the second draft trained a CNN, a U-Net and a Transformer through real sites,
