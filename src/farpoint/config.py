@@ -15,6 +15,7 @@ import tomli_w
 from farpoint.errors import SetupError
 
 Role = Literal["site", "researcher"]
+Device = Literal["cpu", "cuda"]
 
 PORT_MAX = 65535
 UNIX_PATH_BYTES_MAX = 107
@@ -122,13 +123,10 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     metrics_port: Annotated[int, msgspec.Meta(gt=0, le=PORT_MAX)] | None = None
     metrics_host: Annotated[str, msgspec.Meta(min_length=1)] = "127.0.0.1"
     """The metrics have no authentication, so only this machine may ask unless this is changed."""
-    device: str = "cpu"
+    device: Device = "cpu"
+    """Where sessions compute. "cuda" is the first GPU that the site's process can see."""
 
     def __post_init__(self) -> None:
-        if self.device != "cpu":
-            raise SetupError(
-                f'sites compute on the CPU only, not on {self.device!r}: set `device` to "cpu"'
-            )
         for name in (self.name, *self.peers):
             check_name("site", name)
         if len({store.resolve() for store in self.stores}) < len(self.stores):

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from farpoint.cli.shared import group, print_table
+from farpoint.cli.shared import DeviceName, group, print_table
 from farpoint.errors import SetupError
 
 commands = group("Run several sites on this machine, behind emulated links.")
@@ -26,6 +26,7 @@ def up(
         Path | None, typer.Option(help="Keep keys and data in this folder for the next run.")
     ] = None,
     researcher: Annotated[str, typer.Option(help="Whose profile to write.")] = "researcher",
+    device: Annotated[DeviceName, typer.Option(help="Where the sites compute.")] = DeviceName.CPU,
 ) -> None:
     """Start sites on loopback, write a researcher's profile, and run until Ctrl-C."""
     from farpoint.cluster import LocalCluster
@@ -33,7 +34,7 @@ def up(
     round_trips_ms = spread(rtt, sites)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        with LocalCluster(sites, round_trips_ms, mbit_s, root) as cluster:
+        with LocalCluster(sites, round_trips_ms, mbit_s, root, device=device.value) as cluster:
             rows = [
                 [name, f"{rtt_ms:g} ms", cluster.config_path(name)]
                 for name, rtt_ms in zip(cluster.site_names, round_trips_ms, strict=True)

@@ -1,6 +1,7 @@
 """Options, parsing and printing that several commands share."""
 
 import datetime
+import enum
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -26,6 +27,11 @@ ConfigPath = Annotated[
     Path, typer.Option("--config", "-c", envvar="FARPOINT_CONFIG", help="The site's TOML file.")
 ]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+class DeviceName(enum.Enum):
+    CPU = "cpu"
+    CUDA = "cuda"
 
 
 def group(summary: str | None = None) -> typer.Typer:

@@ -4,9 +4,10 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from farpoint.cli import credentials
-from farpoint.cli.shared import SITE_FILE, ConfigPath, group, site_addresses
+from farpoint.cli.shared import SITE_FILE, ConfigPath, DeviceName, group, site_addresses
 from farpoint.config import Address, SiteConfig, load_site_config, write_site_config
 from farpoint.errors import SetupError
 
@@ -49,8 +50,14 @@ def init(
 
 
 @commands.command()
-def serve(config: ConfigPath = SITE_FILE) -> None:
+def serve(
+    config: ConfigPath = SITE_FILE,
+    device: Annotated[
+        DeviceName | None, typer.Option(help="Where to compute, whatever the settings say.")
+    ] = None,
+) -> None:
     """Run the site until SIGTERM or Ctrl-C."""
     from farpoint.site import server
 
-    server.serve(load_site_config(config))
+    settings = load_site_config(config)
+    server.serve(replace(settings, device=device.value) if device else settings)

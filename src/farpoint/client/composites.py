@@ -1,4 +1,7 @@
-"""Makes composite operations, which are C++ code that calls others, take the CPU's path."""
+"""Makes composite operations, which are C++ code that calls others, take the CPU's path.
+
+At a GPU site, those whose path decides the random draws or has no CUDA kernel take another.
+"""
 
 import functools
 import threading
@@ -9,13 +12,14 @@ import torch
 
 from farpoint.client import facades, issue, pytorch
 from farpoint.client.dispatch import replaces
+from farpoint.client.pointer import Pointer
 from farpoint.wire.operations import MEAN
 
 aten = torch.ops.aten
 
 _ON_FACADES = """
-    dropout dropout_ scaled_dot_product_attention cumprod_backward
-    gru.data gru.input gru_cell lstm.data lstm.input lstm_cell
+    dropout_ cumprod_backward
+    gru.data gru.input gru_cell lstm.data lstm_cell
     rnn_relu.data rnn_relu.input rnn_tanh.data rnn_tanh.input
     linalg_eigvals linalg_eigvalsh linalg_svdvals
     linalg_matrix_rank.atol_rtol_float_out linalg_matrix_rank.atol_rtol_tensor_out
@@ -26,6 +30,28 @@ _IGNORED_BY_DEFAULT = -100
 
 def _on_facades(overload: Any, *args: Any, **kwargs: Any) -> Any:
     return facades.run(functools.partial(pytorch.run_composite, overload), *args, **kwargs)
+
+
+def _at_a_gpu(tensor: torch.Tensor) -> bool:
+    return type(tensor) is Pointer and issue.has_gpu(tensor._location[0].place)
+
+
+def _as_at_the_site(overload: Any, first: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
+    """Given pointers, PyTorch fuses dropout as on a GPU, and computes attention by its formula."""
+    run = pytorch.run_composite if _at_a_gpu(first) else _on_facades
+    return run(overload, first, *args, **kwargs)
+
+
+def _lstm(steps: torch.Tensor, *args: Any) -> Any:
+    """The CPU's fused layer has no CUDA kernel. A packed sequence goes cell by cell."""
+    if not _at_a_gpu(steps):
+        return _on_facades(aten.lstm.input, steps, *args)
+    *options, batch_first = args
+    steps = steps.transpose(0, 1) if batch_first else steps
+    batch_sizes = torch.full((len(steps),), steps.shape[1], device="cpu")
+    packed, *states = _on_facades(aten.lstm.data, steps.flatten(0, 1), batch_sizes, *options)
+    outputs = packed.unflatten(0, steps.shape[:2])
+    return outputs.transpose(0, 1) if batch_first else outputs, *states
 
 
 def _matmul(one: torch.Tensor, other: torch.Tensor) -> Any:
@@ -81,6 +107,9 @@ def register_kernels() -> None:
         overload: functools.partial(_on_facades, overload)
         for overload in map(pytorch.overload_named, _ON_FACADES)
     }
+    for overload in (aten.dropout.default, aten.scaled_dot_product_attention.default):
+        kernels[overload] = functools.partial(_as_at_the_site, overload)
+    kernels[aten.lstm.input] = _lstm
     kernels[aten.matmul.default] = _matmul
     kernels[aten.one_hot.default] = _one_hot
     kernels[aten.cross_entropy_loss.default] = _cross_entropy

@@ -68,6 +68,16 @@ def mark(place: Place, on_answer: Callable[[Answer], None] | None) -> Waiter:
     return waiter
 
 
+def has_gpu(place: Place) -> bool:
+    """It waits if the site has not answered yet. That reads no value, so a plan may do it."""
+    courier, stream, _ = place
+    if stream.caller.has_gpu is None:
+        waiter = Waiter()
+        courier.submit(((stream, ins.Mark(courier.new_id()), Note(work=0, waiter=waiter)),))
+        courier.wait(waiter)
+    return bool(stream.caller.has_gpu)
+
+
 def _tell_tracer(
     place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
 ) -> None:

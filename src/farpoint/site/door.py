@@ -237,7 +237,11 @@ class Door:
         worker = self.pool.place(stream, now)
         session = self.sessions[stream] = Tenancy(stream, identity, worker)
         session.lease = Lease(
-            self._incarnation, now, limits.COMMAND_BYTES_MAX, lambda: self._reply_delivered(stream)
+            self._incarnation,
+            now,
+            limits.COMMAND_BYTES_MAX,
+            lambda: self._reply_delivered(stream),
+            has_gpu=self._config.device == "cuda",
         )
         worker.pipe.send(orders.Begin(stream, identity.name, opening.threads, others))
         for parcel in self.parking.take(identity.name, stream):

@@ -24,6 +24,7 @@ from farpoint.site import compiler, ledger, monitoring, orders, run_queue
 from farpoint.site.allocator import Allocator, limit_growth
 from farpoint.site.audit import Audit
 from farpoint.site.executor import Executor
+from farpoint.site.gpu import device, scratch
 from farpoint.site.grants import Grants
 from farpoint.site.host import Host
 from farpoint.site.share_folder import ShareFolder
@@ -65,6 +66,7 @@ class _Process:
             shares=Shares(ShareFolder(config.run_dir, entries)),
         )
         self._executor = Executor(self.host, run_queue.clock_for_this_thread())
+        self._gpu = scratch.Keeper(config.session_memory_bytes) if config.device == "cuda" else None
 
     def run(self) -> NoReturn:
         scrubber = Scrubber(self.host.store, self.host.config.run_dir)
@@ -85,13 +87,15 @@ class _Process:
                         self._read_orders()
                 self._tick()
                 self._tidy_when_idle()
-        self._exit()
+                if self._gpu:
+                    self._gpu.tick(len(self._executor.sessions))
+        self.exit()
 
     def report(self, report: orders.Report) -> None:
         try:
             self._pipe.sendall(frames.framed(report))
         except OSError:
-            self._exit()
+            self.exit()
 
     def _offload(self, work: Callable[[], Any]) -> Future[Any]:
         future = self._disk.submit(work)
@@ -107,7 +111,7 @@ class _Process:
             except OSError:
                 data = b""
             if not data:
-                self._exit()
+                self.exit()
             self._worked_at, self._is_tidy = time.monotonic(), False
             for order in self._reader.feed(data):
                 self._executor.handle(order)
@@ -141,9 +145,9 @@ class _Process:
                     self._tick()
                 except BaseException:
                     _log.exception("executor failed")
-                    self._exit()
+                    self.exit()
                 if self._executor.is_finished:
-                    self._exit()
+                    self.exit()
                 self._lock.release()
 
     def _flush_audit(self) -> None:
@@ -154,7 +158,7 @@ class _Process:
             except Exception:
                 _log.exception("the audit log cannot be written")
 
-    def _exit(self) -> NoReturn:
+    def exit(self) -> NoReturn:
         try:
             self.host.audit.flush()
         finally:
@@ -178,10 +182,17 @@ def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> 
     torch.set_num_threads(1)
     pipe.setblocking(True)
     try:
+        if config.device == "cuda":
+            device.start()
+            config = scratch.within_the_gpu(config)
         process = _Process(config, slot, pipe)
         if is_first:
             process.host.store.recover()
     except SetupError as error:
         _refuse_to_start(pipe, error)
     process.report(orders.Ready())
-    process.run()
+    try:
+        process.run()
+    except device.DeviceLost:
+        _log.exception("the GPU failed")
+        process.exit()

@@ -1,5 +1,6 @@
 """A session's objects at a site, and the memory that they are charged."""
 
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -88,6 +89,8 @@ class Heap:
         """What replays have looked up. It is emptied whenever any of it could be out of date."""
         self.relabellings = 0
         """How often a bound cell has got another label."""
+        self.shed: Callable[[], bool] = lambda: False
+        """Drops what is charged but kept only for speed. False if there was nothing."""
         self._asked_bytes = 0
         self._site_name = site_name
         self._ledger = ledger
@@ -103,6 +106,8 @@ class Heap:
         if needed <= self.reserved_bytes:
             return
         allowed = self.quota_bytes - self.shared_bytes
+        if needed > allowed and self.shed():
+            return self.make_room(size_bytes)
         if needed > allowed:
             raise errors.QuotaExceeded(
                 f"{size_bytes} more bytes would pass the session's quota of {self.quota_bytes} "
@@ -113,6 +118,8 @@ class Heap:
             if self._ledger.change(wanted - self.reserved_bytes):
                 self.reserved_bytes = wanted
                 return
+        if self.shed():
+            return self.make_room(size_bytes)
         raise errors.QuotaExceeded(
             f"{size_bytes} more bytes would pass the quota of {self._ledger.limit_bytes} that all "
             f"sessions at {self._site_name} share: drop pointers, or try again later"

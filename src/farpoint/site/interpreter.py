@@ -13,13 +13,13 @@ import torch
 from farpoint import errors
 from farpoint.site.binding import Binding
 from farpoint.site.block import Block
-from farpoint.site.compiler import StepFailed
-from farpoint.site.definitions import Defined, Refused, Runnable
+from farpoint.site.compiler import StepFailed, compile_block
+from farpoint.site.definitions import Defined, Refused, Runnable, define
 from farpoint.site.generator import Generator
 from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
 from farpoint.site.labels import BlockRule, Label
-from farpoint.site.plans import Fused, Item, compile_for
+from farpoint.site.plans import Compiler, Fused, Item, compile_for
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
@@ -49,6 +49,12 @@ class SessionEnded(BaseException):
 
 
 class Interpreter:
+    """For the CPU. `gpu.interpreter` extends it, and must see every call and block."""
+
+    generator_class = Generator
+    define: Callable[[bytes], Defined] = staticmethod(define)
+    compile_block: Compiler = staticmethod(compile_block)
+
     def __init__(
         self,
         host: Host,
@@ -58,7 +64,7 @@ class Interpreter:
     ) -> None:
         """`fail` reports a new failure to the client, and gives it back as a value."""
         self.is_ended = False
-        self.generator = Generator(
+        self.generator = self.generator_class(
             Failure.of(
                 errors.ObjectLost,
                 f"the random generator at {host.config.name} was lost with the earlier session: "
@@ -81,6 +87,13 @@ class Interpreter:
             self._lock.acquire()
             if self.is_ended:
                 raise SessionEnded
+
+    def wait_for_device(self) -> None:
+        """Returns once every call so far has finished, as a CPU's always have."""
+
+    def on_host(self, tensor: torch.Tensor, layout: Layout) -> torch.Tensor:
+        """The tensor, or a copy, whose bytes any thread can read. This may let go of the lock."""
+        return tensor
 
     def ready(self, frame: Frame, keys: Iterable[int]) -> list[Cell]:
         """The cells for operands. Poison counts before waiting, since it decides the outcome."""
@@ -192,7 +205,8 @@ class Interpreter:
             return None
         layouts = list(map(_layout, cells))
         if layouts != fused.input_layouts:
-            fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), self._threads)
+            target = (self._threads, self.compile_block)
+            fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), *target)
             fused.input_layouts = layouts
             # A dataset's handle is poisoned if its grant was revoked meanwhile.
             if list(map(_layout, cells)) != layouts:

@@ -6,9 +6,8 @@ import torch
 from torch import Tensor
 
 from farpoint.errors import OperationFailed
-from farpoint.site.kernel_internals import zeroed_allocations
 from farpoint.wire.layout import Layout
-from farpoint.wire.tensors import allocate, layout_of, view
+from farpoint.wire.tensors import layout_of, view
 
 ALIGNMENT_BYTES = 64
 
@@ -61,10 +60,13 @@ def _own(tensor: Tensor, layout: Layout, taken: set[int]) -> Tensor:
     return tensor.as_strided(layout.shape, layout.stride)
 
 
+def zeros(layout: Layout, device: torch.device) -> Tensor:
+    return view(torch.zeros(layout.span_bytes, dtype=torch.uint8, device=device), layout)
+
+
 def copy_as(tensor: Tensor, layout: Layout) -> Tensor:
     """A copy with this layout on a new storage, with zeros in its gaps."""
-    with zeroed_allocations:
-        copy = view(allocate(layout), layout)
+    copy = zeros(layout, tensor.device)
     # PyTorch refuses to write along an axis of stride 0.
     once = tuple(slice(None if step else 1) for step in layout.stride)
     with torch.no_grad():

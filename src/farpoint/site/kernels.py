@@ -80,6 +80,7 @@ class Kernel:
     run: Run
     """Gives one new tensor for each of `results`, or every result if that is None. The tensors
     must have the layouts in `operands`. Read this attribute at each call, since it changes."""
+    may_fuse = True
 
     def __init__(self, signature: Signature) -> None:
         self.signature = signature
@@ -92,6 +93,8 @@ class Kernel:
         if signature.results is not None:
             self.results = tuple(interned(item) for item in signature.results if item is not None)
         self.result_bytes = sum(layout.span_bytes for layout in self.results or ())
+        self.cost_bytes = self.result_bytes
+        """Its time, as the bytes that a CPU would write meanwhile."""
         has_out = any(parameter.is_out for parameter in operation.parameters)
         if operation.shapes_depend_on_values(signature.arguments, self.operands) and (
             has_out or self.results is not None

@@ -16,14 +16,19 @@ from farpoint.wire.replies import Failure
 
 class Lease:
     def __init__(
-        self, incarnation: str, now: float, message_bytes_max: int, delivered: Callable[[], None]
+        self,
+        incarnation: str,
+        now: float,
+        message_bytes_max: int,
+        delivered: Callable[[], None],
+        has_gpu: bool = False,
     ) -> None:
         self.expires_at = now + LEASE_S
         self.channel = Channel(message_bytes_max, delivered)
         self.connection: Connection | None = None
         self.attempt = 0
         self._link_sharers = 1
-        self._incarnation = incarnation
+        self._incarnation, self._has_gpu = incarnation, has_gpu
         self._beaten_at = now
 
     def attach(self, connection: Connection, opening: frames.Opening, now: float) -> None:
@@ -50,7 +55,9 @@ class Lease:
         if self.connection:
             self._beaten_at = now
             ack, left_s = self.channel.received, self.expires_at - now
-            beat = frames.Beat(now, ack, left_s, self._incarnation, self._link_sharers)
+            beat = frames.Beat(
+                now, ack, left_s, self._incarnation, self._link_sharers, self._has_gpu
+            )
             self.connection.write(frames.framed(beat))
 
 

@@ -1,12 +1,14 @@
 """Turns a registered plan into a program: the same instructions, with frees and fused runs."""
 
 import functools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Protocol
+
+from torch import Tensor
 
 from farpoint.errors import ProtocolError
 from farpoint.site.block import Block, Step
-from farpoint.site.compiler import Runner, compile_block
 from farpoint.site.definitions import Defined, Runnable
 from farpoint.site.heap import NOTHING, Cell, Frame, Heap, fits
 from farpoint.site.labels import BlockRule
@@ -26,6 +28,22 @@ _SPREAD_SENDS_MAX = 16
 _KEPT_UPLOADS_MAX, _KEPT_BYTES_MAX = 8, 4 * KIB
 _COMPILED_MAX = 512
 _INSTRUCTION_BYTES = 512
+
+
+class Runner(Protocol):
+    """The compiler's runner describes these."""
+
+    refills: frozenset[int]
+
+    @property
+    def peak_bytes(self) -> int: ...
+
+    def bind(
+        self, inputs: list[Tensor], outputs: list[Tensor | None], changing: Sequence[int]
+    ) -> Callable[[Sequence[int | float]], list[tuple[int, Tensor]]]: ...
+
+
+Compiler = Callable[[Block, tuple[Layout, ...], int], Runner]
 
 
 @dataclass(frozen=True, slots=True)
@@ -238,6 +256,7 @@ def _is_fusable(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -
     kernel = defined.kernel
     return (
         kernel.results is not None
+        and kernel.may_fuse
         and not kernel.operation.draws_depend_on_values
         and len(item.results) == len(kernel.results)
         and len(item.operands) == len(item.offsets) == len(kernel.operands)
@@ -311,7 +330,7 @@ def _runs(
         if is_fusable:
             changed.update(_changed_by(item, definitions))
             indices.update(_indices_of(item, definitions))
-            size_bytes += _runnable(item, definitions).kernel.result_bytes
+            size_bytes += _runnable(item, definitions).kernel.cost_bytes
         else:
             yield range(index, index + 1)
             start = index + 1
@@ -366,14 +385,18 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
     )
 
 
-def compile_for(block: Block, layouts: tuple[Layout, ...], threads: int) -> Compiled | None:
+def compile_for(
+    block: Block, layouts: tuple[Layout, ...], threads: int, compiler: Compiler
+) -> Compiled | None:
     """None if an operand lies outside its storage, which running one by one will report."""
     # 0.0 equals -0.0, so the constants' text is part of the key.
-    return _compile(block, layouts, threads, repr([step.scalars for step in block.steps]))
+    return _compile(block, layouts, threads, compiler, repr([step.scalars for step in block.steps]))
 
 
 @functools.lru_cache(maxsize=_COMPILED_MAX)
-def _compile(block: Block, layouts: tuple[Layout, ...], threads: int, _: str) -> Compiled | None:
+def _compile(
+    block: Block, layouts: tuple[Layout, ...], threads: int, compiler: Compiler, _: str
+) -> Compiled | None:
     input_sizes = [layout.span_bytes for layout in layouts]
     sizes = dict(zip(block.inputs, input_sizes, strict=True))
     for step in block.steps:
@@ -384,4 +407,4 @@ def _compile(block: Block, layouts: tuple[Layout, ...], threads: int, _: str) ->
                 return None
         results = (layout.span_bytes for layout in step.kernel.results or ())
         sizes.update(zip(step.results, results, strict=True))
-    return Compiled(compile_block(block, layouts, threads), BlockRule(block, input_sizes))
+    return Compiled(compiler(block, layouts, threads), BlockRule(block, input_sizes))

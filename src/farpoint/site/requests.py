@@ -59,7 +59,7 @@ class Requests:
         if not layout.is_dense:
             self._heap.make_room(size_bytes)
         self._interpreter.unlocked(self._gate.release, cell.label, size_bytes, destination)
-        return tensors.value_bytes(tensor, layout)
+        return tensors.value_bytes(self._interpreter.on_host(tensor, layout), layout)
 
     def release_shapes(self, label: Label) -> None:
         self._interpreter.unlocked(self._gate.release, label, 0, "researcher")
@@ -115,10 +115,12 @@ class Requests:
 
     def _views(self, fields: list[ins.Field]) -> list[tuple[torch.Tensor, Label, int, Layout]]:
         cells = self._interpreter.ready(self._heap.cells, [field.operand for field in fields])
-        return [
+        views = [
             (cell.view(field.layout, field.offset), cell.label, field.offset, field.layout)
             for cell, field in zip(cells, fields, strict=True)
         ]
+        on_host = self._interpreter.on_host
+        return [(on_host(view, layout), label, at, layout) for view, label, at, layout in views]
 
     def _open(self, request: ins.Open) -> Waiting[tuple[list[str], list[Layout | None]]]:
         fields, watch = yield from self._on_disk(lambda: self._gate.open(request.name))

@@ -13,8 +13,9 @@ import msgspec
 from farpoint import errors
 from farpoint.site import orders
 from farpoint.site.arrivals import Arrivals
-from farpoint.site.definitions import Defined, define
+from farpoint.site.definitions import Defined
 from farpoint.site.gate import Gate
+from farpoint.site.gpu.interpreter import GpuInterpreter
 from farpoint.site.heap import Cell, Frame, Heap
 from farpoint.site.host import Host
 from farpoint.site.interpreter import Awaited, Interpreter, SessionEnded
@@ -67,7 +68,8 @@ class Session:
         self.heap = Heap(config.name, host.ledger, config.session_memory_bytes)
         self.arrivals = Arrivals(self.heap, config.name, host.ledger)
         self.replies = Replies(replace(host, report=self._report_unless_damaged), begin)
-        self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
+        kind = GpuInterpreter if config.device == "cuda" else Interpreter
+        self._interpreter = kind(host, self.heap, begin.threads, self._fail)
         gate = Gate(
             config.name, begin.researcher, begin.stream, host.grants, host.audit, host.store
         )
@@ -106,6 +108,7 @@ class Session:
         self._slice_end = slice_end
         try:
             self.can_go_on = next(self._steps)
+            self._interpreter.wait_for_device()
         except SessionEnded:
             self.end()
 
@@ -237,11 +240,12 @@ class Session:
             case ins.Upload():
                 self._upload(scope.frame, item)
             case ins.Mark():
+                self._interpreter.wait_for_device()
                 self.arrivals.mark(item.request)
             case ins.Define():
                 if len(scope.definitions) >= 2 * limits.DEFINITIONS_MAX:
                     raise errors.ProtocolError("too many signatures are defined")
-                scope.definitions[item.number] = define(item.signature)
+                scope.definitions[item.number] = self._interpreter.define(item.signature)
             case ins.Forget():
                 scope.definitions.clear()
             case ins.Register():
@@ -340,7 +344,10 @@ class Session:
                 (cell,) = self._interpreter.ready(frame, [item.operand])
                 if not cell.label.is_open:
                     raise errors.ReleaseRefused("a generator's state must be an open value")
-                generator.install().set_state(cell.view(_GENERATOR_LAYOUT, 0))
+                state = self._interpreter.on_host(
+                    cell.view(_GENERATOR_LAYOUT, 0), _GENERATOR_LAYOUT
+                )
+                generator.install().set_state(state)
             generator.failure = None
         except Exception as error:
             generator.failure = self._failure_of(error, "seeding")

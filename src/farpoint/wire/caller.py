@@ -62,6 +62,8 @@ class Caller:
         self.link_sharers = 1
         self.incarnation: str | None = None
         """The run of the site that accepted the stream."""
+        self.has_gpu: bool | None = None
+        """Known once the site has accepted the stream."""
         self.predecessor: str | None = None
         """The session's last stream before this one that the site accepted."""
         self._network = network
@@ -223,7 +225,7 @@ class Caller:
         if not self._is_closing and not self.is_ended:
             # Chunks wait for this, so that none ever reaches a site that has restarted.
             self._is_accepted = True
-            self.incarnation = beat.incarnation
+            self.incarnation, self.has_gpu = beat.incarnation, beat.has_gpu
             self.round_trip_s = now - self._opened_at
             self._channel.attach(connection, beat.ack, now)
             self._owner.connected()

@@ -62,6 +62,7 @@ class Beat(_Frame, tag=2):
     incarnation: str
     link_sharers: Annotated[int, msgspec.Meta(ge=1, le=1 << 32)] = 1
     """About how many sessions are sending to other sites at a time."""
+    has_gpu: bool = False
 
 
 class Renew(_Frame, tag=3):

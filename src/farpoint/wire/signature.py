@@ -45,7 +45,7 @@ Precision = Literal["none", "ieee", "tf32", "bf16"]
 
 
 class Switches(msgspec.Struct, frozen=True, array_like=True):
-    """PyTorch's process-wide settings, with its defaults. The last three are oneDNN's."""
+    """PyTorch's process-wide settings, with its defaults."""
 
     flushes_denormals: bool = False
     onednn: bool = True
@@ -58,6 +58,13 @@ class Switches(msgspec.Struct, frozen=True, array_like=True):
     matmul: Precision = "none"
     conv: Precision = "none"
     rnn: Precision = "none"
+    """These three are oneDNN's, and the rest are CUDA's."""
+    cudnn: bool = True
+    cuda_matmul: Precision = "none"
+    cuda_conv: Precision = "tf32"
+    cuda_float16_reduction: tuple[bool, bool] = (True, True)
+    cuda_bfloat16_reduction: tuple[bool, bool] = (True, True)
+    cuda_float16_accumulation: bool = False
 
 
 class Signature(msgspec.Struct, frozen=True, array_like=True):

@@ -1,7 +1,8 @@
-"""PyTorch's process-wide switches that change what a CPU kernel computes.
+"""PyTorch's process-wide switches that change what a kernel computes.
 
 A signature carries those that the client had set when it issued the call, and the site sets them
-around the kernel. `Switches` has every one in `ATen/Context.h` that a dense CPU kernel reads.
+around the kernel. `Switches` has every one in `ATen/Context.h` that a dense CPU kernel reads,
+and those that decide a CUDA kernel's precision. A GPU site never lets cuDNN choose by timing.
 """
 
 import functools
@@ -41,6 +42,12 @@ def snapshot() -> tuple[Any, ...]:
         _precision("matmul"),
         _precision("conv"),
         _precision("rnn"),
+        _C._get_cudnn_enabled(),
+        _C._get_fp32_precision_getter("cuda", "matmul"),
+        _C._get_fp32_precision_getter("cuda", "conv"),
+        _C._get_cublas_allow_fp16_reduced_precision_reduction(),
+        _C._get_cublas_allow_bf16_reduced_precision_reduction(),
+        _C._get_cublas_allow_fp16_accumulation(),
     )
 
 
@@ -81,3 +88,9 @@ def _set(switches: Switches) -> None:
     _C._set_deterministic_fill_uninitialized_memory(switches.fills_empty)
     for kind in _PRECISIONS:
         _C._set_fp32_precision_setter("mkldnn", kind, getattr(switches, kind))
+    _C._set_cudnn_enabled(switches.cudnn)
+    _C._set_fp32_precision_setter("cuda", "matmul", switches.cuda_matmul)
+    _C._set_fp32_precision_setter("cuda", "conv", switches.cuda_conv)
+    _C._set_cublas_allow_fp16_reduced_precision_reduction(*switches.cuda_float16_reduction)
+    _C._set_cublas_allow_bf16_reduced_precision_reduction(*switches.cuda_bfloat16_reduction)
+    _C._set_cublas_allow_fp16_accumulation(switches.cuda_float16_accumulation)
