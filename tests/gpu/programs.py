@@ -131,11 +131,11 @@ class _Transformer(nn.Module):
         return self.head(self.encoder(self.embed(scans.view(-1, 16, 16)) + positions).mean(1))
 
 
-def _cnn(dropout):
+def _cnn(dropout, second_norm=lambda channels: nn.GroupNorm(2, channels)):
     return nn.Sequential(
         nn.Unflatten(1, (1, 16, 16)),
         *(nn.Conv2d(1, 8, 3, padding=1), nn.BatchNorm2d(8), nn.ReLU(), nn.MaxPool2d(2)),
-        *(nn.Conv2d(8, 8, 3), nn.GroupNorm(2, 8), nn.SiLU(), nn.AvgPool2d(2)),
+        *(nn.Conv2d(8, 8, 3), second_norm(8), nn.SiLU(), nn.AvgPool2d(2)),
         *(nn.Flatten(), nn.Dropout(dropout), nn.LayerNorm(72), nn.Linear(72, 4)),
     )
 
@@ -143,7 +143,9 @@ def _cnn(dropout):
 NETWORKS = {
     "reference": lambda dropout: reference.Classifier(),
     "CNN": _cnn,
-    "CNN, channels last": lambda dropout: _cnn(dropout).to(memory_format=torch.channels_last),
+    "CNN, channels last": lambda dropout: _cnn(dropout, nn.BatchNorm2d).to(
+        memory_format=torch.channels_last
+    ),
     "U-Net": _UNet,
     "Transformer": _Transformer,
 }
@@ -187,6 +189,12 @@ def recurrence(place):
     with warnings.catch_warnings(action="ignore"), _set(torch.backends.cudnn, "enabled", False):
         outputs, states = lstm(seeded(3, 6, 4).to(place.device))
         return [outputs, *states, *torch.autograd.grad(outputs.sum(), list(lstm.parameters()))]
+
+
+def groups_last(place):
+    x = seeded(3, 4, 5, 6).to(place.device, memory_format=torch.channels_last).requires_grad_()
+    normalised = F.group_norm(x, 2)
+    return [normalised, *torch.autograd.grad((normalised * x.sin()).sum(), x)]
 
 
 def chain(state, length=4):

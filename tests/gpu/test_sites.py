@@ -75,9 +75,9 @@ def test_draws_under_replay_are_not_disturbed_by_another_session(cluster, site):
     assert_equal(replayed, programs.training(Place(site), "Transformer", "SGD", 0.3))
 
 
-def test_a_recurrent_layer_is_close_to_plain_pytorchs(site, plain):
-    ours = fetched(programs.recurrence(Place(site)))
-    torch.testing.assert_close(ours, plain(programs.recurrence))
+@pytest.mark.parametrize("program", [programs.recurrence, programs.groups_last])
+def test_what_takes_another_path_is_close_to_plain_pytorch(site, plain, program):
+    torch.testing.assert_close(fetched(program(Place(site))), plain(program))
 
 
 def test_sessions_that_run_one_plan_keep_their_own_values(cluster, site, plain):
