@@ -25,8 +25,10 @@ def sweep(path, workers):
     def run(start):
         while True:
             command = [sys.executable, "-m", "tests.gpu.sweep", path, str(start), str(workers)]
-            ended = subprocess.run(command, capture_output=True, text=True)
-            lines = [json.loads(line) for line in ended.stdout.splitlines() if line[:2] == '["']
+            log = path.with_name(f"from-{start}.log")
+            with log.open("w") as output:
+                ended = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+            lines = [json.loads(line) for line in log.read_text().splitlines() if line[:2] == '["']
             for kind, *rest in lines:
                 outcomes[kind].append(rest)
             if not ended.returncode:
@@ -53,7 +55,6 @@ def test_kernels_equal_plain_pytorch_as_graphs_too_and_refuse_bad_values(tmp_pat
     for kind, found in outcomes.items():
         names = sorted({name.partition(".")[0] for name, *_ in found})
         print(f"{kind}: {len(found)} calls of {len(names)} operations", *names[:40])
-    (tmp_path / "outcomes.json").write_text(json.dumps(outcomes))
     assert [(kind, *found) for kind in FAULTS for found in outcomes[kind]] == []
     assert len(outcomes["equal"]) > 0.9 * len(outcomes["tried"])
     assert len(outcomes["refused"]) < 0.02 * len(outcomes["tried"])

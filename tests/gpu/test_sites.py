@@ -1,6 +1,7 @@
 """Sites that compute on a GPU, through the public interface."""
 
 import json
+import os
 import subprocess
 import sys
 import time
@@ -241,36 +242,34 @@ def test_graphs_are_charged_but_give_way_to_tensors(cluster, site):
 
 
 @needs_gpu
+@pytest.mark.skipif("PYTEST_XDIST_WORKER" in os.environ, reason="needs the GPU to itself")
 def test_frees_and_teardown_give_the_gpus_memory_back(tmp_path, plain):
-    def free_bytes():
-        return int(plain(programs.memory)[0])
+    """The executor stays busy with another session throughout."""
 
-    size_bytes = int(plain(programs.memory)[1]) // 8
-    settings = {"memory_bytes": 5 * size_bytes, "session_memory_bytes": 5 * size_bytes}
-    with gpu_cluster(tmp_path, sites=1, executors_max=1, **settings) as cluster:
-        session, neighbour = cluster.connect(), cluster.connect()
-        device = session.sites["site-00"].device
-        small = torch.ones(3, device=neighbour.sites["site-00"].device)
+    def taken_bytes():
+        assert small.sum().item() == 3
+        return free_bytes - int(plain(programs.memory)[0])
+
+    def spread(state):
+        return sum([state + number for number in range(64)])
+
+    with gpu_cluster(tmp_path, sites=1, executors_max=1) as cluster, cluster.connect() as other:
+        small = torch.ones(3, device=other.sites["site-00"].device)
         small.sum().item()
-        nearly_all = free_bytes() - size_bytes // 2
-
-        def goes_back_while_busy():
-            assert free_bytes() < nearly_all
-            yield
-            assert within(5, lambda: small.sum().item() and free_bytes() > nearly_all)
-
-        held = torch.zeros(size_bytes, dtype=torch.uint8, device=device)
+        free_bytes, session = int(plain(programs.memory)[0]), cluster.connect()
+        device = session.sites["site-00"].device
+        held = torch.zeros(1024 * MB, dtype=torch.uint8, device=device)
         session.synchronize()
-        for _ in goes_back_while_busy():
-            del held
-        step = fp.plan(programs.chain)
-        state = torch.ones(size_bytes // 32, device=device)
-        outputs = [step(state, 200) for _ in range(6)]
-        session.synchronize()
-        for _ in goes_back_while_busy():
-            session.close()
-        assert outputs
-        neighbour.close()
+        assert taken_bytes() > 900 * MB
+        del held
+        assert within(5, lambda: taken_bytes() < 200 * MB)
+        step, state = fp.plan(spread), torch.ones(4 * MB, device=device)
+        for leave in (lambda: None, session.close):
+            known = len(logged(cluster, "graph captured"))
+            assert [step(state)[0].item() for _ in range(6)] == [64 * 65 / 2] * 6
+            assert logged(cluster, "graph captured")[known:] and taken_bytes() > 900 * MB
+            leave()
+            assert within(5, lambda: taken_bytes() < 200 * MB)
 
 
 def test_a_killed_site_loses_objects_and_keeps_saves(tmp_path):

@@ -58,8 +58,7 @@ class Range:
     def _outside(self, values: Tensor) -> Tensor:
         if not values.is_floating_point():
             values = values.long()
-        # A NaN stays one, and differs from itself.
-        outside = values.clamp(self.low, self.high) != values
+        outside = ~((values >= self.low) & (values <= self.high))
         return outside if self.ignored is None else outside & (values != self.ignored)
 
 

@@ -1,6 +1,7 @@
 """The GPU of one executor. Every call of CUDA itself is here, and its private names in PyTorch."""
 
 import ctypes
+import gc
 import importlib
 import warnings
 from collections.abc import Callable
@@ -140,6 +141,9 @@ def capture(work: Callable[[], None], pool: Pool) -> Callable[[], None]:
     graph.capture_begin(pool, capture_error_mode="thread_local")
     # A kernel that would wait for the GPU then raises before it can spoil the capture.
     torch.cuda.set_sync_debug_mode("error")
+    # So would the collector, if it destroyed another graph.
+    was_collecting = gc.isenabled()
+    gc.disable()
     try:
         work()
     finally:
@@ -149,6 +153,8 @@ def capture(work: Callable[[], None], pool: Pool) -> Callable[[], None]:
         except RuntimeError as error:
             # PyTorch's generator and allocator stay as if the capture went on.
             raise DeviceLost from error
+        if was_collecting:
+            gc.enable()
     return graph.replay
 
 
