@@ -77,11 +77,13 @@ def from_datasets(place):
 @contextlib.contextmanager
 def _set(owner, name, value):
     before = getattr(owner, name)
-    setattr(owner, name, value)
-    try:
-        yield
-    finally:
-        setattr(owner, name, before)
+    # Importing PyTorch's test samples forbids plain assignment.
+    with torch.backends.__allow_nonbracketed_mutation():
+        setattr(owner, name, value)
+        try:
+            yield
+        finally:
+            setattr(owner, name, before)
 
 
 def under_switches(place):
