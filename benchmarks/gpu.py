@@ -1,5 +1,6 @@
 """One researcher at a GPU site, against plain PyTorch on that GPU. Every result is compared."""
 
+import itertools
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
@@ -24,9 +25,15 @@ def _images() -> dict[str, torch.Tensor]:
 
 
 def large(device, dataset, seed):
-    """1,500 intermediates of 4 MB a step."""
+    """1,500 intermediates of 4 MB a step. The state settles, so every step's bits are summed."""
     state = torch.randn(1024, 1024, generator=torch.Generator().manual_seed(seed)).to(device)
-    return large_step, [state], lambda: [state]
+    checksum = torch.zeros_like(state, dtype=torch.int32)
+
+    def step(state):
+        large_step(state)
+        checksum.add_(state.view(torch.int32))
+
+    return step, [state], lambda: [state, checksum]
 
 
 def small(device, dataset, seed):
@@ -82,11 +89,9 @@ def _plain(name, seed, steps):
     return _run(name, device, dataset, seed, steps, lambda step: step, finish)
 
 
-def main(
-    workloads: list[str], rtt_ms: float = 40, steps: int = 300, runs: int = 3, plan: bool = True
-) -> None:
+def main(workloads: list[str], rtt_ms: float = 40, steps: int = 200, runs: int = 3) -> None:
     """The workloads are large, small and cnn."""
-    wrap = fp.plan if plan else lambda step: step
+    ways = {"replayed": fp.plan, "op by op": lambda step: step}
     with (
         ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool,
         fp.LocalCluster(1, rtt_ms, device="cuda") as cluster,
@@ -97,15 +102,16 @@ def main(
         with cluster.connect() as session:
             (site,) = session.sites.values()
             print(f"round trip {harness.round_trip_ms(site):.1f} ms")
-            for name in workloads:
-                for seed in range(runs):
-                    plain_s, expected = pool.submit(_plain, name, seed, steps).result()
+            for name, seed in itertools.product(workloads, range(runs)):
+                plain_s, expected = pool.submit(_plain, name, seed, steps).result()
+                print(f"{name}, steps/s: plain {plain_s:.1f}", end="; ")
+                for way, wrap in ways.items():
                     steps_s, results = _run(
                         name, site.device, site.dataset, seed, steps, wrap, session.synchronize
                     )
-                    print(f"{name}: {steps_s:.1f} steps/s; plain {plain_s:.1f}", end="; ")
+                    print(f"{way} {steps_s:.1f} ({steps_s / plain_s:.2f} x)", end="; ")
                     harness.check_equal(results, expected)
-                    print(f"{steps_s / plain_s:.2f} x plain; bit-equal")
+                print("all bit-equal")
 
 
 if __name__ == "__main__":

@@ -71,7 +71,8 @@ def draws(place):
 
 def from_datasets(place):
     scans, rows = place.data["scans"], torch.arange(0, 640, 10)
-    return [scans[rows].mean(0), scans[32:96].sum(0), (scans * 2)[rows].sum(), scans.clone().sum()]
+    picked = [scans[rows].mean(0), scans[32:96].sum(0), scans[32:96, 1:].sum(), scans.clone().sum()]
+    return [*picked, (scans * 2)[rows].sum(), scans[:, 3:].sum()]
 
 
 @contextlib.contextmanager
@@ -210,6 +211,14 @@ def chain(state, length=4):
 def chains(place, start):
     state = (seeded(64) + start).to(place.device)
     return [chain(state) for _ in range(8)]
+
+
+def products(state):
+    """A long inner axis makes cuBLAS split the sum, in its workspace."""
+    value = state
+    for _ in range(4):
+        value = torch.tanh(F.linear(value, state, state[0, :16]) / 9000 @ state) + state
+    return value
 
 
 def memory(place):

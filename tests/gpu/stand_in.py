@@ -58,6 +58,7 @@ def install():
         zeroed_allocations=kernel_internals.zeroed_allocations,
         holds=_holds,
         to_gpu=_marked(device.to_gpu),
+        to_gpu_in_line=_marked(device.to_gpu_in_line),
         generator=lambda: generator,
         capture=lambda work, pool: work,
         total_bytes=lambda: 1 << 40,

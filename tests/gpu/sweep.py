@@ -4,13 +4,18 @@ It is a process of its own, since a device-side assertion would end every later 
 """
 
 import contextlib
+import ctypes
 import json
+import random
+import re
 import sys
+import traceback
 import warnings
 from pathlib import Path
 
 import torch
 
+from farpoint.site.allocator import limit_growth
 from farpoint.site.block import Block, Step
 from farpoint.site.gpu import device, graphs
 from farpoint.site.gpu.kernels import GpuKernel
@@ -19,12 +24,16 @@ from farpoint.site.heap import Heap
 from farpoint.site.ledger import Ledger
 from farpoint.wire import allow_list
 from farpoint.wire.operations import lookup
-from farpoint.wire.tensors import layout_of
+from farpoint.wire.tensors import layout_of, view
 from tests.gpu import stand_in
 from tests.gpu.machine import HAS_GPU
 from tests.operations.calls import load_calls, raw_bytes, snapshot, tensors_in
+from tests.operations.mutation_worker import build
+from tests.operations.mutations import single_mutations
 
 _JUNK = 0x7B
+_MARGIN_BYTES = 16 * 1024
+_HUGE = r"\d{3}|e\+|inf|nan|huge"
 _THROUGH_CUDNN = ("native_batch_norm", "native_batch_norm_backward")
 _ALWAYS_CONTIGUOUS = ("native_group_norm", "native_group_norm_backward")
 _BAD_INTEGERS, _BAD_FLOATS = (-70, 1000), (-1.0, 9.0)
@@ -91,11 +100,11 @@ def _is_close(ours, theirs, tolerance=1e-3):
 
 
 @contextlib.contextmanager
-def _junk_unless_zeroed(kernel):
+def _junk_unless_zeroed(kernel, junk=_JUNK):
     if not (HAS_GPU and kernel._fills):
         yield
         return
-    device.zeroed_allocations.byte = _JUNK
+    device.zeroed_allocations.byte = junk
     with device.zeroed_allocations:
         try:
             yield
@@ -208,6 +217,49 @@ def _with_reordered(calls):
             yield reordered
 
 
+def _amid_junk(tensor, junk):
+    layout = layout_of(tensor)
+    whole = torch.full((2 * _MARGIN_BYTES + layout.span_bytes,), junk, dtype=torch.uint8)
+    ctypes.memmove(whole.data_ptr() + _MARGIN_BYTES, tensor.data_ptr(), layout.span_bytes)
+    return _on_gpu(whole)
+
+
+def _changed(calls, count):
+    """Calls with wrong shapes, strides, types and values, but no sizes that would take long."""
+    makers = [make for call in calls for make in single_mutations(call)]
+    for make in random.Random(0).sample(makers, min(count, len(makers))):
+        call = build(make)
+        if call is not None and ("value" in call.note or not re.search(_HUGE, call.note)):
+            yield call
+
+
+def _when_malformed(call):
+    """Errors are fine. But the kernel must not touch, or depend on, what lies around operands."""
+    try:
+        kernel, operands, scalars = call.prepare()
+        kernel = GpuKernel(kernel)
+    except Exception:
+        return
+    outcomes = []
+    for junk in (_JUNK, 0xFF):
+        wholes = [_amid_junk(operand, junk) for operand in operands]
+        placed = [view(*pair, _MARGIN_BYTES) for pair in zip(wholes, kernel.operands, strict=True)]
+        device.generator().manual_seed(5)
+        try:
+            with _junk_unless_zeroed(kernel, junk):
+                outcomes.append(_on_host([*kernel.run(placed, scalars), *placed]))
+        except Exception:
+            outcomes.append(None)
+        for whole in _on_host(wholes):
+            if (whole[:_MARGIN_BYTES] != junk).any() or (whole[-_MARGIN_BYTES:] != junk).any():
+                yield "wrong", "it wrote beside an operand"
+        if outcomes[0] is None:
+            return
+    first, second = outcomes
+    is_alike = second is not None and (_bits(first) == _bits(second) or _is_close(first, second))
+    yield ("malformed, harmless", "") if is_alike else ("wrong", "it showed junk")
+
+
 def _findings(call):
     kernel, operands, scalars = _prepared(call)
     kind, detail = _compared(call, kernel, operands, scalars)
@@ -220,28 +272,41 @@ def _findings(call):
         yield from _with_bad_values(call, kernel, operands, scalars)
 
 
-def main(path, start, stride):
+def main(path, start, stride, mutations):
     warnings.simplefilter("ignore")
     torch.set_num_threads(1)
     if not HAS_GPU:
         stand_in.install()
     device.start()
+    device.limit(4 << 30)
+    limit_growth(0)
     graphs.STEPS_MIN = 1
     ledger = Ledger(memoryview(bytearray(8)).cast("q"), 0, 1 << 40)
     Scratch(Heap("site", ledger, 1 << 40), lambda: False).enter()
     found = sorted(load_calls(Path(path)).items())
     for number in range(int(start), len(found), int(stride)):
-        _say("began", found[number][1][0], number)
-        for call in _with_reordered(found[number][1]):
-            _say("tried", call, number)
-            with torch.inference_mode():
-                for kind, detail in _findings(call):
-                    device.wait()
-                    _say(kind, call, detail[:200])
+        name, calls = found[number]
+        _say("began", calls[0], number)
+        for call in _with_reordered(calls):
+            _examine(_findings, "tried", call, number)
+        for call in _changed(calls, 0 if lookup(name).elementwise else int(mutations)):
+            _examine(_when_malformed, "mutated", call, number)
+
+
+def _examine(findings, stage, call, number):
+    _say(stage, call, number)
+    with torch.inference_mode():
+        try:
+            for kind, detail in findings(call):
+                device.wait()
+                _say(kind, call, detail[:200])
+        except Exception:
+            _say("failed", call, traceback.format_exc()[-600:])
+    device.wait()
 
 
 def _say(kind, call, detail):
-    print("\n" + json.dumps([kind, call.name, str(call)[:300], detail]), flush=True)
+    print("\n" + json.dumps([kind, call.name, str(call)[:400], detail]), flush=True)
 
 
 if __name__ == "__main__":

@@ -16,15 +16,17 @@ from tests.operations.harvest import harvest_calls
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
-FAULTS = ("wrong", "accepted", "not captured", "crashed")
+FAULTS = ("wrong", "accepted", "not captured", "failed", "crashed")
+STAGES = ("began", "tried", "mutated")
 
 
-def sweep(path, workers):
+def sweep(path, workers, mutations):
     """Outcomes by kind. A worker that dies is started again at the next operation."""
 
     def run(start):
         while True:
-            command = [sys.executable, "-m", "tests.gpu.sweep", path, str(start), str(workers)]
+            command = [sys.executable, "-m", "tests.gpu.sweep", path]
+            command += map(str, (start, workers, mutations))
             log = path.with_name(f"from-{start}.log")
             with log.open("w") as output:
                 ended = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
@@ -34,7 +36,7 @@ def sweep(path, workers):
             if not ended.returncode:
                 return
             assert lines, ended.stderr
-            _, name, call, number = [line for line in lines if line[0] in ("began", "tried")][-1]
+            _, name, call, number = [line for line in lines if line[0] in STAGES][-1]
             outcomes["crashed"].append([name, call, ended.stderr[-1500:]])
             print("crashed:", *outcomes["crashed"][-1])
             start = number + workers
@@ -51,7 +53,7 @@ def test_kernels_equal_plain_pytorch_as_graphs_too_and_refuse_bad_values(tmp_pat
         sizes = (6, 3, (torch.float32, torch.int64)) if HAS_GPU else (1, 1, (torch.float32,))
         calls, _ = harvest_calls(*sizes)
     save_calls(calls, tmp_path / "calls")
-    outcomes = sweep(tmp_path / "calls", min(usable_cores(), 8) if HAS_GPU else 1)
+    outcomes = sweep(tmp_path / "calls", *((min(usable_cores(), 8), 60) if HAS_GPU else (1, 3)))
     for kind, found in outcomes.items():
         names = sorted({name.partition(".")[0] for name, *_ in found})
         print(f"{kind}: {len(found)} calls of {len(names)} operations", *names[:40])

@@ -91,6 +91,20 @@ def test_sessions_that_run_one_plan_keep_their_own_values(cluster, site, plain):
             assert_equal(ours, plain(programs.chains, start))
 
 
+def test_the_end_of_one_sessions_graphs_leaves_anothers_alone(cluster, site):
+    state, step = seeded(16, 1 << 15).to(site.device), fp.plan(programs.products)
+    expected = programs.products(state).cpu()
+    with cluster.connect() as other:
+        theirs, ended = state.cpu().to(other.sites[site.name].device), fp.plan(programs.products)
+        for _ in range(6):
+            assert_equal([ended(theirs), step(state)], [expected] * 2)
+    until = time.monotonic() + 1.5
+    while time.monotonic() < until:
+        bystanders = [torch.ones(8 * MB, device=site.device) for _ in range(4)]
+        assert_equal([step(state)], [expected])
+        assert all((each == 1).all().item() for each in bystanders)
+
+
 def test_a_plan_that_averages_equals_op_by_op(session):
     sites, outcomes = list(session.sites.values()), []
     for wrap in (lambda step: step, fp.plan):

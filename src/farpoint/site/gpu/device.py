@@ -15,6 +15,8 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import view
 
 GPU, HOST = torch.device("cuda", 0), torch.device("cpu")
+ALIGNMENT_BYTES = 512
+"""That of CUDA's allocator. A kernel may add in another order at another alignment."""
 
 _C: Any = torch._C
 
@@ -111,6 +113,16 @@ def to_gpu(tensor: Tensor, layout: Layout) -> Tensor:
     return view(_span(tensor, layout).to(GPU, non_blocking=True, copy=True), layout)
 
 
+def to_gpu_in_line(tensor: Tensor, layout: Layout) -> Tensor:
+    """For a view: the copy is aligned as the view would be if its whole storage had moved."""
+    lead_bytes = tensor.storage_offset() * layout.item_bytes % ALIGNMENT_BYTES
+    if not (lead_bytes and layout.span_bytes):
+        return to_gpu(tensor, layout)
+    whole = torch.zeros(lead_bytes + layout.span_bytes, dtype=torch.uint8, device=GPU)
+    whole[lead_bytes:].copy_(_span(tensor, layout), non_blocking=True)
+    return view(whole, layout, lead_bytes)
+
+
 def to_host(tensor: Tensor, layout: Layout) -> Tensor:
     wait()
     return view(_span(tensor, layout).to(HOST, copy=True), layout)
@@ -138,6 +150,9 @@ def new_pool() -> Pool:
 def capture(work: Callable[[], None], pool: Pool) -> Callable[[], None]:
     """A function that repeats `work`'s kernels. None runs now, so a failure changes nothing."""
     graph = torch.cuda.CUDAGraph()
+    # The graph needs a workspace in its own pool: since PyTorch 2.13 at the latest, the end of any
+    # graph frees the stream's, and a replay would then write on whatever came to lie there.
+    _C._cuda_clearCublasWorkspaces()
     graph.capture_begin(pool, capture_error_mode="thread_local")
     # A kernel that would wait for the GPU then raises before it can spoil the capture.
     torch.cuda.set_sync_debug_mode("error")
@@ -153,6 +168,7 @@ def capture(work: Callable[[], None], pool: Pool) -> Callable[[], None]:
         except RuntimeError as error:
             # PyTorch's generator and allocator stay as if the capture went on.
             raise DeviceLost from error
+        _C._cuda_clearCublasWorkspaces()
         if was_collecting:
             gc.enable()
     return graph.replay

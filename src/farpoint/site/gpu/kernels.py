@@ -71,6 +71,15 @@ CAPTURABLE = frozenset().union(
 )
 """Kernels that neither wait for the GPU nor hand it the host's memory, so a graph can hold them."""
 
+_TRIED_ON_THE_HOST = frozenset().union(
+    allow_list.INDEXING,
+    allow_list.LAYERS,
+    allow_list.LOSSES,
+    allow_list.OPTIMIZERS,
+) - {"convolution", "convolution_backward", *FILLS_RESULTS}
+"""Many of these check shapes in each device's own code, and `argument_checks` covers only what the
+CPU's omits. So the CPU's kernel must accept a signature once. Its results are thrown away."""
+
 
 class GpuKernel(Kernel):
     """Its results are on the GPU. An operand on the host, which it must only read, is copied."""
@@ -81,6 +90,7 @@ class GpuKernel(Kernel):
         self.ranges = checks.ranges_for(self)
         self._check_for_gpu = checks.check_for(self)
         self._on_host = on_host
+        self._is_untried = operation.packet in _TRIED_ON_THE_HOST
         self._fills = self._fills and operation.packet in FILLS_RESULTS
         sizes = (layout.elements * layout.item_bytes for layout in self.operands)
         self._is_large = self.result_bytes + sum(sizes) > _LARGE_BYTES
@@ -124,7 +134,7 @@ class GpuKernel(Kernel):
             if self.operation.packet in _SELECTIONS and not device.holds(tensors[0]):
                 return self._select_on_host(tensors, scalars)
             tensors = [
-                tensor if device.holds(tensor) else device.to_gpu(tensor, layout)
+                tensor if device.holds(tensor) else device.to_gpu_in_line(tensor, layout)
                 for tensor, layout in zip(tensors, self.operands, strict=True)
             ]
         for allowed in self.ranges:
@@ -133,6 +143,9 @@ class GpuKernel(Kernel):
             self._check_for_gpu(Arguments(self.operation.name, self.arguments(tensors, scalars)))
         if self._check_values is not None:
             self._check_values(self.arguments(tensors, scalars))
+        if self._is_untried:
+            self._on_host.run(list(map(device.to_host, tensors, self.operands)), scalars)
+            self._is_untried = False
         return self.launch(tensors, scalars)
 
     def _select_on_host(

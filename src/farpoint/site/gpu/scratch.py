@@ -31,8 +31,6 @@ _PAUSE_S = 5.0
 """After graphs had to make room, how long a session goes without."""
 _STEP_BYTES = 4 * KIB
 """An allowance for the driver's own record of a kernel in a graph."""
-_ALIGNMENT_BYTES = 512
-"""That of CUDA's allocator. A kernel may add in another order at another alignment."""
 _SLACK_BYTES = 64 * MIB
 _RECENT_TICKS = 4
 _WORKSPACE_BYTES = 4 * GIB
@@ -49,7 +47,7 @@ class Graph:
 
 
 def docked_bytes(layout: Layout) -> int:
-    return -(-layout.span_bytes // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES
+    return -(-layout.span_bytes // device.ALIGNMENT_BYTES) * device.ALIGNMENT_BYTES
 
 
 class Scratch:
