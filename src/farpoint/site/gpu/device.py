@@ -115,7 +115,7 @@ def to_gpu(tensor: Tensor, layout: Layout) -> Tensor:
 
 def to_gpu_in_line(tensor: Tensor, layout: Layout) -> Tensor:
     """For a view: the copy is aligned as the view would be if its whole storage had moved."""
-    lead_bytes = tensor.storage_offset() * layout.item_bytes % ALIGNMENT_BYTES
+    lead_bytes = int(tensor.storage_offset()) * layout.item_bytes % ALIGNMENT_BYTES
     if not (lead_bytes and layout.span_bytes):
         return to_gpu(tensor, layout)
     whole = torch.zeros(lead_bytes + layout.span_bytes, dtype=torch.uint8, device=GPU)
