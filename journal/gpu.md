@@ -40,7 +40,7 @@ calls would be errors.
 
 ## What is wrong with the second
 
-These come from reading, and d844f05 still has them.
+These come from reading. Commit 0843c8a, also kept out of the tree, is that draft on cb28561 with the remedies. It too has run only with the CPU standing in.
 
 | Fault | Remedy |
 |---|---|
