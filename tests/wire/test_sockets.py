@@ -225,33 +225,24 @@ def test_a_send_error_that_leaves_the_socket_open_still_ends_the_connection(benc
     bench.run(lambda: near in bench.dialled.endings)
 
 
-def test_a_hurried_round_runs_only_the_timers_that_are_nearly_due():
+def test_a_hurried_timer_runs_once_and_no_other_runs_early():
     loop, ran = Loop(), []
-    for delay_s in (100, 1000):
-        loop.later(delay_s, lambda delay_s=delay_s: ran.append(delay_s))
+
+    def tick():
+        ran.append("tick")
+        loop.later(200, tick)
 
     def hurry():
-        loop.hurry_s = 500
-        loop.post(next_round)
+        loop.hurry(tick)
+        loop.hurry(tick)
+        loop.post(loop.stop)
 
-    def next_round():
-        loop.later(100, lambda: ran.append("unhurried"))
-        loop.stop()
-
+    loop.later(100, lambda: ran.append("sooner"))
+    loop.later(200, tick)
     loop.post(hurry)
     loop.run()
     loop.close()
-    assert ran == [100]
-
-
-def test_a_hurried_round_leaves_the_timers_that_it_sets():
-    loop, ran = Loop(), []
-    loop.later(100, lambda: loop.later(100, lambda: ran.append("again")))
-    loop.hurry_s = 500
-    loop.post(loop.stop)
-    loop.run()
-    loop.close()
-    assert not ran
+    assert ran == ["tick"]
 
 
 def test_a_paced_connection_keeps_to_its_limit_and_accounts_for_its_bytes(bench):

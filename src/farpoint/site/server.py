@@ -188,9 +188,12 @@ class _Server:
     def _report(self, report: orders.Report) -> None:
         if not self._has_started and isinstance(report, orders.Ready):
             self._open(report.refusal)
-        elif type(report) is orders.Transfer:
+        elif (
+            type(report) is orders.Transfer
+            and time.monotonic() >= self._tick_due_at - _EARLY_TICK_S
+        ):
             # A tick costs least now: the caches are warm, and the parcels have just left.
-            self._loop.hurry_s = _EARLY_TICK_S
+            self._loop.hurry(self._tick)
         self._door.report(report)
 
     def _exited(self, worker: Worker) -> None:

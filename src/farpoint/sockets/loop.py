@@ -30,8 +30,6 @@ class Loop:
     def __init__(self) -> None:
         self.flushes: deque[Callable[[], None]] = deque()
         """Run at the end of this round."""
-        self.hurry_s = 0.0
-        """This round also runs the timers that are due within this time, and so saves a waking."""
         self._epoll = select.epoll()
         self._watchers: dict[int, Watcher] = {}
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
@@ -56,6 +54,12 @@ class Loop:
 
     def later(self, delay_s: float, action: Callable[[], None]) -> None:
         heapq.heappush(self._timers, (time.monotonic() + delay_s, next(self._order), action))
+
+    def hurry(self, action: Callable[[], None]) -> None:
+        """Make this action's timer due now, which saves a waking. It looks at every timer."""
+        timers = self._timers
+        timers[:] = [(0.0 if own == action else due, order, own) for due, order, own in timers]
+        heapq.heapify(timers)
 
     def post(self, action: Callable[[], None]) -> None:
         """A closed loop drops the action."""
@@ -99,10 +103,8 @@ class Loop:
             if posted:
                 for _ in range(len(posted)):
                     posted.popleft()()
-            now, self.hurry_s = time.monotonic() + self.hurry_s, 0.0
-            # A short timer that sets itself again would otherwise spin through a hurried round.
-            newest = next(self._order)
-            while timers and timers[0][0] <= now and timers[0][1] < newest:
+            now = time.monotonic()
+            while timers and timers[0][0] <= now:
                 heapq.heappop(timers)[2]()
             while flushes:
                 flushes.popleft()()
