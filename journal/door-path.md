@@ -53,6 +53,43 @@ alone: Linux restarts its own after a pause.
 session with 64 MiB undelivered waited for the next beat, and 85 MB on 8 sites went from 1.10 to 1.17 times the floor.
 Asking every MiB as well brought it to 1.08 (d57aa36).
 
+**A steady sender stalled.** In one run of averaging at 80 ms, 2 steps of 400 took twice the median. Each half second the
+window shrank to what had been acknowledged in the last, and that depends on when the beats fall. Now a window that was
+never full keeps three quarters, and at its floor it asks for an acknowledgement sooner. These are one link's stalls, in
+two channels joined in memory. A step waits for twelve links.
+
+| A message for each one-way delay | 30 KB, 40 ms | 110 KB, 80 ms | 60 KB, 160 ms | Lost after a pause: 110 KB, 80 ms |
+|---|---|---|---|---|
+| Before | 0.26% | 0.17% | 6.2% | 31 ms |
+| Keeping half | 0.10% | 0.17% | 6.2% | 31 ms |
+| Keeping three quarters | none | none | none | 31 ms |
+| With the earlier request (2249dfa) | none | none | none | none |
+
+## Wakings and cold caches
+
+On the Zen 5, client and sites take 3.7 ms a step on one core with no delay, about 5.5 at 20 ms, and 6 to 9 at 80 ms,
+from minute to minute. An idle session costs 1.1 ms in the time of that last step. The profile is flat: a site's step is
+about 1,000 calls, and the first use of any code after a sleep costs several times the next. Versions ran side by side,
+three to six times, at 80 ms unless marked. Two copies of one version differ by up to 2%.
+
+| Change | CPU | Outcome |
+|---|---|---|
+| Parcels go from the tensor to the pipe with no copy. A block waits once for all its arrivals. The executor's second thread sleeps until a tick is late, and a tick reads `/proc` once. Both ticks follow a step's departures (e34df0f to 1272121) | 4% less; 1% at 20 ms; 11% when idle, in one run | Kept |
+| With that, arrivals land in the memory of the last replay's (e34df0f, removed in 1272121) | Under 2% less | It held memory that no quota counted |
+| Arrivals' memory allocated with the receive, at 40 ms | 1% less | Not kept, for the same reason |
+| A site's door and executor pinned to one core | 4 to 9% less | Not kept: under load each would wait for the other |
+| Huge pages for the heaps | From 3% less to 2% more | Not kept |
+| The 300 KB of hottest machine code prefetched at each waking | From 5% less to 2% more | Not kept |
+| Each site sends first to the site after it, at 20 ms | No change, nor in the step's time, with or without a cap | Not kept |
+| Scheduler slices of 0.3 ms, at 20 ms | No change. On saturated cores, steps 2 to 4% shorter | Not kept |
+
+We guessed that the cipher could be had cheaper. Decrypting three parcels after a sleep takes 191 microseconds with
+AES-256-GCM, 188 with AES-128-GCM, and 228 through pyOpenSSL, although its OpenSSL is newer. The private bindings under
+pyOpenSSL take 135. Kernel TLS was not tried, since these machines lack it.
+
+**A mistake.** The first early tick ran every timer that was due within 50 ms. The pacer's, which sets itself again each
+20 ms, then spun. Now only the tick's timer is moved.
+
 ## Early parcels
 
 They were bounded by one cap of 2.25 GiB that any researcher could fill, and counted against no quota. Charging them to
@@ -71,6 +108,8 @@ These runs of `benchmarks.researcher averaging` include the same period's change
 | The busy Zen 5, plain at 220 to 255 steps/s; e79384f, one run with `fp.average` and one by hand | 86 to 89, 46.0 to 46.6, 23.6 to 23.8 | 1.4 to 1.8, 1.9 to 2.1, 2.1 to 2.4 |
 | A quiet EPYC, plain at 82 to 104; e082341, three runs | 68 to 74, 41.5 to 41.7, 22.4 to 22.5 | 1.4 to 1.8, 1.6 to 1.7, 1.8 to 2.0 |
 | The same, in turn; 2d76ef2 | 74 to 75, 41.8 to 42.8, 22.6 to 22.7 | 1.2 to 1.3, 1.2 to 1.4, 1.2 to 1.4 |
+| Another like it, plain at 80 to 102; a5d8db2 | 73 to 76, 41.3 to 42.1, 22.6 to 22.8 | 1.3, 1.2 to 1.3, 1.2 to 1.5 |
+| The same, in turn, with the wakings and the window above. The sites use 7 to 11% less CPU, by medians | 74 to 76, 42.2 to 42.5, 22.7 to 23.0 | 1.1 to 1.2, 1.3, 1.2 to 1.4 |
 
 The kernel and the cipher are half of a door's time, and no change to its Python removes them. A native data path could
 at best halve the door, and would be a second implementation of the channel. Executors with connections of their own
