@@ -3,18 +3,18 @@
 import re
 import signal
 import time
-from pathlib import Path
 
 import pytest
 import torch
 
 from farpoint import reference
 from farpoint.client import device_guard, engine
+from farpoint.client.repeats import binary
 
 
 def test_the_guards_methods_have_the_places_that_pytorchs_header_gives():
-    header = Path(torch.__file__).parent / "include/c10/core/impl/DeviceGuardImplInterface.h"
-    methods = re.findall(r"^ *virtual [\w*]+ (\w+)\(", header.read_text(), re.MULTILINE)
+    header = binary._header("c10/core/impl/DeviceGuardImplInterface.h")
+    methods = re.findall(r"^ *virtual [\w*]+ (\w+)\(", header, re.MULTILINE)
     assert len(methods) + 4 <= len(engine._table), "two words ahead, and two destructors"
     for name, (slot, _) in engine.GUARD_METHODS.items():
         assert methods[slot] == name
