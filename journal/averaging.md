@@ -47,7 +47,7 @@ a site blocks on the first. Smaller pieces gained nothing at 4 sites and lost at
 The last misses the aim of 1.2. That round moves 2.5 GB through TLS, doors and the emulator, for 27 to 28
 CPU-seconds: over 21 free cores to finish at the floor, which the machine did not have. Each site used
 1.45 CPU-seconds of it. On a 32-core AMD EPYC (Zen 5) virtual machine with cores to spare, the same round
-takes 12 to 13 CPU-seconds and 1.11 times the floor. [Real machines](real-machines.md) lose packets, and miss.
+takes 12 to 13 CPU-seconds and 1.11 times the floor. Real machines lose packets, and need [pacing](pacing.md).
 
 A process's first round takes 0.5 to 0.8 s longer. We blamed the window's ramp. Most of it is PyTorch importing
 `torch.distributed.tensor`, and SymPy with it, at the first operation that it hands to a tensor subclass.

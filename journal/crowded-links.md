@@ -45,6 +45,20 @@ These were weighed on paper only.
 
 The rule still assumes 1 Gbit/s. On a faster link it takes the second delay too early, and on a thinner one too late.
 
+## A busy link is not a full one
+
+The first rule counted all sharers' bytes as time saved. But they pass while a mean is on its way, so until the link is
+full the second delay is pure loss. Now they count only when a round of all to all would outlast both delays, taken as
+8 MiB (eb86d52). These are single runs of `consortium full --average-every 1`, 30 s each, on an 8-core Zen 5 machine.
+
+| Researchers (at the busiest site) | Third slowest, to the rate that its delay allows: before | After |
+|---|---|---|
+| 12 (6) | 91% | 90%, 89% |
+| 18 (9) | 86% | 87% |
+| 24 (13) | 45% | 74%, 77% |
+| 36 (21) | 43% | 51% |
+| 48 (30) | | 40% |
+
 ## Plans
 
 A recorded mean would keep its first route for good, and in a stampede that is chosen before anyone else has sent. Putting

@@ -118,9 +118,9 @@ the same bytes from all to all at once, with no TLS and no sums. Times are to th
 | 16, 1 Gbit/s | **1.61** (1.41 to 1.87) | 1.17 to 1.33 | 1.11 |
 | 16, 100 Mbit/s | 1.13, one round | | |
 
-Both at 1 Gbit/s miss the aim of 1.2. We guessed that too little was sent ahead to ride out a loss. But 32 or 48 MiB ahead,
+Both at 1 Gbit/s missed the aim of 1.2. We guessed that too little was sent ahead to ride out a loss. But 32 or 48 MiB ahead,
 in pieces of 8 or 16, gave 1.8 to 2.3 s at 16 sites against 1.7 to 2.1 as built. Every piece waits for the slowest of 240
-connections twice, where bare TCP waits once in all. That is the likely cause, and was not confirmed.
+connections twice, where bare TCP waits once in all. [Pacing](pacing.md) confirmed that, and cured it.
 
 ## The soak
 
@@ -131,14 +131,15 @@ researchers. Memory is the sites' proportional set size, and growth is the slope
 |---|---|---|---|---|---|---|
 | 654e43d | 11 | 1,478, 338 | 4.42 GB | +0.38% | 2.14 GB | 2.39 GB, **+11.5%** |
 | 5206790 with 4404dad and 14ab065 | 12 | 1,423, 376 | 4.33 GB | +0.74% | 2.14 GB | 2.23 GB, +4.3% |
+| 93e1e4e | 13 | 1,462, 349 | 4.21 GB | +0.38% | 2.02 GB | 2.05 GB, +1.5% |
 
 The first missed the 10% limit. A trial of one minute had already ended at +9.7%, so most of it was no leak. Of the 25 MB a
 site, 10 were in the door, and the rest in the fork server and the one executor that is kept: a used executor has copied pages that
 the two shared. A fresh one now replaces it after 10 idle seconds (14ab065). That hid a planted leak from the simulation,
 since an executor's exit clears its ledger entry, so the simulation now reads the entry first.
 
-Neither run had an error, and the 8 and 6 researchers checked were bit-equal. Growth is under the limit of 1%, but above zero
-in both: half an hour does not show whether it levels off. The doors kept 9 MB each, and the rest went back to its first size.
+No run had an error, and the 8, 6 and 8 researchers checked were bit-equal. Growth is under the limit of 1%, but above zero
+in all: half an hour does not show whether it levels off. The doors kept 9 MB each, and the rest went back to its first size.
 
 ## On paper: 1,000 sites
 
