@@ -38,6 +38,12 @@ derivatives of `ormqr` and `householder_product`. So a second derivative on faca
 | Other builds | The same on PyTorch 2.11 (Python 3.12 and 3.13), 2.12 (3.12), 2.13 (3.11 for the CPU, 3.12 from conda-forge, 3.13) and 2.14 (3.11), and built by clang. With no C++ compiler the wheel has the other six modules |
 | Forks, and a first `connect` inside a mode | A child is refused its parent's pointers, and connects for itself |
 
+## Closed afterwards
+
+A plan missed a hook that was added to a leaf's autograd node or removed from it, a new subclass, and NumPy's error state. PyTorch
+cannot list a node's hooks. Adding a hook to reach its table would raise the counter that every plan watches, so the tables are noted
+as hooks are registered, and their numbers are part of a plan's case. Asking for subclasses now runs op by op.
+
 ## Left open
 
 - A daemon thread that is inside an operation at exit aborts the process. So does one that uses only CPU tensors.
@@ -45,5 +51,4 @@ derivatives of `ormqr` and `householder_product`. So a second derivative on faca
 - Under a mode, the CPU's results for some conjugated tensors differ from its own without one. A site gives the latter.
 - `torch.func.hessian` can give 0.0 where the CPU gives -0.0.
 - An in-place `_foreach` call may write to an inference tensor outside that mode, where the CPU raises.
-- A plan misses a hook that is added to a leaf's autograd node after its recording, a new subclass, and NumPy's error state.
 - Not tried: running out of memory inside the module, ARM, and calls from finalizers during Python's shutdown.

@@ -6,6 +6,7 @@ import sys
 import types
 from importlib import import_module as load
 
+import numpy as np
 import pytest
 import torch
 
@@ -67,3 +68,36 @@ def test_a_composite_that_the_user_has_registered(device, monkeypatch, mode):
             lambda: getattr(torch.ops, namespace).scale(x),
             lambda: monkeypatch.setitem(globals(), "factor", 3),
         )
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_hook_on_a_leafs_autograd_node(device, is_removed):
+    weight = torch.ones(2, device=device, requires_grad=True)
+    node = torch.autograd.graph.get_gradient_edge(weight).node
+
+    def gradient():
+        weight.grad = None
+        (weight * (3 if is_removed else 2)).sum().backward()
+        return weight.grad * 1
+
+    def add_hook():
+        return node.register_prehook(lambda given: (given[0] + (-1 if is_removed else 1),))
+
+    assert_follows(gradient, add_hook().remove if is_removed else add_hook)
+
+
+def test_numpys_error_state(device):
+    x = torch.ones(2, device=device)
+    with np.errstate(divide="warn"):
+        assert_follows(
+            lambda: x * (len(np.geterr()["divide"]) // 2), lambda: np.seterr(divide="ignore")
+        )
+
+
+def test_a_new_subclass(device):
+    x, base = torch.ones(2, device=device), type("Base", (), {})
+    step = fp.plan(lambda: x * len(base.__subclasses__()))
+    with pytest.warns(fp.PlanWarning, match="__subclasses__"):
+        assert [step().tolist() for _ in range(6)] == [[0, 0]] * 6
+    subclass = type("Subclass", (base,), {})
+    assert (step().tolist(), base.__subclasses__()) == ([1, 1], [subclass])

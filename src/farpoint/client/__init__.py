@@ -9,6 +9,6 @@ Result layouts       `inference`, which caches what a `rehearsal` shows
 Plans                `plans/` records what is issued, and replays it
 Sending              `issue`, the `courier`'s queue, then each site's `stream` on the `loop`
 
-`pytorch` holds the private PyTorch names. `engine` with its `device_guard` adapts autograd, and
-`modules` adapts `Module.to`.
+`pytorch` holds the private PyTorch names. `engine` with its `device_guard` adapts autograd,
+`node_hooks` watches its hooks for plans, and `modules` adapts `Module.to`.
 """

@@ -15,6 +15,7 @@ from farpoint.client import (
     dispatch,
     issue,
     modules,
+    node_hooks,
     pytorch,
     repeats,
     special,
@@ -98,3 +99,4 @@ def register(seed_all: Callable[[int], None]) -> None:
     derivatives.register_kernels()
     autocast.register_kernels()
     modules.keep_parameters_when_moving()
+    node_hooks.watch()

@@ -381,3 +381,16 @@ def _tune_linear_cross_entropy_as_on_the_cpu(name: str) -> None:
         return adjust(*args, device=torch.device("cpu") if is_ours else device, **kwargs)
 
     options._adjust = adjust_as_on_the_cpu
+
+
+def report_node_hooks(note: Callable[[dict[int, Any]], None]) -> None:
+    """`note` gets a node's table of hooks whenever one is added. C++ calls this method by name."""
+    function: Any = torch.autograd.Function
+    register = function._register_hook
+
+    def register_and_note(table: dict[int, Any] | None, hook: Callable[..., Any]) -> Any:
+        table, handle = register(table, hook)
+        note(table)
+        return table, handle
+
+    function._register_hook = staticmethod(register_and_note)

@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable
 from pathlib import PurePath
 from typing import Any
 
+import numpy as np
 import torch
 
 from farpoint.client.plans import source
@@ -41,7 +42,12 @@ _READERS = {
 }
 _OPENERS = frozenset({"io", "_io", "os", "posix", "pathlib"})
 """Their `open` reads files too."""
-_SETTINGS = (torch.get_num_threads, torch.get_num_interop_threads, torch.initial_seed)
+_SETTINGS: dict[str, Callable[[], Hashable]] = {
+    "get_num_threads": torch.get_num_threads,
+    "get_num_interop_threads": torch.get_num_interop_threads,
+    "initial_seed": torch.initial_seed,
+    "geterr": lambda: tuple(np.geterr().values()),
+}
 
 _PURE_MODULES = frozenset(
     {"builtins", "types", "typing", "abc", "weakref", "contextvars", "warnings", "opcode", "ast"}
@@ -51,7 +57,9 @@ _PURE_MODULES = frozenset(
     | {"hashlib", "blake2", "sha1", "sha2", "sha3", "sha256", "sha512", "md5"}
 )
 """Their compiled functions depend only on their arguments, or on state that is guarded."""
-_IMPURE_NAMES = frozenset({"now", "utcnow", "today", "input", "breakpoint", "fromfile"})
+_IMPURE_NAMES = frozenset(
+    {"now", "utcnow", "today", "input", "breakpoint", "fromfile", "__subclasses__"}
+)
 _PURE_NAMES = {
     "io": {"write", "writelines", "flush", "isatty"},
     "posix": {"fspath", "_path_normpath", "_path_splitroot_ex", "getpid", "uname"},
@@ -88,7 +96,7 @@ class Outside:
 
     def settings(self, names: set[str]) -> list[Callable[[], Hashable]]:
         """Those of the process that the code may ask for, or compute with."""
-        named = [each for each in _SETTINGS if each.__name__ in names | self.names]
+        named = [read for name, read in _SETTINGS.items() if name in names or name in self.names]
         return [*named, _decimal_context] if "decimal" in self._modules else [*named]
 
     def obstacle(self, names: set[str]) -> str | None:

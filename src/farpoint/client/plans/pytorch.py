@@ -13,6 +13,7 @@ from torch.optim import optimizer as _optimizer
 from torch.utils._device import DeviceContext
 from torch.utils.hooks import RemovableHandle
 
+from farpoint.client import node_hooks
 from farpoint.client.plans.exact import frozen
 from farpoint.wire import switches
 
@@ -74,7 +75,7 @@ def numerics() -> Hashable:
 def ambient() -> Hashable:
     """The switches that change which operations a function issues."""
     devices = [mode.device for mode in _function_modes()] if _function_mode_count() else ()
-    return *map(operator.call, _SWITCHES), numerics(), *devices
+    return *map(operator.call, _SWITCHES), numerics(), node_hooks.numbers(), *devices
 
 
 def is_intercepted() -> bool:
