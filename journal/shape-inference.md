@@ -32,5 +32,5 @@ wrong fake kernel would be cheaper, but we would only know of those that we had 
 ## A wrong guess
 
 Avoiding the meta kernels was expected to remove all slow imports. PyTorch's first call of any `__torch_dispatch__`
-imports `torch.distributed.tensor`, and SymPy with it, to check for a `DTensor`: 0.76 s that we cannot avoid. Any
+imports `torch.distributed.tensor`, and SymPy with it, to check for a `DTensor`: 0.76 s that we cannot avoid, and now spend in `connect`. Any
 `torch.optim` optimizer imports Dynamo by itself.

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -32,6 +33,7 @@ from tests.system.helpers import within
 __all__ = ["cluster"]
 
 PLANNED = (fast_paths.held_gradients, fast_paths.spent_inputs, fast_paths.bulk_then_light)
+_recording = threading.Lock()
 
 
 class Reference(Local):
@@ -45,8 +47,14 @@ class Researcher(Remote):
         self.plans = []
 
     def plan(self, function):
-        self.plans.append(fp.plan(function))
-        return self.plans[-1]
+        self.plans.append(planned := fp.plan(function))
+
+        def call(*args):
+            # During another's recording it would run op by op, and so might never be replayed.
+            with contextlib.nullcontext() if planned.replays else _recording:
+                return planned(*args)
+
+        return call
 
     def pause(self, seconds):
         time.sleep(seconds)

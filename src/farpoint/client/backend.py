@@ -100,3 +100,4 @@ def register(seed_all: Callable[[int], None]) -> None:
     autocast.register_kernels()
     modules.keep_parameters_when_moving()
     node_hooks.watch()
+    pytorch.import_what_dispatch_needs()

@@ -331,6 +331,15 @@ def register_backend(name: str, module: object) -> None:
     _refuse_storages(name)
 
 
+def import_what_dispatch_needs() -> None:
+    """The first operation would, for half a second and under a lock that a second one waits for.
+
+    A signal's handler that used a pointer then would hang, and one that raised could break SymPy.
+    """
+    if torch.distributed.is_available():
+        importlib.import_module("torch.distributed.tensor")
+
+
 def _refuse_storages(name: str) -> None:
     """PyTorch would call the device's allocator, which is null."""
     create = torch.UntypedStorage.__new__

@@ -12,7 +12,7 @@ from types import MappingProxyType, TracebackType
 import torch
 
 from farpoint import errors
-from farpoint.client import backend, devices, futures, issue
+from farpoint.client import backend, devices, engine, futures, issue
 from farpoint.client.collector import Collector
 from farpoint.client.courier import Courier, Loop
 from farpoint.client.loop import ThreadLoop
@@ -43,7 +43,8 @@ class _Sites(dict[str, Site]):
 
 class Session:
     def __init__(self, loop: Loop, site_names: Iterable[str], threads: int = 1) -> None:
-        with _connecting:
+        # Cut short, it could be neither used nor repeated.
+        with engine.holding_interrupts(), _connecting:
             backend.register(_seed_all)
         self._courier = Courier(loop, threads)
         seed = torch.initial_seed()
