@@ -1,4 +1,5 @@
 import contextlib
+import signal
 import time
 
 import pytest
@@ -10,6 +11,8 @@ from farpoint.wire.replies import Usage
 RECLAIM_S = 5.0
 
 torch.set_num_threads(1)
+# A shell starts its background jobs with Ctrl-C ignored, and the tests of interrupts need it.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")
