@@ -44,11 +44,14 @@ A plan missed a hook that was added to a leaf's autograd node or removed from it
 cannot list a node's hooks. Adding a hook to reach its table would raise the counter that every plan watches, so the tables are noted
 as hooks are registered, and their numbers are part of a plan's case. Asking for subclasses now runs op by op.
 
+`torch.func.hessian` gave 0.0 where the CPU gives -0.0. That looked harmless, but its cause was not: autograd marks a missing derivative
+as a known zero and skips arithmetic with it, while pointers used real zeros. So a tangent was NaN where the CPU's is infinite. Such
+pointers and their views now carry PyTorch's mark, over real zeros.
+
 ## Left open
 
 - A daemon thread that is inside an operation at exit aborts the process. So does one that uses only CPU tensors.
 - `torch.compile` of a function on pointers raised now and then, only without the module and after other tracing. The cause was not found.
 - Under a mode, the CPU's results for some conjugated tensors differ from its own without one. A site gives the latter.
-- `torch.func.hessian` can give 0.0 where the CPU gives -0.0.
 - An in-place `_foreach` call may write to an inference tensor outside that mode, where the CPU raises.
 - Not tried: running out of memory inside the module, ARM, and calls from finalizers during Python's shutdown.

@@ -159,6 +159,13 @@ def point_at(storage: Storage, layout: Layout, offset: int = 0) -> Pointer:
     return pointer
 
 
+def point_at_zeros(storage: Storage, layout: Layout, offset: int) -> Pointer:
+    """For the zeros with which autograd stands in for a missing derivative."""
+    pointer = pytorch.zero_wrapper(Pointer, layout, offset, storage.place.device)
+    pointer._location = (storage, layout, offset)
+    return pointer
+
+
 def relocate(pointer: Pointer, storage: Storage, layout: Layout, offset: int) -> None:
     """Make an existing pointer a different view, as `t_` or `resize_` does."""
     if pytorch.is_view(pointer) and (storage, layout, offset) != pointer._location:

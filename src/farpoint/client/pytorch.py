@@ -59,6 +59,7 @@ _ALWAYS_INCLUDED = _keys("BackendSelect", "ADInplaceOrView")
 _VIEW_TRACKING = _keys("ADInplaceOrView")
 _SIGNS = _keys("Conjugate", "Negative")
 
+is_known_zero: Callable[[torch.Tensor], bool] = vars(_C.TensorBase)["_is_zerotensor"]
 DEVICE_NUMBER = int(_C._autograd.DeviceType.PrivateUse1)
 POINTER_KEY_BITS = _keys(DEVICE_KEY).raw_repr(), _keys("Python", "PythonTLSSnapshot").raw_repr()
 
@@ -80,6 +81,18 @@ def wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch.devi
     )
     if layout.conjugated or layout.negated:
         set_signs(tensor, layout)
+    return tensor
+
+
+def zero_wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch.device) -> T:
+    """One that PyTorch knows to be zero. It skips sums and products with it, even with infinity."""
+    tensor: T = make_wrapper(
+        *(kind, layout.shape, layout.stride, offset_bytes // layout.item_bytes),
+        dtype=DTYPES[layout.dtype],
+        device=device,
+        _extra_dispatch_keys=_keys("ZeroTensor"),
+    )
+    set_signs(tensor, layout)
     return tensor
 
 

@@ -9,7 +9,7 @@ from farpoint import errors
 from farpoint.client import calls, futures, issue, pytorch
 from farpoint.client.devices import DEVICE_TYPE, place_of
 from farpoint.client.dispatch import replaces
-from farpoint.client.pointer import Pointer, point_at, relocate
+from farpoint.client.pointer import Pointer, location_of, point_at, point_at_zeros, relocate
 from farpoint.client.storage import Place
 from farpoint.wire import allow_list, operations, tensors
 
@@ -216,7 +216,7 @@ def _nested(*args: Any, **kwargs: Any) -> None:
 
 
 def _zeros(size: list[int], **options: Any) -> Any:
-    return calls.run(aten.zeros.default, size, **options)
+    return point_at_zeros(*location_of(calls.run(aten.zeros.default, size, **options)))
 
 
 def register_kernels() -> None:

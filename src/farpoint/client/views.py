@@ -6,8 +6,8 @@ import torch
 
 from farpoint.client import repeats
 from farpoint.client.inference import RECIPES_MAX, ViewRecipe, infer_view
-from farpoint.client.pointer import Handler, Pointer, relocate
-from farpoint.client.pytorch import STRIDED, inference_mode, make_wrapper
+from farpoint.client.pointer import Handler, Pointer, point_at_zeros, relocate
+from farpoint.client.pytorch import STRIDED, inference_mode, is_known_zero, make_wrapper
 from farpoint.client.traits import Traits
 
 _is_inference_mode = torch.is_inference_mode_enabled
@@ -41,6 +41,9 @@ def handler_for(traits: Traits) -> Handler:
             ((layout, shift),) = recipe.views
             relocate(pointer, storage, layout, offset + shift)
             return pointer
+        if is_known_zero(pointer):
+            zeros = [point_at_zeros(storage, each, offset + shift) for each, shift in recipe.views]
+            return recipe.nesting(zeros)
         repeats.teach_view(called, recipe, layout)
         if recipe.form is None:
             return recipe.nesting(repeats.point_at_each(storage, recipe, offset))
