@@ -45,3 +45,12 @@ def test_signs_of_zero_and_infinities_are_the_cpus(device, name, wrap):
     program, expected = wrap(PROGRAMS[name]), PROGRAMS[name](VALUES).clone().view(torch.int32)
     for _ in range(5):
         assert torch.equal(program(VALUES.to(device)).cpu().view(torch.int32), expected)
+
+
+@pytest.mark.filterwarnings("ignore::farpoint.PlanWarning")
+def test_a_plan_that_uses_a_cpu_tensor_under_a_transform(device):
+    step = fp.plan(lambda x, factor: torch.func.grad(lambda y: (y * (factor + 1)).sum())(x))
+    x = torch.ones(2, device=device)
+    assert [step(x, torch.tensor(float(n))).tolist() for n in range(6)] == [
+        [n + 1] * 2 for n in range(6)
+    ]

@@ -82,7 +82,9 @@ class Observer(TorchFunctionMode):
             self._trace.refuse("it uses an optimizer's step count. Pass the step as a number")
         if id(leaf) in self._numbers:
             return True
-        if is_local_tensor(leaf):
+        if is_local_tensor(leaf) and pytorch.is_transformed(leaf):
+            self._trace.refuse("it uses a CPU tensor under `torch.func`. Move that to a site first")
+        elif is_local_tensor(leaf):
             # A view made where no mode sees it, as by `torch.Tensor(rows)`.
             for number in self._by_memory.get(leaf.untyped_storage().data_ptr(), ()):
                 self._writer.check(number)

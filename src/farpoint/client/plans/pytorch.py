@@ -18,6 +18,7 @@ from farpoint.client.plans.exact import frozen
 from farpoint.wire import switches
 
 use_count: Callable[[torch.Tensor], int] = vars(torch._C.TensorBase)["_use_count"]
+is_transformed: Callable[[torch.Tensor], bool] = torch._C._functorch.is_functorch_wrapped_tensor
 base_of = operator.attrgetter("_base")
 plain_access: Any = torch._C.DisableTorchFunction
 """Within it, reading a pointer's `grad` skips the search for an override, which it never has."""
