@@ -48,9 +48,9 @@ def test_signs_of_zero_and_infinities_are_the_cpus(device, name, wrap):
 
 
 @pytest.mark.filterwarnings("ignore::farpoint.PlanWarning")
-def test_a_plan_that_uses_a_cpu_tensor_under_a_transform(device):
+@pytest.mark.parametrize("kind", [torch.tensor, float])
+def test_a_plan_that_uses_a_local_value_under_a_transform(device, kind):
     step = fp.plan(lambda x, factor: torch.func.grad(lambda y: (y * (factor + 1)).sum())(x))
     x = torch.ones(2, device=device)
-    assert [step(x, torch.tensor(float(n))).tolist() for n in range(6)] == [
-        [n + 1] * 2 for n in range(6)
-    ]
+    for n in range(6):
+        assert step(x, kind(float(n))).tolist() == [n + 1] * 2

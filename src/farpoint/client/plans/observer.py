@@ -35,6 +35,7 @@ _FORM = frozenset({"shape", "size", "dim", "ndim", "numel", "len", "dtype", "dev
 _POSITIONAL = frozenset({"as_strided", "as_strided_copy", "as_strided_scatter", "storage_offset"})
 _INERT = PLAIN | {Pointer}
 _BACKWARD = frozenset({torch.Tensor.backward, torch.autograd.backward, torch.autograd.grad})
+_TRANSFORMED = "it gives `torch.func` a CPU tensor or a changing number. Move that to a site first"
 
 
 class Observer(TorchFunctionMode):
@@ -65,6 +66,9 @@ class Observer(TorchFunctionMode):
         leaves = [*args, *kwargs.values()]
         if not _INERT.issuperset(map(type, leaves)):
             leaves = _leaves(leaves)
+            if pytorch.is_transforming() and any(map(_is_on_the_client, leaves)):
+                self._trace.refuse(_TRANSFORMED)
+                return func(*_mapped(args, untracked), **_mapped(kwargs, untracked))
             if sum(map(self._is_followed, leaves)):
                 return self._follow(func, args, kwargs, leaves)
         if _name_of(func) in _POSITIONAL:
@@ -82,9 +86,7 @@ class Observer(TorchFunctionMode):
             self._trace.refuse("it uses an optimizer's step count. Pass the step as a number")
         if id(leaf) in self._numbers:
             return True
-        if is_local_tensor(leaf) and pytorch.is_transformed(leaf):
-            self._trace.refuse("it uses a CPU tensor under `torch.func`. Move that to a site first")
-        elif is_local_tensor(leaf):
+        if is_local_tensor(leaf):
             # A view made where no mode sees it, as by `torch.Tensor(rows)`.
             for number in self._by_memory.get(leaf.untyped_storage().data_ptr(), ()):
                 self._writer.check(number)
@@ -247,3 +249,7 @@ def _offset(start: int, rows: range, row_bytes: int) -> int:
 
 def _are_aliases(one: torch.Tensor, other: torch.Tensor) -> Hashable:
     return one.data_ptr() == other.data_ptr() and form_of(one) == form_of(other)
+
+
+def _is_on_the_client(leaf: Any) -> bool:
+    return is_local_tensor(leaf) or is_tracked(leaf)

@@ -18,7 +18,7 @@ from farpoint.client.plans.exact import frozen
 from farpoint.wire import switches
 
 use_count: Callable[[torch.Tensor], int] = vars(torch._C.TensorBase)["_use_count"]
-is_transformed: Callable[[torch.Tensor], bool] = torch._C._functorch.is_functorch_wrapped_tensor
+is_transforming: Callable[[], bool] = torch._C._are_functorch_transforms_active
 base_of = operator.attrgetter("_base")
 plain_access: Any = torch._C.DisableTorchFunction
 """Within it, reading a pointer's `grad` skips the search for an override, which it never has."""
@@ -88,7 +88,7 @@ def is_intercepted() -> bool:
         (_function_mode_count() and any(type(m) is not DeviceContext for m in _function_modes()))
         or torch._C._is_torch_function_all_disabled()
         or torch._C._len_torch_dispatch_stack()
-        or torch._C._are_functorch_transforms_active()
+        or is_transforming()
         or _saved_tensor_hooks(True)
         or forward_ad._current_level >= 0
         or parametrize._cache_enabled
