@@ -81,7 +81,8 @@ class Chain:
         flat = pick.choice(self.fresh[dtype])[pick.choice((0, 0, 1, pick.randrange(40))) :]
         if not is_first and pick.random() < 0.25:
             single = flat[0].clone()
-            return pick.choice((single, single.view(1), single.expand(self.shape)))
+            expanded = single.expand(self.shape).permute(self.order)
+            return pick.choice((single, single.view(1), expanded))
         return flat[: math.prod(self.shape)].view(self.shape).permute(self.order)
 
     def number(self, kind=None):
