@@ -121,7 +121,6 @@ class Peers:
         self._bursts = Bursts()
         self._pacer = Pacer()
         self._is_pacing = False
-        self._shared_at = 0.0
         self.sharers = Sharers()
 
     @property
@@ -182,18 +181,12 @@ class Peers:
         link.caller.send(delivery.data, delivery.lead)
 
     def _share_line(self) -> None:
-        now = self._network.now()
-        if self._is_pacing and (left_s := self._shared_at + PERIOD_S - now) > PERIOD_S / 2:
-            # A busy door runs its timers early.
-            self._network.later(left_s, self._share_line)
-            return
-        self._shared_at = now
         paced = [link for links in self._links.values() for link in links if link.is_paced]
         throttles = [link.throttle for link in paced if link.throttle]
         self._is_pacing = any(link.undelivered for link in paced)
         if self._is_pacing:
             self._network.later(PERIOD_S, self._share_line)
-            bytes_s = self._pacer.limit([each.flow() for each in throttles], now)
+            bytes_s = self._pacer.limit([each.flow() for each in throttles], self._network.now())
         else:
             self._pacer.rest()
             bytes_s = math.inf
