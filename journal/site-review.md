@@ -55,3 +55,44 @@ The programs were written for the review and are not kept, except the one that i
   their own.
 - No other processor was tried. On one without oneDNN, ordinary convolutions still go unzeroed. With oneDNN
   switched off here, 56,351 of them wrote every element.
+
+## A second review: lent loops, tiny tensors, parcels and pacing
+
+It covered what reached `site/`, `sockets/`, `wire/` and `training/` from cb28561 to d147d08, by the same method and on
+the same kind of machine.
+
+### Found and fixed
+
+| Fault | How it was found | Fix |
+|---|---|---|
+| A plan of `copysign(x, nan)` and `copysign(x, -nan)` replayed wrong numbers | Loans were keyed by their numbers' text, and every NaN prints alike. Read, then shown through a site | Keys hold the bits (9a15def) |
+| Op by op, `nan_to_num(posinf=-nan)` gave the NaN of an earlier call | A search for the same mistake found it in the client's cache of signatures | The same (d59d331) |
+| With pacing, the door would have spun for 30 ms in each round that had a parcel | One change ran timers up to 50 ms early, and another added a timer that sets itself every 20 ms. Each was sound alone. A bare loop ran that timer 79,810 times in one round | Only the tick is moved (d147d08) |
+| The pacer's limit could fall to a byte a second | By reading only | A least rate (c3efe85) |
+
+`repr` had been chosen to tell 0.0 from -0.0. **A key for a number must be its bits.**
+
+### Ruled out
+
+| Guess | Method | Result |
+|---|---|---|
+| A lent loop differs from its kernel for some type, layout, number or thread count | `python -m tests.compiler.random_chains`: 63,208 chains with 261,327 steps that can borrow, of about 270 overloads. They had NaN payloads, denormals, odd offsets, spent inputs and numbers that change or fail. They ran on 1 to 7 threads, under AVX-512, AVX2 and no vectors, on PyTorch 2.11, 2.13 and 2.14, with some on 2.12 | Equal. With the threads' shares and their proof taken out, it fails within seconds |
+| A spent input or a sent tensor is overwritten too soon | 675 programs of `tests/plans/test_large_chains.py`, from three sessions at once on 1 to 3 threads, with 396 resets between sites | Equal to plain PyTorch |
+| A switch reaches a chain | One plan under flushed denormals, another default type, and without oneDNN, in turn | Equal |
+| A transfer of 160 MB goes wrong in mid-send | Its source was zeroed and freed, its dataset replaced, its grant revoked, its session closed, its client killed, and its receivers restarted or paused | Right or an error, and nothing was left |
+| A link loses a parcel as it turns from paced to unpaced | 2,720 large and small means over four sites, most under resets and cuts | Equal |
+| The executor's alarm makes cleanup late | Frees and a killed client, beside another session's long kernel | Frees took 1.75 s at most, and the lease 28.2 s |
+| Tiny blocks overlap, are misaligned or are not zeroed | 660,000 allocations from three threads, with trims | None were |
+| Measuring a loan passes the quota | Operands expanded to as many as 2^58 elements | The same outcome as op by op, and no growth |
+| An executor or a door grows | 200 plans in one session | Flat at 159 and 20 MB |
+| The protocol breaks | 41,000 fresh seeds of the simulation, and 23,000 with `--fuzz` | None failed |
+
+One run of the chains seemed to hang. The generator had broadcast two operands to four billion elements in plain PyTorch.
+
+### Left open
+
+- Pacing ran only on loopback, where TCP sees no queue, so the pacer's control was read and not tried.
+- A transfer that passed the gate before a revocation is completed. Later ones are refused.
+- The chains leave out polynomials, `igamma`, `zeta` and `polygamma`, whose time grows with their operands.
+- Our `exp` was sampled, and not compared on every float again. No other processor was tried.
+- A plan's recorder still compares scalars' histories by their text. No wrong replay was found from that.
