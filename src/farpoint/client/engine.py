@@ -96,23 +96,32 @@ def holding_interrupts(is_unsafe: Callable[[FrameType], bool] | None = None) -> 
         numbers = itertools.compress(_SIGNALS, map(callable, map(_signal.getsignal, _SIGNALS)))
         handlers = {number: _signal.getsignal(number) for number in numbers}
 
-    def hold_or_handle(number: int, frame: FrameType | None) -> None:
+    def hold_or_handle(handler: Any, number: int, frame: FrameType | None) -> None:
         if is_holding and (is_unsafe is None or (frame and is_unsafe(frame))):
             held.append(number)
         else:
-            handlers[number](number, frame)
+            handler(number, frame)
+
+    # One for each signal, so that a stand-in that stays keeps no other's handler alive.
+    stand_ins = {key: functools.partial(hold_or_handle, each) for key, each in handlers.items()}
+
+    def put_back() -> None:
+        for number, stand_in in stand_ins.items():
+            if _signal.getsignal(number) is stand_in:
+                _signal.signal(number, handlers[number])
 
     try:
-        for number in handlers:
-            _signal.signal(number, hold_or_handle)
+        for number, stand_in in stand_ins.items():
+            _signal.signal(number, stand_in)
         yield held
     finally:
         # First, since a handler that raises can cut the rest short.
         is_holding = False
         try:
-            for number, handler in handlers.items():
-                if _signal.getsignal(number) is hold_or_handle:
-                    _signal.signal(number, handler)
+            put_back()
+        except BaseException:
+            put_back()
+            raise
         finally:
             deliver(held, None)
 
