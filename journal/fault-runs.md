@@ -221,3 +221,41 @@ At cb28561, the run (seed 90417, 70 s each) had 136,005 calls and no violation, 
     kinds are gone, `simulation/test_cycles.py` looks for any other, and 60,000 seeds from 31000000 then passed.
 14. **Parked parcels could take a site past its quota**, since the door subtracted only sessions' objects, and not shares, plans or early
     parcels. It now reads the ledger. We had kept the ledger off the door's loop, but only a write to that mapping waits for the disk.
+
+## A fourth check
+
+It came after native repeats, reused gradients, paced links, the small-block allocator and chains in a spent input's memory.
+
+| Code | Schedule, seed | Seconds | Calls | Values | Writes | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 5a28a9c | all three, 60811 | 100 each | 185,180 | 17,123 | 938 | 677 | None |
+| 44dcd33 | all three, 60953 | 180 each | 229,063 | 21,916 | 1,120 | 1,206 | None |
+
+At 44dcd33, 10,000 simulation seeds from 62900000 passed, and 10,000 fuzzed from 63900000.
+
+The run's plans are too small to spend an input, its transfers are rarely bulk, it holds no gradient and it sends no signal.
+`test_fast_paths.py` runs five programs for those and for backlogs of repeated calls, side by side in one process. At 44dcd33, with
+`FAULT_SEED=6095 FAULT_SECONDS=45`, 7,954 values were right and none wrong, after 5,481 replays and 776,806 repeated calls. All 92
+losses were in the run with kills. It caught three planted bugs: reusing a held gradient, spending a live input, and queueing a full run
+out of order. A counter showed that paced links did take fresh connections in it.
+
+On four 2-core AMD EPYC virtual machines, at 3c15c9c:
+
+| Load | Faults | Outcome |
+|---|---|---|
+| Two clients of saves and one of all steps, judged by every rule | 22 power losses, 15 of them on a disk capped at 600 operations/s; partitions of 24 s and 35 s; a one-way one of 10 s around a power loss | 86,995 calls, 5,964 values, 7,667 writes, no violation |
+| At each site, two sessions that save one name in turn, at up to 6.4 MB (not kept) | The same | 8,330 saves and 8,522 reads: none stale, torn or refused |
+| The five programs, on lines of 200 Mbit/s | 4 partitions of 3 to 23 s; 20 s at 50 Mbit/s with 2% loss | 16,315 values right, none lost |
+
+Neither finding was a wrong value. Both needed a signal.
+
+15. **A signal during a process's first operation could hang it, or break it for good.** PyTorch then imports `DTensor`, for 0.6 s and
+    under a C++ lock. A handler that used a pointer waited for that lock, and Ctrl-C could leave SymPy half imported. I first took the
+    hang for threads starving an import, but the stacks were the same after 35 s and 60 s. `connect` now does the import, with
+    signals held (3c15c9c), so it takes the time that the first operation took. `test_first_calls.py` has both cases.
+16. **A handler's pointers could stay for good.** If it raised while a backward pass was putting the handlers back, the other signals kept
+    their stand-ins, and those held every old handler. I first blamed plans, but only the signalled session had objects left. Of 169 short
+    runs 15 leaked, and after 44dcd33 none of 112. `test_held_signals.py` raises after each native call of the swap.
+
+Not checked: a real suspend, or a reboot that resets a site's clock, since these power losses leave the kernel running. The pacer's
+limit was in force in only 2 of 542 samples of paced sockets on the real lines, so its holding back was barely tried under faults.
