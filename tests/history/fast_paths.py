@@ -148,7 +148,7 @@ def interrupted_gradients(machine, sites, chance):
             value = (value @ leaf).tanh() + value * 0.5
         return torch.autograd.grad(value.sum(), leaf)[0]
 
-    previous = signal.signal(signal.SIGVTALRM, handle)
+    signal.signal(signal.SIGVTALRM, handle)
     try:
         for _ in range(30):
             try:
@@ -164,7 +164,8 @@ def interrupted_gradients(machine, sites, chance):
     finally:
         is_armed = False
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
-        signal.signal(signal.SIGVTALRM, previous)
+        # A last signal may be on its way to another thread, and by default it ends the process.
+        signal.signal(signal.SIGVTALRM, lambda *_: None)
     yield torch.stack([beat.sin() * 2, *by_handler]).amax(0)
     yield torch.stack([beat.sin() * 2, *by_handler]).amin(0)
 
