@@ -66,3 +66,10 @@ the test for active modes went from 4 to 36 µs. With AdamW and a schedule at on
 On the EPYC machine the same start takes 0.18 s of CPU, spread evenly, and 0.64 s in a fresh process. The imports there are
 PyTorch's own: the first `detach` of a tensor subclass loads `torch.distributed.tensor`, and with it SymPy. Making any
 optimizer loads the same modules, and Dynamo too, so they were left alone. Farpoint does not load Dynamo for this model.
+
+## Models that nobody here had tuned to
+
+At 93e1e4e, 18 models from `timm`, `torchvision`, `transformers`, `peft` and MONAI took nine steps of AdamW with clipping on protected
+data, as plans. All ended with plain PyTorch's bits. Sixteen replayed from the fourth call, at 0.94 to 1.8 times plain. The two text
+models read a value from the site, and ran op by op. The program was not kept. With `transformers` in a folder not named `site-packages`
+it counted as the user's own code: results were right, but each recording took 7 to 15 s and none was replayed.
