@@ -100,3 +100,10 @@ is replaced. The door still has one arena.
 
 The slowest 1% completed 35.8, 28.3 and 34.6 steps/s. The medians were 41.2, 36.7 and 42.5.
 At 1e35900, with the arenas changed, seed 34 gave 35.0 and 41.7.
+
+## After the native repeats, pacing and the stricter guards
+
+Three runs in a row on the Zen 5 machine gave the slowest 1% 95 to 101 steps/s, where cb28561 had given 145 to 158. We took that for a
+regression. Ten minutes later, by turns, cb28561 gave 147 and 138 and the new code 152 and 157: the host had been slower. On the slow
+machine, by turns, they gave 26, 33 and 33 against 26, 35 and 25. The start did get slower, from 8.4 and 8.5 s to 10.9 and 9.6, and from
+18 to 25 s to 23 to 27 on the slow machine. The likely cause is that a recording now runs under the profile hook and costs twice as much.
