@@ -35,8 +35,6 @@ class Loop(Network, Protocol):
     def post(self, action: Callable[[], None]) -> None:
         """Run `action` on the loop. Any thread may call this."""
 
-    def later(self, delay_s: float, action: Callable[[], None]) -> None: ...
-
     def wait(self, waiter: Waiter, timeout_s: float = -1) -> None: ...
 
     def give_way(self) -> None:

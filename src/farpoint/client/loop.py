@@ -48,9 +48,6 @@ class ThreadLoop(TlsNetwork):
             # A closed loop drops the action, and `wait` reports that.
             self._loop.post(action)
 
-    def later(self, delay_s: float, action: Callable[[], None]) -> None:
-        self._loop.later(delay_s, action)
-
     def wait(self, waiter: Waiter, timeout_s: float = -1) -> None:
         if threading.current_thread() is self._thread:
             raise errors.FarpointError("a finalizer on the session's own thread cannot wait")

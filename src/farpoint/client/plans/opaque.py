@@ -39,7 +39,6 @@ _INERT_MODULES = frozenset(
 )
 """Their compiled objects never change, or tell of it only through calls that a recording sees."""
 _INERT_CLASSES = frozenset({"Decimal", "ufunc", "_ArrayFunctionDispatcher"})
-_HEAP_TYPE = 1 << 9
 _ARRAY_BYTES_MAX = 1 << 20
 _VIEWS = frozenset({type({}.keys()), type({}.values()), type({}.items())})
 
@@ -81,7 +80,7 @@ def hides_state(kind: type) -> bool:
         return False
     base = kind if compiled[0].__name__ == "pybind11_object" else compiled[0]
     module = source.module_of(base).partition(".")[0].lstrip("_")
-    if module == "builtins" and base.__flags__ & _HEAP_TYPE:
+    if module == "builtins" and base.__flags__ & source.HEAP_TYPE:
         return True  # an extension's class that names no module
     is_scripted = module == "torch" and base.__name__ in ("ScriptModule", "ScriptObject")
     return is_scripted or not (module in _INERT_MODULES or base.__name__ in _INERT_CLASSES)

@@ -67,7 +67,6 @@ _PURE_NAMES = {
     "thread": {"get_ident", "allocate_lock", "__enter__", "__exit__", "release"},
     "time": {"sleep"},
 }
-_HEAP_TYPE = 1 << 9
 
 
 class Outside:
@@ -145,7 +144,7 @@ def _objection(module: str | None, kind: type, kind_of_owner: type, name: str) -
         bases = (*kind.__mro__, *kind_of_owner.__mro__)
         definers = [base for base in bases if _is_compiled(vars(base).get(name))] or [kind]
         module = source.module_of(definers[0])
-        if module == "builtins" and definers[0].__flags__ & _HEAP_TYPE:
+        if module == "builtins" and definers[0].__flags__ & source.HEAP_TYPE:
             module = definers[0].__name__  # an extension's class that names no module
     top = module.partition(".")[0].lstrip("_")
     if (top in _PURE_MODULES and name not in _IMPURE_NAMES) or name in _PURE_NAMES.get(top, ()):

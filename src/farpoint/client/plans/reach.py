@@ -45,7 +45,6 @@ from farpoint.client.pytorch import TENSOR_HOOKS
 OWN_ATTRIBUTE = "_farpoint_plans"
 """Where an instance keeps the plans of its methods."""
 VALUES_MAX = 500_000
-_HEAP_TYPE = 1 << 9
 _BUILT_IN_READERS = {"open": open, "input": input}
 _MODULE_FINDERS = frozenset({"import_module", "__import__", "f_globals"})
 _CONSTRUCTORS = frozenset({"__init__", "__new__"})
@@ -372,7 +371,7 @@ class _Walk:
 
     def _watch_class_and_dictionary(self, value: Any, kind: type) -> None:
         """Not for an argument, which these probes would keep alive. Its scope does that."""
-        if kind.__flags__ & _HEAP_TYPE and id(value) not in self._arguments:
+        if kind.__flags__ & source.HEAP_TYPE and id(value) not in self._arguments:
             self._world.watch_shell(value, opaque.attributes_of(value) is not None)
 
     def _enter_instance(self, value: Any, kind: type) -> None:

@@ -9,6 +9,8 @@ from pathlib import PurePath
 from types import CodeType, FrameType
 from typing import Any
 
+HEAP_TYPE = 1 << 9
+"""The flag of a class that was made at run time."""
 _INSTALLED = frozenset({"site-packages", "dist-packages"})
 _OURS = ("farpoint.client", "farpoint.wire", "farpoint.cluster")
 _GLOBAL_ACCESS = frozenset({"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"})
