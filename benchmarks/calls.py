@@ -14,7 +14,7 @@ import typer
 
 import farpoint as fp
 from benchmarks import harness
-from farpoint.site.steward import Steward
+from farpoint.site.policy.steward import Steward
 from farpoint.wire.layout import Layout
 
 MB = 1e6

@@ -18,7 +18,7 @@ import typer
 import farpoint as fp
 from benchmarks import harness
 from farpoint import reference
-from farpoint.site.allocator import Allocator
+from farpoint.site.memory.allocator import Allocator
 
 WARM_UP = 8
 MB = 1e6

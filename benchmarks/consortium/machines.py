@@ -16,7 +16,7 @@ from benchmarks.consortium.load import Load, site_name
 from benchmarks.consortium.local import SETTLE_S
 from farpoint import config, reference
 from farpoint.cluster.folder import Folder
-from farpoint.site.steward import Steward
+from farpoint.site.policy.steward import Steward
 from farpoint.trust.tls import Identity
 
 

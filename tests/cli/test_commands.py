@@ -24,7 +24,7 @@ import farpoint as fp
 from farpoint.cli import main
 from farpoint.cli.cluster import spread
 from farpoint.config import load_site_config
-from farpoint.site.audit import Audit
+from farpoint.site.policy.audit import Audit
 from farpoint.trust.authority import Authority, make_request
 from farpoint.trust.tls import Identity
 from farpoint.wire import caller

@@ -6,9 +6,9 @@ import msgspec
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from farpoint.site.block import Block, Step
 from farpoint.site.compiler import StepFailed
-from farpoint.site.kernels import prepare
+from farpoint.site.kernels.block import Block, Step
+from farpoint.site.kernels.kernels import prepare
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 import torch
 
-from farpoint.site.block import Block
 from farpoint.site.compiler import StepFailed, compile_block, release_scratch
+from farpoint.site.kernels.block import Block
 from farpoint.wire.tensors import layout_of
 from tests.compiler import blocks, workloads
 from tests.compiler.random_blocks import LARGE_SHAPES, SMALL_SHAPES, Program

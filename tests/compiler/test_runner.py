@@ -13,7 +13,6 @@ import msgspec
 import pytest
 import torch
 
-from farpoint.site.block import Block, Step
 from farpoint.site.compiler import (
     StepFailed,
     compile_block,
@@ -24,7 +23,8 @@ from farpoint.site.compiler import (
     tape,
 )
 from farpoint.site.compiler.runner import RUNS_BY_KERNELS
-from farpoint.site.kernels import prepare
+from farpoint.site.kernels.block import Block, Step
+from farpoint.site.kernels.kernels import prepare
 from farpoint.wire.layout import Layout
 from farpoint.wire.signature import Operand, Signature
 from tests.compiler import blocks, workloads

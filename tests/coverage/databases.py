@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import torch
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
-from farpoint.site.kernel_internals import zeroed_allocations
+from farpoint.site.kernels.internals import zeroed_allocations
 from tests.coverage.comparison import Mover, gradients
 
 UNINITIALISED = (

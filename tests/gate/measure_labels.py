@@ -9,11 +9,11 @@ from pathlib import Path
 
 import torch
 
-from farpoint.site.audit import Audit
-from farpoint.site.gate import Gate
-from farpoint.site.grants import Grant, Grants
-from farpoint.site.labels import OPEN, BlockRule, Rule, rule_for
-from farpoint.site.labels.label import of_field
+from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.gate import Gate
+from farpoint.site.policy.grants import Grant, Grants
+from farpoint.site.policy.labels import OPEN, BlockRule, Rule, rule_for
+from farpoint.site.policy.labels.label import of_field
 from farpoint.wire.tensors import layout_of
 from tests.compiler import workloads
 from tests.compiler.blocks import trace

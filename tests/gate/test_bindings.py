@@ -7,7 +7,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.site.steward import Steward
+from farpoint.site.policy.steward import Steward
 from tests.plans.twins import compare
 
 

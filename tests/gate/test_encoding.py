@@ -4,8 +4,8 @@ import msgspec
 import pytest
 
 from farpoint.errors import OperationFailed
-from farpoint.site.labels import Kind, Source, encoding
-from farpoint.site.labels.label import Tiling
+from farpoint.site.policy.labels import Kind, Source, encoding
+from farpoint.site.policy.labels.label import Tiling
 
 SOURCES = [["chest", 10, "ab"]]
 VERSION_1 = {

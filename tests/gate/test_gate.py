@@ -8,8 +8,8 @@ import torch
 from torch.nn import functional as F
 
 import farpoint as fp
-from farpoint.site.audit import Audit
-from farpoint.site.steward import Steward
+from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.steward import Steward
 from tests.gate.wards import fields
 
 HERE, THERE = "site-00", "site-01"

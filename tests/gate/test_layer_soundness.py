@@ -8,8 +8,8 @@ import torch
 from torch.nn import functional as F
 from torch.utils._python_dispatch import _disable_current_modes
 
-from farpoint.site.labels import Source
-from farpoint.site.labels.label import of_field
+from farpoint.site.policy.labels import Source
+from farpoint.site.policy.labels.label import of_field
 from tests.gate.programs import ROWS, WIDTH, chosen, view_of
 from tests.gate.wards import MIN_RECORDS, LocalWard
 

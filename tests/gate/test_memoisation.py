@@ -5,9 +5,9 @@ import random
 import pytest
 import torch
 
-from farpoint.site.labels import OPEN, BlockRule, Label, Rule, Source, rule_for
-from farpoint.site.labels.label import interned, of_field
-from farpoint.site.labels.rows import Rows
+from farpoint.site.policy.labels import OPEN, BlockRule, Label, Rule, Source, rule_for
+from farpoint.site.policy.labels.label import interned, of_field
+from farpoint.site.policy.labels.rows import Rows
 from farpoint.wire.instructions import Input
 from farpoint.wire.tensors import layout_of, view
 from tests.compiler.blocks import trace

@@ -5,12 +5,12 @@ from types import SimpleNamespace
 import torch
 
 from farpoint import errors
-from farpoint.site.definitions import Runnable
-from farpoint.site.heap import Heap
-from farpoint.site.interpreter import Interpreter
-from farpoint.site.labels import OPEN, Source, rule_for
-from farpoint.site.labels.label import of_field
-from farpoint.site.ledger import Ledger
+from farpoint.site.executor.definitions import Runnable
+from farpoint.site.executor.heap import Heap
+from farpoint.site.executor.interpreter import Interpreter
+from farpoint.site.memory.ledger import Ledger
+from farpoint.site.policy.labels import OPEN, Source, rule_for
+from farpoint.site.policy.labels.label import of_field
 from farpoint.wire import instructions as ins
 from farpoint.wire.replies import Failure
 from farpoint.wire.tensors import layout_of

@@ -6,8 +6,8 @@ import pytest
 import torch
 
 from farpoint.errors import ReleaseRefused
-from farpoint.site.labels import Source
-from farpoint.site.labels.label import of_field
+from farpoint.site.policy.labels import Source
+from farpoint.site.policy.labels.label import of_field
 from tests.gate import programs
 from tests.gate.wards import MIN_RECORDS, LocalWard
 

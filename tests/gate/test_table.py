@@ -9,9 +9,9 @@ import collections
 import pytest
 import torch
 
-from farpoint.site.labels import OPEN, Kind, Label, Source, rule_for, table
-from farpoint.site.labels.label import Form, Tiling
-from farpoint.site.labels.rows import Rows
+from farpoint.site.policy.labels import OPEN, Kind, Label, Source, rule_for, table
+from farpoint.site.policy.labels.label import Form, Tiling
+from farpoint.site.policy.labels.rows import Rows
 from farpoint.wire.operations import lookup
 from farpoint.wire.tensors import layout_of
 from tests.operations.calls import tensors_in

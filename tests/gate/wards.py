@@ -10,8 +10,8 @@ import torch
 from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes
 
 from farpoint.errors import ReleaseRefused
-from farpoint.site.labels import OPEN, Kind, Source, of_upload, rule_for
-from farpoint.site.labels.label import of_field
+from farpoint.site.policy.labels import OPEN, Kind, Source, of_upload, rule_for
+from farpoint.site.policy.labels.label import of_field
 from farpoint.wire.operations import lookup
 from farpoint.wire.tensors import flatten, layout_of, memory
 from tests.operations.calls import Call

@@ -14,7 +14,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import farpoint as fp
-from farpoint.site.admin import query
+from farpoint.site.door.admin import query
 from tests.history import check, history, sampler
 from tests.history.programs import DATASET, scans_of
 

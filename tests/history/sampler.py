@@ -6,7 +6,7 @@ import time
 
 import farpoint as fp
 from farpoint.config import load_site_config
-from farpoint.site.admin import query
+from farpoint.site.door.admin import query
 from tests.history.history import Log
 
 PERIOD_S = 0.25

@@ -12,8 +12,8 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client import repeats
-from farpoint.client.stream import Stream
+from farpoint.client.dispatch import repeats
+from farpoint.client.transport.stream import Stream
 from tests.history import fast_paths
 from tests.history.programs import digest
 from tests.history.reference import Local

@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 import msgspec
 import torch
 
-from farpoint.site.kernels import prepare
+from farpoint.site.kernels.kernels import prepare
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Complex, Constant, Operand, Scalar, Signature

@@ -16,7 +16,7 @@ import time
 import numpy as np
 import torch
 
-from farpoint.site import kernel_trials
+from farpoint.site.kernels import trials as kernel_trials
 from tests.operations.calls import Call
 
 CHANNELS = (1, 1, 2, 3, 4, 8, 15, 16, 17, 32, 33, 64, 96, 256)

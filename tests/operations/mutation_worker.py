@@ -22,7 +22,8 @@ import numpy as np
 import torch
 
 from farpoint.errors import OperationFailed
-from farpoint.site import argument_checks, kernel_trials
+from farpoint.site.kernels import argument_checks
+from farpoint.site.kernels import trials as kernel_trials
 from farpoint.wire.tensors import layout_of, view
 from tests.operations.calls import Call, load_calls, raw_bytes
 from tests.operations.mutations import single_mutations

@@ -7,9 +7,9 @@ import weakref
 import pytest
 import torch
 
-from farpoint.site import kernels
-from farpoint.site.argument_checks.arguments import RULES
-from farpoint.site.kernel_internals import zeroed_allocations
+from farpoint.site.kernels import kernels
+from farpoint.site.kernels.argument_checks.arguments import RULES
+from farpoint.site.kernels.internals import zeroed_allocations
 from farpoint.wire import allow_list
 from farpoint.wire.operations import allowed_names, lookup
 from farpoint.wire.tensors import layout_of

@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from farpoint.errors import OperationFailed
-from farpoint.site.kernels import CALLS_BEFORE_SPECIALISING, prepare
+from farpoint.site.kernels.kernels import CALLS_BEFORE_SPECIALISING, prepare
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Constant, Operand, Scalar, Signature

@@ -8,16 +8,16 @@ import textwrap
 import pytest
 
 pytestmark = pytest.mark.skipif(
-    not importlib.util.find_spec("farpoint.site._tensor_memory"), reason="it is not built"
+    not importlib.util.find_spec("farpoint.site.memory._tensor_memory"), reason="it is not built"
 )
 
 START = """
 import torch
-from farpoint.site.allocator import Allocator
-from farpoint.site.kernel_internals import zeroed_allocations
+from farpoint.site.memory.allocator import Allocator
+from farpoint.site.kernels.internals import zeroed_allocations
 allocator = Allocator(has_kernel_threads=True)
 """
-WITHOUT_THE_MODULE = "import sys; sys.modules['farpoint.site._tensor_memory'] = None"
+WITHOUT_THE_MODULE = "import sys; sys.modules['farpoint.site.memory._tensor_memory'] = None"
 
 
 def check(script, before=""):

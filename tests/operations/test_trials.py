@@ -8,7 +8,8 @@ import pytest
 import torch
 
 from farpoint.errors import OperationFailed
-from farpoint.site import kernel_trials, kernels
+from farpoint.site.kernels import kernels
+from farpoint.site.kernels import trials as kernel_trials
 from farpoint.wire.signature import Switches
 from tests.operations.calls import raw_bytes
 from tests.operations.convolutions import convolution

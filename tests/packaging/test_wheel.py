@@ -13,8 +13,8 @@ ROOT = Path(__file__).parents[2]
 EXTENSIONS = (
     "farpoint/site/compiler/_tape.abi3.so",
     "farpoint/client/_device_guard.abi3.so",
-    "farpoint/client/repeats/_repeats.abi3.so",
-    "farpoint/client/_alive.abi3.so",
+    "farpoint/client/dispatch/repeats/_repeats.abi3.so",
+    "farpoint/client/transport/_alive.abi3.so",
     "farpoint/client/plans/_tripwires.abi3.so",
 )
 

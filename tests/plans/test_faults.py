@@ -12,7 +12,8 @@ import torch
 from torch import nn, optim
 
 import farpoint as fp
-from farpoint.client import issue, plans
+from farpoint.client import plans
+from farpoint.client.transport import issue
 from tests.plans.twins import compare, dataset, draw_rows, network, trainer
 
 PLANS = str(Path(plans.__file__).parent)

@@ -4,7 +4,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.site.audit import Audit
+from farpoint.site.policy.audit import Audit
 from farpoint.wire.limits import VALUE_PIECE_BYTES
 
 

@@ -6,7 +6,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client.courier import Courier
+from farpoint.client.transport.courier import Courier
 from farpoint.wire import instructions as ins
 from tests.plans.twins import compare
 

@@ -10,8 +10,8 @@ import torch.nn.functional as F
 
 import farpoint as fp
 from farpoint import reference
-from farpoint.client.courier import Courier
-from farpoint.client.stream import Stream
+from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.stream import Stream
 from farpoint.wire import frames, switches
 from farpoint.wire.signature import Switches
 
@@ -58,7 +58,7 @@ def vary_the_switches(device):
 
 def main(profile, kind):
     if kind == "python":
-        sys.modules["farpoint.client.repeats._repeats"] = None
+        sys.modules["farpoint.client.dispatch.repeats._repeats"] = None
         sys.modules["farpoint.client._device_guard"] = None
     sent, repeated, flush, add_run = hashlib.sha256(), [], Stream.flush, Stream.add_run
     Stream.flush = lambda self: (sent.update(b"".join(map(frames.encode, self._next))), flush(self))

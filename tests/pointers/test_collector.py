@@ -12,7 +12,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client import collector
+from farpoint.client.transport import collector
 from tests.plans.twins import dataset, draw_rows, network, trainer
 
 pytestmark = pytest.mark.skipif(not collector._search, reason="the native module is not built")

@@ -9,7 +9,7 @@ import torch
 
 from farpoint import reference
 from farpoint.client import device_guard, engine
-from farpoint.client.repeats import binary
+from farpoint.client.dispatch.repeats import binary
 
 
 def test_the_guards_methods_have_the_places_that_pytorchs_header_gives():

@@ -14,7 +14,8 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client import engine, rehearsal
+from farpoint.client import engine
+from farpoint.client.dispatch import rehearsal
 
 _sizes = itertools.count(1000)
 

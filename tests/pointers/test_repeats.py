@@ -15,15 +15,16 @@ import torch.nn.functional as F
 from torch.utils._python_dispatch import TorchDispatchMode
 
 import farpoint as fp
-from farpoint.client import calls, pytorch, repeats, views
-from farpoint.client.courier import Courier
+from farpoint.client import pytorch
+from farpoint.client.dispatch import calls, repeats, views
 from farpoint.client.pointer import point_at
-from farpoint.client.stream import WORK_MIN
+from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.stream import WORK_MIN
 from farpoint.wire import limits, tensors
 from farpoint.wire.limits import TICK_S
 
 needs_native = pytest.mark.skipif(
-    not importlib.util.find_spec("farpoint.client.repeats._repeats"),
+    not importlib.util.find_spec("farpoint.client.dispatch.repeats._repeats"),
     reason="installed with no C++ compiler",
 )
 

@@ -13,7 +13,7 @@ from torch.testing._internal.two_tensor import TwoTensor
 
 import farpoint as fp
 from farpoint.client import devices
-from farpoint.client.courier import Courier
+from farpoint.client.transport.courier import Courier
 from tests.conftest import RECLAIM_S
 from tests.pointers.test_repeats import usual_calls
 

@@ -17,7 +17,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client import collector
+from farpoint.client.transport import collector
 from tests.plans.twins import dataset, draw_rows, network, trainer
 
 SECONDS = float(os.environ.get("FARPOINT_STRESS_S", 4))

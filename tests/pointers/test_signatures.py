@@ -8,7 +8,7 @@ import torch
 from torch.nn import functional as F
 
 import farpoint as fp
-from farpoint.client import rehearsal
+from farpoint.client.dispatch import rehearsal
 from tests.coverage.comparison import assert_matches, gradients
 
 

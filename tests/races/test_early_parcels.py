@@ -3,7 +3,7 @@
 import pytest
 
 import farpoint as fp
-from farpoint.site import arrivals
+from farpoint.site.executor import arrivals
 from farpoint.wire.limits import MIB
 from tests.simulation.scenes import next_kernel_takes, ones
 from tests.simulation.world import World

@@ -10,7 +10,7 @@ import torch
 
 import farpoint as fp
 from farpoint.client.pointer import location_of
-from farpoint.client.stream import Stream
+from farpoint.client.transport.stream import Stream
 from tests.simulation.checkers import RECLAIM_S
 from tests.simulation.scenes import ones
 

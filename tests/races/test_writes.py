@@ -3,7 +3,7 @@
 import pytest
 
 import farpoint as fp
-from farpoint.client import issue
+from farpoint.client.transport import issue
 from tests.simulation.client import Died
 from tests.simulation.scenes import next_kernel_takes, ones
 

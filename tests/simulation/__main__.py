@@ -15,7 +15,7 @@ import traceback
 
 import torch
 
-from farpoint.client import inference
+from farpoint.client.dispatch import inference
 from tests.simulation import fuzz, run
 from tests.simulation.checkers import Violation
 

@@ -9,9 +9,10 @@ import warnings
 import torch
 
 import farpoint as fp
-from farpoint.client import stream
 from farpoint.client.plans import PlanWarning
-from farpoint.site import orders, replies
+from farpoint.client.transport import stream
+from farpoint.site import orders
+from farpoint.site.executor import replies
 from farpoint.wire import channel, limits, window
 from tests.simulation import checkers, program
 from tests.simulation.client import Died

@@ -9,12 +9,12 @@ import torch
 
 from farpoint.config import Address, Credentials, SiteConfig
 from farpoint.site import orders
-from farpoint.site.door import Door
-from farpoint.site.executor import Executor
-from farpoint.site.host import Host
-from farpoint.site.ledger import Ledger
-from farpoint.site.share_folder import ShareFolder
-from farpoint.site.shares import Shares
+from farpoint.site.door.door import Door
+from farpoint.site.executor.executor import Executor
+from farpoint.site.executor.host import Host
+from farpoint.site.memory.ledger import Ledger
+from farpoint.site.memory.share_folder import ShareFolder
+from farpoint.site.memory.shares import Shares
 from farpoint.site.store import Store
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames

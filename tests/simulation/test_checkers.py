@@ -4,12 +4,12 @@ import os
 
 import pytest
 
-from farpoint.client.stream import Stream
-from farpoint.site.door import Door
-from farpoint.site.heap import Heap
-from farpoint.site.interpreter import Interpreter
-from farpoint.site.requests import Requests
-from farpoint.site.session import Session
+from farpoint.client.transport.stream import Stream
+from farpoint.site.door.door import Door
+from farpoint.site.executor.heap import Heap
+from farpoint.site.executor.interpreter import Interpreter
+from farpoint.site.executor.requests import Requests
+from farpoint.site.executor.session import Session
 from farpoint.site.store import _copies
 from farpoint.site.store._folder import Incoming
 from farpoint.site.store._order import WriteOrder

@@ -9,8 +9,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from farpoint.site import run_queue
-from farpoint.site.executor import Executor
+from farpoint.site.executor import run_queue
+from farpoint.site.executor.executor import Executor
 
 
 def test_sessions_get_equal_work_however_their_turns_are_interrupted():

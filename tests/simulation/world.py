@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from farpoint.site.generator import Generator
+from farpoint.site.executor.generator import Generator
 from farpoint.wire.limits import LEASE_S
 from tests.simulation import checkers
 from tests.simulation.client import Client

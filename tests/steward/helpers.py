@@ -1,5 +1,5 @@
 from farpoint.config import Address, Credentials, SiteConfig
-from farpoint.site.steward import Steward
+from farpoint.site.policy.steward import Steward
 
 
 def steward_in(folder):

@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from farpoint.errors import OperationFailed
-from farpoint.site import audit as audit_module
-from farpoint.site.audit import Audit
+from farpoint.site.policy import audit as audit_module
+from farpoint.site.policy.audit import Audit
 from tests.store.helpers import exit_code, start_process
 
 
@@ -139,5 +139,7 @@ def test_30_processes_with_threads_make_one_chain(tmp_path):
 
 
 def test_the_log_the_grants_and_the_command_line_load_no_pytorch():
-    code = "import sys, farpoint.cli, farpoint.site.steward; sys.exit('torch' in sys.modules)"
+    code = (
+        "import sys, farpoint.cli, farpoint.site.policy.steward; sys.exit('torch' in sys.modules)"
+    )
     assert subprocess.run([sys.executable, "-c", code], check=False).returncode == 0

@@ -2,8 +2,8 @@ import pytest
 import torch
 
 from farpoint.errors import OperationFailed, SetupError
-from farpoint.site import grants as grants_module
-from farpoint.site.grants import Grant, Grants
+from farpoint.site.policy import grants as grants_module
+from farpoint.site.policy.grants import Grant, Grants
 from tests.steward.helpers import steward_in
 
 FIELDS = {"x": torch.ones(3)}

@@ -9,7 +9,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.site.admin import query
+from farpoint.site.door.admin import query
 from farpoint.site.store import Scrubber, Store, _chunks, _copies, _scrub, _store
 from tests.simulation.conftest import ada, world
 from tests.store.helpers import files, flip_byte, read_version, version

@@ -9,8 +9,8 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client import loop
-from farpoint.client.stream import Stream
+from farpoint.client.transport import loop
+from farpoint.client.transport.stream import Stream
 from farpoint.wire import tensors
 
 PATIENCE_S = 20

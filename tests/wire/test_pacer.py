@@ -5,7 +5,7 @@ import statistics
 
 import pytest
 
-from farpoint.site.pacer import PERIOD_S, Pacer
+from farpoint.site.door.pacer import PERIOD_S, Pacer
 from farpoint.wire.limits import MIB
 from farpoint.wire.network import Flow
 

@@ -10,7 +10,7 @@ from farpoint.cli.shared import SITE_FILE, ConfigPath, steward_of
 from farpoint.errors import OperationFailed
 
 if TYPE_CHECKING:
-    from farpoint.site.audit import Entry
+    from farpoint.site.policy.audit import Entry
 
 commands = shared.group()
 

@@ -12,7 +12,7 @@ from farpoint.errors import SetupError
 
 if TYPE_CHECKING:
     from farpoint.importers.dataset import Sources
-    from farpoint.site.steward import Steward
+    from farpoint.site.policy.steward import Steward
 
 commands = shared.group()
 

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from rich.console import Console
     from rich.table import Table
 
-    from farpoint.site.steward import Steward
+    from farpoint.site.policy.steward import Steward
 
 SITE_FILE = Path("site.toml")
 _UNWRAPPED_COLUMNS = 10_000
@@ -36,7 +36,7 @@ def group(summary: str | None = None) -> typer.Typer:
 
 
 def steward_of(config: Path) -> "Steward":
-    from farpoint.site.steward import Steward
+    from farpoint.site.policy.steward import Steward
 
     return Steward(load_site_config(config))
 

@@ -51,6 +51,6 @@ def init(
 @commands.command()
 def serve(config: ConfigPath = SITE_FILE) -> None:
     """Run the site until SIGTERM or Ctrl-C."""
-    from farpoint.site import server
+    from farpoint.site.door import server
 
     server.serve(load_site_config(config))

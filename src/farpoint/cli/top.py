@@ -15,7 +15,7 @@ from farpoint.config import SiteConfig, load_site_config
 if TYPE_CHECKING:
     from rich.console import Group
 
-    from farpoint.site.admin import SiteReport
+    from farpoint.site.door.admin import SiteReport
 
 commands = shared.group()
 
@@ -53,7 +53,7 @@ def top(
 
 
 def _samples(site: SiteConfig, interval_s: float) -> Iterator[_Sample]:
-    from farpoint.site.admin import query
+    from farpoint.site.door.admin import query
 
     report = query(site)
     while True:

@@ -1,14 +1,10 @@
 """What runs in a researcher's process. A call passes through these groups from top to bottom.
 
-The public objects   `session`, `site`, `futures`; `pointer`, its `storage` and the `collector`
-The device           `backend` registers it, and `devices` numbers the sites
-The CPU's bits       `autocast`, `composites` and `derivatives`, with `facades`
-Choosing a handler   `dispatch`, by an overload's `traits`: `views`, `special` or `calls`, whose
-                     outcomes `repeats/` repeats natively
-Result layouts       `inference`, which caches what a `rehearsal` shows
-Plans                `plans/` records what is issued, and replays it
-Sending              `issue`, the `courier`'s queue, then each site's `stream` on the `loop`
+`session`, `site`, `pointer`   the public objects; `devices` numbers the sites
+`device/`                      makes a site a PyTorch device that gives the CPU's bits
+`dispatch/`                    turns each ATen call into an instruction and new pointers
+`plans/`                       records what is issued, and replays it
+`transport/`                   sends instructions and frees, and brings answers back
 
-`pytorch` holds the private PyTorch names. `engine` with its `device_guard` adapts autograd,
-`node_hooks` watches its hooks for plans, and `modules` adapts `Module.to`.
+`pytorch` holds the private PyTorch names. `engine`, with its `device_guard`, adapts autograd.
 """

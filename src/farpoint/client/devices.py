@@ -7,7 +7,7 @@ from typing import Any, Protocol
 import torch
 
 from farpoint import errors
-from farpoint.client.storage import Place
+from farpoint.client.transport.storage import Place
 
 DEVICE_TYPE = "farpoint"
 _DEVICES_MAX = 128

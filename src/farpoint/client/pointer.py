@@ -8,8 +8,9 @@ from typing import Any, ClassVar, NoReturn, SupportsIndex
 import torch
 
 from farpoint import errors
-from farpoint.client import futures, pytorch
-from farpoint.client.storage import Storage
+from farpoint.client import pytorch
+from farpoint.client.transport import futures
+from farpoint.client.transport.storage import Storage
 from farpoint.wire.layout import ITEM_BYTES, Layout
 from farpoint.wire.tensors import packed
 

@@ -12,14 +12,16 @@ from types import MappingProxyType, TracebackType
 import torch
 
 from farpoint import errors
-from farpoint.client import backend, devices, engine, futures, issue
-from farpoint.client.collector import Collector
-from farpoint.client.courier import Courier, Loop
-from farpoint.client.loop import ThreadLoop
+from farpoint.client import devices, engine
+from farpoint.client.device import backend
 from farpoint.client.pointer import Pointer, handlers, location_of, point_at
 from farpoint.client.site import Site, checked_name
-from farpoint.client.storage import Place, Storage
-from farpoint.client.stream import Stream, Waiter
+from farpoint.client.transport import futures, issue
+from farpoint.client.transport.collector import Collector
+from farpoint.client.transport.courier import Courier, Loop
+from farpoint.client.transport.loop import ThreadLoop
+from farpoint.client.transport.storage import Place, Storage
+from farpoint.client.transport.stream import Stream, Waiter
 from farpoint.config import load_profile
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits

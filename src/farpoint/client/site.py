@@ -9,11 +9,12 @@ import torch
 from msgspec.structs import replace
 
 from farpoint import errors
-from farpoint.client import devices, issue
-from farpoint.client.courier import Courier
+from farpoint.client import devices
 from farpoint.client.pointer import location_of, point_at
-from farpoint.client.storage import Place, Storage
-from farpoint.client.stream import Note
+from farpoint.client.transport import issue
+from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.storage import Place, Storage
+from farpoint.client.transport.stream import Note
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits
 from farpoint.wire.replies import Answer, DatasetInfo, Failure, Usage

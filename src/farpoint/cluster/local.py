@@ -35,7 +35,7 @@ if TYPE_CHECKING:
     import torch
 
     from farpoint.client.session import Session
-    from farpoint.site.steward import Steward
+    from farpoint.site.policy.steward import Steward
     from farpoint.wire.replies import Usage
 
 SITES_MAX = 100
@@ -143,7 +143,7 @@ class LocalCluster:
 
     def stats(self, site: str) -> Usage:
         """The objects, bytes and sessions that a running site holds."""
-        from farpoint.site.admin import query
+        from farpoint.site.door.admin import query
 
         return query(self.config(site)).usage
 
@@ -152,7 +152,7 @@ class LocalCluster:
         return self._group(site).pids()
 
     def executor_pids(self, site: str) -> list[int]:
-        from farpoint.site.admin import query
+        from farpoint.site.door.admin import query
 
         return query(self.config(site)).executors
 
@@ -246,7 +246,7 @@ class LocalCluster:
             self._network.site_up(site, group.pid)
 
     def _steward(self, site: str) -> Steward:
-        from farpoint.site.steward import Steward
+        from farpoint.site.policy.steward import Steward
 
         return Steward(self.config(site))
 

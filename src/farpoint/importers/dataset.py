@@ -14,7 +14,7 @@ from farpoint.importers.fitting import fitted
 from farpoint.importers.folders import find_scans
 from farpoint.importers.labels import Labels, read_labels
 from farpoint.importers.scan import Scan, record_shape
-from farpoint.site.steward import Steward
+from farpoint.site.policy.steward import Steward
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, dtype_name
 

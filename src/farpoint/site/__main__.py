@@ -8,7 +8,7 @@ from pathlib import Path
 
 from farpoint.config import load_site_config
 from farpoint.errors import FarpointError
-from farpoint.site.server import serve
+from farpoint.site.door.server import serve
 
 
 def _exit_with_parent(lifeline: int) -> None:

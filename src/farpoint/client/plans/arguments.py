@@ -16,7 +16,7 @@ from farpoint.client.plans.exact import frozen, is_local_tensor, is_plain
 from farpoint.client.plans.gradients import Gradients
 from farpoint.client.plans.world import StorageKey, World, storage_key
 from farpoint.client.pointer import Pointer
-from farpoint.client.storage import Storage
+from farpoint.client.transport.storage import Storage
 from farpoint.wire.layout import Layout
 
 NUMBERS = frozenset({int, float, np.int32, np.int64, np.float32, np.float64})

@@ -8,7 +8,7 @@ from farpoint.client.plans.arguments import Arguments
 from farpoint.client.plans.gradients import Gradients
 from farpoint.client.plans.world import StorageKey, World
 from farpoint.client.pointer import Pointer
-from farpoint.client.storage import Storage
+from farpoint.client.transport.storage import Storage
 
 
 class Table(enum.IntEnum):

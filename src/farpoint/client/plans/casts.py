@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import torch
 
-from farpoint.client import autocast
+from farpoint.client.device import autocast
 from farpoint.client.plans.call import Call, Origin
 from farpoint.client.plans.trace import Trace, effects_of
 from farpoint.client.pointer import Pointer

@@ -19,7 +19,7 @@ from farpoint.client.plans.world import (
     storage_key,
 )
 from farpoint.client.pointer import Location, Pointer
-from farpoint.client.storage import Storage
+from farpoint.client.transport.storage import Storage
 
 grad_of = operator.attrgetter("grad")
 

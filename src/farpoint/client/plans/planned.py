@@ -9,7 +9,6 @@ from types import MethodType
 from typing import Any, Generic, ParamSpec, TypeVar
 
 from farpoint import errors
-from farpoint.client import issue
 from farpoint.client.plans import pytorch, reach, witness
 from farpoint.client.plans.arguments import Arguments, holds_a_batch
 from farpoint.client.plans.call import Call
@@ -23,6 +22,7 @@ from farpoint.client.plans.scopes import SCOPES_MAX, Scopes, remember
 from farpoint.client.plans.stepping import watch_optimizers
 from farpoint.client.plans.trace import Refusal
 from farpoint.client.plans.variant import MISS
+from farpoint.client.transport import issue
 
 P = ParamSpec("P")
 R = TypeVar("R")

@@ -9,8 +9,8 @@ from farpoint.client.plans import schedule
 from farpoint.client.plans.call import Table
 from farpoint.client.plans.results import Results
 from farpoint.client.plans.trace import Event, Trace, effects_of
-from farpoint.client.storage import Storage
-from farpoint.client.stream import Note
+from farpoint.client.transport.storage import Storage
+from farpoint.client.transport.stream import Note
 from farpoint.wire import frames, limits, tensors
 from farpoint.wire import instructions as ins
 

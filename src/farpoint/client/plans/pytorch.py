@@ -13,7 +13,7 @@ from torch.optim import optimizer as _optimizer
 from torch.utils._device import DeviceContext
 from torch.utils.hooks import RemovableHandle
 
-from farpoint.client import node_hooks
+from farpoint.client.device import node_hooks
 from farpoint.client.plans.exact import frozen
 from farpoint.wire import switches
 

@@ -24,7 +24,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from farpoint.client import autocast
+from farpoint.client.device import autocast
 from farpoint.client.plans import libraries, opaque, outside, pytorch, source
 from farpoint.client.plans.exact import (
     ARRAYS,

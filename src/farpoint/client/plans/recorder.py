@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from farpoint.client import autocast, issue
+from farpoint.client.device import autocast
 from farpoint.client.plans import casts, pytorch
 from farpoint.client.plans.arguments import NUMBERS, Arguments, substitute
 from farpoint.client.plans.call import Call
@@ -27,6 +27,7 @@ from farpoint.client.plans.watches import MISSING, are_same
 from farpoint.client.plans.witness import Witness
 from farpoint.client.plans.world import location_of
 from farpoint.client.pointer import Pointer, point_at
+from farpoint.client.transport import issue
 from farpoint.wire import frames
 
 

@@ -16,7 +16,7 @@ from farpoint.client.plans.numbers import is_tracked
 from farpoint.client.plans.observer import Observer
 from farpoint.client.plans.trace import Slot, Trace
 from farpoint.client.pointer import Pointer, point_at
-from farpoint.client.storage import Storage
+from farpoint.client.transport.storage import Storage
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 

@@ -10,7 +10,7 @@ from typing import Any
 from farpoint.client.plans.results import Results
 from farpoint.client.plans.world import World, form_of_pointer, storage_key
 from farpoint.client.pointer import Pointer
-from farpoint.client.storage import Storage
+from farpoint.client.transport.storage import Storage
 
 Renewals = dict[object, dict[int, int]]
 """By stream, since each session counts its own: the new id for each replaced storage's."""

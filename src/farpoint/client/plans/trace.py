@@ -14,8 +14,8 @@ from farpoint.client.plans.call import Call, Origin
 from farpoint.client.plans.source import users_line
 from farpoint.client.plans.tape import TapeWriter, Unsupported, deeply_frozen
 from farpoint.client.plans.world import StorageKey, storage_key
-from farpoint.client.storage import Place, Storage
-from farpoint.client.stream import Definition, Note
+from farpoint.client.transport.storage import Place, Storage
+from farpoint.client.transport.stream import Definition, Note
 from farpoint.wire import frames, limits, operations, tensors
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout

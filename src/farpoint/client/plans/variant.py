@@ -18,8 +18,8 @@ from farpoint.client.plans.trace import Slot
 from farpoint.client.plans.world import World
 from farpoint.client.pointer import Pointer
 from farpoint.client.pytorch import increment_versions
-from farpoint.client.storage import Storage
-from farpoint.client.stream import Note, Stream
+from farpoint.client.transport.storage import Storage
+from farpoint.client.transport.stream import Note, Stream
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 

@@ -39,7 +39,7 @@ class _Author(enum.Enum):
 
 _USER, _PACKAGE, _STANDARD, _PYTORCH, _CLIENT, _ASIDE = _Author
 _ASIDE_MODULES = frozenset(
-    {"importlib._bootstrap", "_frozen_importlib", "warnings", "farpoint.client.rehearsal"}
+    {"importlib._bootstrap", "_frozen_importlib", "warnings", "farpoint.client.dispatch.rehearsal"}
 )
 _ASIDE_FUNCTIONS = {
     "farpoint.client.plans.planned": {"consult"},

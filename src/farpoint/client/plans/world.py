@@ -31,7 +31,7 @@ from farpoint.client.plans.watches import (
     views_of,
 )
 from farpoint.client.pointer import Location, Pointer
-from farpoint.client.storage import Storage
+from farpoint.client.transport.storage import Storage
 
 location_of = operator.attrgetter("_location")
 requires_grad_of = operator.attrgetter("requires_grad")

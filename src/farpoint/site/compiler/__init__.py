@@ -5,10 +5,10 @@
 `memory` places the intermediates, and `runner` lines up `stages`: tapes and kernel calls.
 """
 
-from farpoint.site.block import Block
 from farpoint.site.compiler.memory import arena
 from farpoint.site.compiler.runner import Runner
 from farpoint.site.compiler.stages import StepFailed
+from farpoint.site.kernels.block import Block
 from farpoint.wire.layout import Layout
 
 __all__ = ["Runner", "StepFailed", "compile_block", "release_scratch"]

@@ -15,11 +15,11 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 import torch
 from torch import Tensor
 
-from farpoint.site.block import exactly
 from farpoint.site.compiler import tape
 from farpoint.site.compiler.recipe import LENT_OPCODES, Call, Recipe, destinations
 from farpoint.site.compiler.tape import Form, Instruction, Map
-from farpoint.site.kernels import Kernel
+from farpoint.site.kernels.block import exactly
+from farpoint.site.kernels.kernels import Kernel
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, allocate, layout_of, memory

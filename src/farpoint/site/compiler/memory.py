@@ -12,10 +12,10 @@ from dataclasses import dataclass, field
 
 import torch
 
-from farpoint.site.block import Block, Step
 from farpoint.site.compiler.recipe import Recipe
 from farpoint.site.compiler.tape import TILE_ELEMENTS
-from farpoint.site.kernel_results import ALIGNMENT_BYTES
+from farpoint.site.kernels.block import Block, Step
+from farpoint.site.kernels.results import ALIGNMENT_BYTES
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, view
 

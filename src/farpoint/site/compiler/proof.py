@@ -22,8 +22,8 @@ from torch import Tensor
 from farpoint.site.compiler import loans, maps, recipes, tape
 from farpoint.site.compiler.recipe import LENT_OPCODES, Recipe, destinations
 from farpoint.site.compiler.tape import Form, Map
-from farpoint.site.kernel_results import ALIGNMENT_BYTES
-from farpoint.site.kernels import KERNELS_CACHED_MAX, Kernel, prepare
+from farpoint.site.kernels.kernels import KERNELS_CACHED_MAX, Kernel, prepare
+from farpoint.site.kernels.results import ALIGNMENT_BYTES
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, allocate, memory, view

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from farpoint.site.compiler.tape import Instruction, Place
-from farpoint.site.kernels import Kernel
+from farpoint.site.kernels.kernels import Kernel
 from farpoint.wire.layout import Layout
 
 SMALL_BYTES_MAX = 1 << 20

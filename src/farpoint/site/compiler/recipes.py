@@ -15,7 +15,7 @@ from farpoint.site.compiler.recipe import (
     destinations,
 )
 from farpoint.site.compiler.tape import Instruction
-from farpoint.site.kernels import Kernel
+from farpoint.site.kernels.kernels import Kernel
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import MEAN
 

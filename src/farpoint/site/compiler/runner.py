@@ -7,7 +7,6 @@ from collections.abc import Callable, Sequence
 
 from torch import Tensor
 
-from farpoint.site.block import Block, Step
 from farpoint.site.compiler import memory, proof, tape
 from farpoint.site.compiler.memory import MemoryPlan, arena, is_planned
 from farpoint.site.compiler.recipe import Recipe
@@ -25,7 +24,8 @@ from farpoint.site.compiler.stages import (
     StepFailed,
     Values,
 )
-from farpoint.site.kernel_results import copy_as
+from farpoint.site.kernels.block import Block, Step
+from farpoint.site.kernels.results import copy_as
 from farpoint.wire import tensors
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout

@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 from torch import Tensor
 
-from farpoint.site.block import Step, exactly
 from farpoint.site.compiler import loans, tape
 from farpoint.site.compiler.memory import arena
 from farpoint.site.compiler.recipe import Recipe, destinations
 from farpoint.site.compiler.tape import NUMBER_BYTES, Instruction, Map, Place
+from farpoint.site.kernels.block import Step, exactly
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, memory, view

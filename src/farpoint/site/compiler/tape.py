@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from farpoint.site.kernel_internals import library
+from farpoint.site.kernels.internals import library
 
 T = TypeVar("T")
 PLACES, PARAMETERS = 5, 12

@@ -1,0 +1,94 @@
+"""Makes composite operations, which are C++ code that calls others, take the CPU's path."""
+
+import functools
+import threading
+from collections.abc import Callable
+from typing import Any
+
+import torch
+
+from farpoint.client import pytorch
+from farpoint.client.device import facades
+from farpoint.client.dispatch.dispatch import replaces
+from farpoint.client.transport import issue
+from farpoint.wire.operations import MEAN
+
+aten = torch.ops.aten
+
+_ON_FACADES = """
+    dropout dropout_ scaled_dot_product_attention cumprod_backward
+    gru.data gru.input gru_cell lstm.data lstm.input lstm_cell
+    rnn_relu.data rnn_relu.input rnn_tanh.data rnn_tanh.input
+    linalg_eigvals linalg_eigvalsh linalg_svdvals
+    linalg_matrix_rank.atol_rtol_float_out linalg_matrix_rank.atol_rtol_tensor_out
+    linalg_matrix_rank.out linalg_matrix_rank.out_tol_tensor
+""".split()  # noqa: SIM905
+_IGNORED_BY_DEFAULT = -100
+
+
+def _on_facades(overload: Any, *args: Any, **kwargs: Any) -> Any:
+    return facades.run(functools.partial(pytorch.run_composite, overload), *args, **kwargs)
+
+
+def _matmul(one: torch.Tensor, other: torch.Tensor) -> Any:
+    """It asks about subclasses only when it broadcasts a batch of one."""
+    if one.dim() == other.dim() == 3 and one.shape[0] != other.shape[0]:
+        return _on_facades(aten.matmul.default, one, other)
+    return pytorch.run_composite(aten.matmul.default, one, other)
+
+
+def _one_hot(classes: torch.Tensor, num_classes: int = -1) -> Any:
+    """The path for subclasses gives a row of zeros for a bad class. The CPU's waits to check."""
+    if classes.dtype != torch.int64 or not classes.numel():
+        return _on_facades(aten.one_hot.default, classes, num_classes)
+    count = int(classes.max()) + 1 if num_classes == -1 else num_classes
+    return classes.new_zeros((*classes.shape, count)).scatter_(-1, classes.unsqueeze(-1), 1)
+
+
+def _cross_entropy(
+    scores: torch.Tensor,
+    target: torch.Tensor,
+    weight: torch.Tensor | None = None,
+    reduction: int = MEAN,
+    ignore_index: int = _IGNORED_BY_DEFAULT,
+    label_smoothing: float = 0.0,
+) -> Any:
+    """A weighted, smoothed mean differs between the paths only if some target is ignored.
+
+    The CPU's path waits for the number of those, which a plan cannot. So unless `ignore_index`
+    is chosen, a plan takes the other path, and fails on a target that it would have ignored.
+    """
+    run: Any = pytorch.run_composite
+    if weight is not None and label_smoothing and reduction == MEAN:
+        if ignore_index == _IGNORED_BY_DEFAULT and threading.get_ident() in issue.tracers:
+            ignore_index = torch.iinfo(torch.int64).min
+        else:
+            run = _on_facades
+    arguments = (scores, target, weight, reduction, ignore_index, label_smoothing)
+    return run(aten.cross_entropy_loss.default, *arguments)
+
+
+def _ctc_loss(scores: torch.Tensor, targets: torch.Tensor, *args: Any) -> Any:
+    """The path for subclasses cannot take lengths that are on the CPU, where they usually are."""
+    lengths, options = args[:2], args[2:]
+    if all(each.is_cpu and not each.is_floating_point() for each in lengths):
+        listed = [each.reshape(-1).tolist() for each in lengths]
+        return aten.ctc_loss.IntList(scores, targets, *listed, *options)
+    moved = [each.to(scores.device) for each in lengths]
+    return pytorch.run_composite(aten.ctc_loss.Tensor, scores, targets, *moved, *options)
+
+
+def register_kernels() -> None:
+    kernels: dict[Any, Callable[..., Any]] = {
+        overload: functools.partial(_on_facades, overload)
+        for overload in map(pytorch.overload_named, _ON_FACADES)
+    }
+    kernels[aten.matmul.default] = _matmul
+    kernels[aten.one_hot.default] = _one_hot
+    kernels[aten.cross_entropy_loss.default] = _cross_entropy
+    kernels[aten.ctc_loss.Tensor] = _ctc_loss
+    pytorch.register_catcher(facades.forward)
+    for overload, kernel in kernels.items():
+        pytorch.register_kernel(pytorch.AUTOGRAD_KEY, overload, kernel)
+        # In inference mode a call skips autograd.
+        replaces(overload)(kernel)

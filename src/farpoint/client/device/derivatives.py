@@ -1,0 +1,141 @@
+"""Gives the CPU's gradients where a derivative's formula asks whether a tensor is a subclass."""
+
+import functools
+from typing import Any
+
+import torch
+
+from farpoint import errors
+from farpoint.client import pytorch
+from farpoint.client.device import facades
+from farpoint.wire import tensors
+
+aten = torch.ops.aten
+
+_ON_FACADES = (
+    "prod",
+    "prod.dim_int",
+    "masked_fill.Tensor",
+    "ormqr",
+    "_linalg_det",
+    "linalg_householder_product",
+)
+_NOT_READING_THE_RESULT = (aten.masked_fill.Tensor, aten.native_group_norm.default)
+_SHARED_EVENLY = ("max", "min", "median", "nanmedian")
+_CHANNELS_LAST = {4: torch.channels_last, 5: torch.channels_last_3d}
+
+
+class _OwnFormula(torch.autograd.Function):
+    """The backward pass runs PyTorch's own node on facades."""
+
+    @staticmethod
+    def forward(ctx: Any, call: Any, *args: Any) -> Any:
+        results = call(*args)
+        ctx.call = call
+        ctx.args = [None if isinstance(value, torch.Tensor) else value for value in args]
+        ctx.positions = [at for at, value in enumerate(args) if isinstance(value, torch.Tensor)]
+        first, *rest = tensors.flatten(results)
+        # Saving a result that the formula never reads would forbid writing to it.
+        kept = None if call.func in _NOT_READING_THE_RESULT else first
+        ctx.save_for_backward(*[args[at] for at in ctx.positions], kept, *rest)
+        ctx.mark_non_differentiable(*rest)
+        ctx.set_materialize_grads(False)
+        return results
+
+    @staticmethod
+    def backward(ctx: Any, gradient: torch.Tensor | None, *unused: Any) -> Any:
+        args, saved = list(ctx.args), ctx.saved_tensors
+        found: list[Any] = [None] * len(args)
+        if gradient is None:
+            return None, *found
+        if torch.is_grad_enabled() and pytorch.count_dispatch_modes():
+            # The node would get its saved result through the mode's `detach`, with no graph.
+            raise errors.OperationFailed(
+                f"a second derivative of {ctx.call.func} cannot run under a dispatch mode at a "
+                "site: take it outside the mode"
+            )
+        with torch.enable_grad(), pytorch.plain_dispatch(), pytorch.no_function_modes():
+            for at, pointer in zip(ctx.positions, saved, strict=False):
+                layout = tensors.layout_of(pointer)
+                zeros = torch.zeros(layout.span_bytes, dtype=torch.uint8, device="cpu")
+                args[at] = facades.stand_for(tensors.view(zeros, layout).detach(), pointer)
+                args[at].requires_grad_(pointer.requires_grad)
+            results = tensors.flatten(ctx.call(*args))
+        for result, pointer in zip(results, saved[len(ctx.positions) :], strict=True):
+            if pointer is not None:
+                facades.stand_for(result, pointer)
+        wanted = [at for at in ctx.positions if args[at].requires_grad]
+        differentiate = functools.partial(
+            torch.autograd.grad,
+            results[0],
+            [args[at] for at in wanted],
+            create_graph=torch.is_grad_enabled(),
+            allow_unused=True,
+        )
+        for at, value in zip(wanted, facades.run(differentiate, gradient), strict=True):
+            found[at] = value
+        return None, *found
+
+
+class _SharedEvenly(torch.autograd.Function):
+    """The CPU's formula for `max()` and the like, but for its wait to see whether that is NaN."""
+
+    @staticmethod
+    def forward(ctx: Any, call: Any, values: torch.Tensor) -> Any:
+        result = call(values)
+        ctx.save_for_backward(values, result)
+        return result
+
+    @staticmethod
+    def backward(ctx: Any, gradient: torch.Tensor) -> Any:
+        values, result = ctx.saved_tensors
+        chosen = (values == result) | (values.isnan() & result.isnan())
+        if pytorch.count_dispatch_modes():  # The CPU then takes the formula for subclasses.
+            return None, chosen * (gradient / chosen.sum())
+        zeros = values.new_zeros(values.shape)
+        return None, zeros.masked_fill_(chosen, gradient / chosen.sum())
+
+
+class _GroupNorm(_OwnFormula):
+    """Only the CPU's formula keeps channels last. Its usual case needs no facades."""
+
+    @staticmethod
+    def backward(ctx: Any, gradient: torch.Tensor | None, *unused: Any) -> Any:
+        if gradient is None or torch.is_grad_enabled():
+            return _OwnFormula.backward(ctx, gradient)
+        values, *saved, _, mean, inverse_deviation = ctx.saved_tensors
+        weight = saved[0] if 1 in ctx.positions else None
+        gradients = aten.native_group_norm_backward.default(
+            gradient.contiguous(memory_format=_CHANNELS_LAST[values.dim()]),
+            values.contiguous(memory_format=_CHANNELS_LAST[values.dim()]),
+            *(mean, inverse_deviation, weight),
+            *ctx.args[3:7],
+            list(ctx.needs_input_grad[1:4]),
+        )
+        return None, *gradients, *[None] * 5
+
+
+def _differs(overload: Any, args: tuple[Any, ...]) -> bool:
+    if overload is aten.masked_fill.Tensor:
+        return bool(args[2].requires_grad)
+    if overload is aten.native_group_norm.default and not pytorch.looks_channels_last(args[0]):
+        return False
+    return any(getattr(value, "requires_grad", False) for value in args)
+
+
+def _differentiate(function: Any, overload: Any, *args: Any, **kwargs: Any) -> Any:
+    if torch.is_grad_enabled() and _differs(overload, args):
+        with pytorch.no_function_modes():
+            return function.apply(functools.partial(overload, **kwargs), *args)
+    return pytorch.run_with_own_derivative(overload, *args, **kwargs)
+
+
+def register_kernels() -> None:
+    for function, names in (
+        (_OwnFormula, _ON_FACADES),
+        (_SharedEvenly, _SHARED_EVENLY),
+        (_GroupNorm, ("native_group_norm",)),
+    ):
+        for overload in map(pytorch.overload_named, names):
+            kernel = functools.partial(_differentiate, function, overload)
+            pytorch.register_kernel(pytorch.AUTOGRAD_KEY, overload, kernel)

@@ -1,0 +1,99 @@
+"""Runs Python's cycle collector when a pointer may be in a reference cycle that nothing reaches.
+
+A full collection holds the interpreter for 0.1 s or more. Finding each storage from a running
+frame or a module shows that none is needed, and along the paths of last time that takes 1 ms.
+"""
+
+import gc
+import importlib
+import itertools
+import operator
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterable
+from types import FunctionType
+from typing import Any
+
+from farpoint.client.transport.storage import Storage
+from farpoint.client.transport.stream import Stream
+from farpoint.wire.limits import COLLECT_S
+
+_ROUND_S = COLLECT_S / 2
+"""A storage that is not found in two rounds running brings a collection."""
+_OBJECTS_MAX = 2_000_000
+"""A search off the known paths gives up here, which leaves time for the collection."""
+_SKIPS_MAX = 16
+
+_TOOLS = sys._current_frames, Storage, FunctionType, operator.attrgetter("place.stream", "id")
+
+Key = tuple[Stream, int]
+
+
+def _load_search() -> Any:
+    """None if it was not built, or cannot read this interpreter's frames."""
+    # 3.11.0 leaves a frame on its thread's stack while it frees the variables.
+    if not (3, 11, 1) <= sys.version_info < (3, 14):
+        return None
+    try:
+        native = importlib.import_module("farpoint.client.transport._alive")
+    except ImportError:
+        return None
+    can_read_frames = (lambda probe: native.first_variable() == id(probe))(object())
+    return native.search if can_read_frames else None
+
+
+_search = _load_search()
+
+
+class Collector:
+    """One for the process. Its rounds never delay a collection beyond `COLLECT_S` from a drop."""
+
+    def __init__(self, streams: Callable[[], Iterable[Stream]]) -> None:
+        self.collections = 0
+        self._streams = streams
+        self._paths = b""
+        self._unproven: set[Key] = set()
+        self._skips = self._next_skips = 0
+        """Wide searches are left out while they keep failing, as when C code holds a pointer."""
+
+    def start(self) -> "Collector":
+        threading.Thread(target=self._run, name="farpoint-collector", daemon=True).start()
+        return self
+
+    def run_round(self) -> None:
+        unproven: set[Key] = set()
+        for stream in self._streams():
+            unproven.update(zip(itertools.repeat(stream), list(stream.live)))
+        self._strike_off_reachable(unproven, 0)
+        overdue, self._unproven = unproven & self._unproven, unproven
+        if overdue and not self._are_reachable(overdue):
+            self._unproven = set()
+            self.collections += 1
+            gc.collect()
+
+    def _are_reachable(self, overdue: set[Key]) -> bool:
+        if self._skips:
+            self._skips -= 1
+            return False
+        self._unproven -= overdue
+        self._strike_off_reachable(overdue, _OBJECTS_MAX)
+        self._skips = self._next_skips if overdue else 0
+        self._next_skips = min(2 * self._next_skips + 1, _SKIPS_MAX) if overdue else 0
+        return not overdue
+
+    def _strike_off_reachable(self, keys: set[Key], objects_max: int) -> None:
+        if _search and keys:
+            roots = getattr(sys.modules.get("__main__"), "__dict__", None), sys.modules
+            try:
+                self._paths = _search(keys, roots, self._paths, objects_max, _TOOLS)
+            except Exception:  # no memory, or an audit hook that refuses to show the frames
+                self._paths = b""
+
+    def _run(self) -> None:
+        due = time.monotonic()
+        while True:
+            # A round's own time adds nothing to the delay, unless the program would hardly run.
+            due = max(due + _ROUND_S, time.monotonic() + _ROUND_S / 2)
+            time.sleep(max(due - time.monotonic(), 0))
+            self.run_round()

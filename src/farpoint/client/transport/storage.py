@@ -1,0 +1,36 @@
+"""The client's handle on a storage at a site. Every view of it shares the one handle."""
+
+from typing import NamedTuple
+
+import numpy as np
+import torch
+
+from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.stream import Stream
+
+OUTGROWN = -1
+"""The size of an empty storage that one of its tensors has left for a larger one."""
+
+
+class Place(NamedTuple):
+    """One stream at one site. A pointer keeps its place, so it stays dead after a `reopen`."""
+
+    courier: Courier
+    stream: Stream
+    device: torch.device
+
+
+class Storage:
+    """When the last reference to this goes, the site frees the storage."""
+
+    __slots__ = ("__weakref__", "_life", "id", "place", "size_bytes")
+
+    def __init__(self, place: Place, size_bytes: int, object_id: int | None = None) -> None:
+        courier = place.courier
+        self.place = place
+        self.size_bytes = size_bytes
+        self.id = courier.new_id() if object_id is None else object_id
+        # Python clears weak references to a garbage cycle before it runs the cycle's finalizers,
+        # which may use a pointer or keep it. It cannot see an array, so that dies only with this.
+        self._life = np.empty(0)
+        courier.own(self._life, place.stream, self.id)

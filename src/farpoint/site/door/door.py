@@ -1,0 +1,345 @@
+"""A site's door: connections, leases and routing. It does no I/O, computes nothing and never
+touches the disk, so nothing that an executor does can delay a renewal."""
+
+import logging
+import secrets
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from farpoint import errors
+from farpoint.config import SiteConfig
+from farpoint.site import orders
+from farpoint.site.door.lease import Lease, refuse
+from farpoint.site.door.parking import Parking
+from farpoint.site.door.peers import Delivery, Peers
+from farpoint.site.door.pool import Pipe, Pool, Worker
+from farpoint.trust.tls import Identity
+from farpoint.wire import frames, limits
+from farpoint.wire.network import Connection, Network
+from farpoint.wire.replies import Failure, Reached, Undelivered, Usage
+
+_HELLO_TIMEOUT_S = 20.0
+_ENDINGS_REMEMBERED = 65_536
+_PEER_LINKS_MAX = 16_384
+_STALL_S = 1.0
+
+_log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Tenancy:
+    """A stream that the door serves: a researcher's session, or a link from a peer."""
+
+    stream: str
+    identity: Identity
+    worker: Worker | None
+    """None for a peer's link."""
+    lease: Lease = field(init=False)
+    ending: Failure | None = None
+    """Set once it is over, while the executor is still freeing its objects."""
+    usage: orders.Output | None = None
+    forwarded_bytes: int = 0
+    drained_bytes: int = 0
+    reply_sizes: deque[int] = field(default_factory=deque)
+    reached: dict[str, Reached] = field(default_factory=dict)
+    """By site: what the client was last told of its transfers there."""
+
+    @property
+    def backlog_bytes(self) -> int:
+        return self.forwarded_bytes - (self.usage.consumed_bytes if self.usage else 0)
+
+
+def usage_of(sessions: Iterable[Tenancy]) -> Usage:
+    books = [session.usage for session in sessions]
+    known = [each for each in books if each]
+    objects, size_bytes = sum(b.objects for b in known), sum(b.size_bytes for b in known)
+    return Usage(objects, size_bytes, len(books))
+
+
+@dataclass(eq=False)
+class _Visit:
+    identity: Identity
+    opened_at: float
+    reader: frames.FrameReader[frames.CallerFrame]
+    tenancy: Tenancy | None = None
+
+
+class Door:
+    def __init__(
+        self,
+        config: SiteConfig,
+        network: Network,
+        identify: Callable[[Connection], Identity],
+        spawn: Callable[[Worker], Pipe],
+        ledger_entries: memoryview,
+    ) -> None:
+        self.pool = Pool(config, spawn)
+        self.sessions: dict[str, Tenancy] = {}
+        self.parking = Parking(config, ledger_entries)
+        self._links: dict[str, Tenancy] = {}
+        self._config = config
+        self._name = config.name
+        self._now = network.now
+        self._identify = identify
+        self._incarnation = secrets.token_hex(8)
+        self.peers = Peers(network, config.name, self._settle_transfer)
+        self._visits: dict[Connection, _Visit] = {}
+        self._endings: dict[str, Failure] = {}
+        self._ticked_at = self._now()
+        self._stalled_at = float("-inf")
+        self._shutdown: Failure | None = None
+
+    def opened(self, connection: Connection) -> None:
+        try:
+            identity = self._identify(connection)
+        except errors.FarpointError as error:
+            refuse(connection, Failure.of(errors.AccessDenied, f"{self._name}: {error}"))
+            return
+        reader = frames.FrameReader(frames.decode_caller_frame, limits.FRAME_BYTES_MAX)
+        self._visits[connection] = _Visit(identity, self._now(), reader)
+
+    def received(self, connection: Connection, data: bytes) -> None:
+        visit, now = self._visits[connection], self._now()
+        try:
+            for frame in visit.reader.feed(data):
+                if connection not in self._visits:
+                    return
+                if visit.tenancy is None:
+                    self._greet(connection, visit, frame, now)
+                elif visit.tenancy.ending is None:
+                    self._handle(visit.tenancy, frame, now)
+        except errors.FarpointError as error:
+            failure = Failure.of(type(error), f"{self._name}: {error}")
+            if visit.tenancy:
+                self._end(visit.tenancy, failure)
+            else:
+                self._turn_away(connection, failure)
+        if visit.tenancy:
+            visit.tenancy.lease.channel.answer()
+
+    def closed(self, connection: Connection, failure: Failure | None) -> None:
+        visit = self._visits.pop(connection, None)
+        if visit and visit.tenancy:
+            visit.tenancy.lease.detach()
+
+    def tick(self) -> None:
+        now = self._now()
+        if now - self._ticked_at > _STALL_S:
+            self._stalled_at = now
+        self._ticked_at = now
+        for tenancy in [*self.sessions.values(), *self._links.values()]:
+            if tenancy.ending is None and self._has_expired(tenancy.lease, now):
+                message = (
+                    f"{self._name} heard nothing for {limits.LEASE_S:.0f} s: the lease is over"
+                )
+                self._end(tenancy, Failure.of(errors.LeaseExpired, message))
+            else:
+                tenancy.lease.tick(now, self.peers.sharers.count)
+        for connection, visit in list(self._visits.items()):
+            if visit.tenancy is None and now - visit.opened_at > _HELLO_TIMEOUT_S:
+                self._hang_up(connection)
+        self.peers.tick()
+        self.parking.tick(now)
+        if self._shutdown is None:
+            self.pool.tick(now)
+
+    def report(self, report: orders.Report) -> None:
+        """Take a message from an executor."""
+        if isinstance(report, orders.Ready) or not (session := self.sessions.get(report.stream)):
+            return
+        match report:
+            case orders.Transfer() if session.ending is None:
+                self.peers.send(report)
+            case orders.Output():
+                replies, report.replies = report.replies, None
+                session.usage = report
+                if replies is not None and session.ending is None:
+                    self._reply(session, replies, len(replies))
+            case orders.Ended():
+                self._end(session, report.failure or self._closed())
+                self._forget(session)
+                if report.is_in_kernel and session.worker and not session.worker.streams:
+                    self.pool.stop(session.worker)
+
+    def worker_exited(self, worker: Worker) -> None:
+        self.pool.workers.remove(worker)
+        message = f"an executor of {self._name} crashed, and the session's objects are lost"
+        for stream in sorted(worker.streams):
+            session = self.sessions[stream]
+            self._end(session, self._shutdown or Failure.of(errors.ObjectLost, message))
+            self._forget(session)
+
+    def shut_down(self) -> None:
+        """Each executor finishes its saves and exits, and then its clients are told."""
+        self._shutdown = Failure.of(errors.SiteUnreachable, f"{self._name} is shutting down")
+        for worker in self.pool.workers:
+            self.pool.stop(worker)
+
+    def _has_expired(self, lease: Lease, now: float) -> bool:
+        has_just_stalled = now - self._stalled_at < limits.STALL_GRACE_S
+        return now >= lease.expires_at + (limits.STALL_GRACE_S if has_just_stalled else 0)
+
+    def _greet(
+        self, connection: Connection, visit: _Visit, hello: frames.CallerFrame, now: float
+    ) -> None:
+        if not isinstance(hello, frames.Hello):
+            raise errors.ProtocolError("the first frame must be a hello")
+        if hello.version != limits.VERSION:
+            raise errors.SetupError(
+                f"the site speaks protocol {limits.VERSION} and the caller {hello.version}: "
+                "install the same release of Farpoint on both"
+            )
+        opening = frames.decode_opening(hello.request)
+        tenancy = self.sessions.get(opening.stream) or self._links.get(opening.stream)
+        if opening.incarnation not in (None, self._incarnation):
+            raise errors.ObjectLost("the site has restarted, and the session's objects are lost")
+        if tenancy and tenancy.identity != visit.identity:
+            raise errors.AccessDenied("the stream is somebody else's")
+        if ending := self._endings.get(opening.stream):
+            self._turn_away(connection, ending)
+        elif tenancy is None and opening.incarnation:
+            raise errors.LeaseExpired("the session's lease ended long ago")
+        elif tenancy and opening.attempt <= tenancy.lease.attempt:
+            self._hang_up(connection)
+        else:
+            visit.tenancy = tenancy = tenancy or self._admit(visit.identity, opening, now)
+            if tenancy.lease.connection:
+                self._hang_up(tenancy.lease.connection)
+            tenancy.lease.attach(connection, opening, now)
+
+    def _admit(self, identity: Identity, opening: frames.Opening, now: float) -> Tenancy:
+        config, stream = self._config, opening.stream
+        if self._shutdown:
+            raise errors.SiteUnreachable("the site is shutting down")
+        if identity.role == "site":
+            if identity.name not in config.peers:
+                raise errors.AccessDenied(
+                    f"{identity.name} is not among its peers: ask {config.name}'s steward to add "
+                    "it under [peers]"
+                )
+            if len(self._links) >= _PEER_LINKS_MAX:
+                raise errors.QuotaExceeded(
+                    f"the site has its limit of {_PEER_LINKS_MAX} peer links"
+                )
+            link = self._links[stream] = Tenancy(stream, identity, None)
+            link.lease = Lease(self._incarnation, now, limits.MESSAGE_BYTES_MAX, lambda: None)
+            return link
+        replaced = self.sessions.get(opening.predecessor or "")
+        if replaced and replaced.identity == identity:
+            self._end(replaced, self._closed())
+        if len(self.sessions) >= config.sessions_max:
+            raise errors.QuotaExceeded(
+                f"the site is serving its limit of {config.sessions_max} sessions: try again later"
+            )
+        if not 1 <= opening.threads <= config.threads_max:
+            raise errors.QuotaExceeded(f"a session may use 1 to {config.threads_max} threads")
+        others = usage_of(each for each in self.sessions.values() if each.identity == identity)
+        worker = self.pool.place(stream, now)
+        session = self.sessions[stream] = Tenancy(stream, identity, worker)
+        session.lease = Lease(
+            self._incarnation, now, limits.COMMAND_BYTES_MAX, lambda: self._reply_delivered(stream)
+        )
+        worker.pipe.send(orders.Begin(stream, identity.name, opening.threads, others))
+        for parcel in self.parking.take(identity.name, stream):
+            worker.pipe.send(orders.Arrive(stream, memoryview(parcel)))
+        _log.info("session opened", extra={"researcher": identity.name, "session": stream[:8]})
+        return session
+
+    def _handle(self, tenancy: Tenancy, frame: frames.CallerFrame, now: float) -> None:
+        match frame:
+            case frames.Chunk():
+                message = tenancy.lease.channel.receive(frame, now)
+                if message is not None and tenancy.worker:
+                    self._forward(tenancy, message)
+                elif message is not None:
+                    self._route_parcel(message, now)
+            case frames.Renew():
+                tenancy.lease.renew(frame, now)
+            case frames.Ack():
+                tenancy.lease.channel.acknowledge(frame.ack, now)
+            case frames.Urgent() if tenancy.worker:
+                self._forward(tenancy, frame.payload)
+            case frames.Close():
+                self._end(tenancy, self._closed(), answer_when_freed=tenancy.worker is not None)
+            case _:
+                raise errors.ProtocolError(f"a {type(frame).__name__} frame is out of place")
+
+    def _forward(self, session: Tenancy, command: bytes | memoryview) -> None:
+        assert session.worker
+        session.forwarded_bytes += len(command)
+        if session.backlog_bytes > limits.BACKLOG_BYTES_MAX:
+            raise errors.ProtocolError("the client sent more than its credit")
+        session.worker.pipe.send(orders.Deliver(session.stream, memoryview(command), self._now()))
+
+    def _route_parcel(self, encoded: bytes | memoryview, now: float) -> None:
+        parcel = frames.decode_parcel(encoded)
+        session = self.sessions.get(parcel.stream)
+        if parcel.stream in self._endings:
+            return
+        if session is None:
+            self.parking.park(parcel, encoded, now)
+        elif session.worker and session.identity.name == parcel.researcher:
+            session.worker.pipe.send(orders.Arrive(parcel.stream, memoryview(encoded)))
+
+    def _reply(self, session: Tenancy, replies: bytes | memoryview, counted_bytes: int) -> None:
+        session.reply_sizes.append(counted_bytes)
+        session.lease.channel.send(replies, self._now())
+
+    def _reply_delivered(self, stream: str) -> None:
+        session = self.sessions[stream]
+        self._drain(session, session.reply_sizes.popleft())
+
+    def _settle_transfer(self, delivery: Delivery, outcome: Failure | str) -> None:
+        session = self.sessions.get(delivery.source)
+        if session is None or session.ending:
+            return
+        self._drain(session, delivery.counted_bytes)
+        to = delivery.destination
+        if isinstance(outcome, Failure):
+            report = Undelivered(to.stream, to.ticket, outcome)
+            self._reply(session, frames.encode([report]), 0)
+        elif (reached := Reached(to.stream, outcome)) != session.reached.get(to.site):
+            session.reached[to.site] = reached
+            self._reply(session, frames.encode([reached]), 0)
+
+    def _drain(self, session: Tenancy, size_bytes: int) -> None:
+        session.drained_bytes += size_bytes
+        if session.worker and session.drained_bytes >= orders.DRAINED_EVERY_BYTES:
+            session.worker.pipe.send(orders.Drained(session.stream, session.drained_bytes))
+            session.drained_bytes = 0
+
+    def _end(self, tenancy: Tenancy, failure: Failure, answer_when_freed: bool = False) -> None:
+        """The one way out for a stream, whatever the cause. A second call changes nothing."""
+        if tenancy.ending:
+            return
+        tenancy.ending = self._endings[tenancy.stream] = failure
+        if len(self._endings) > _ENDINGS_REMEMBERED:
+            del self._endings[next(iter(self._endings))]
+        tenancy.lease.channel.detach()
+        if tenancy.lease.connection and not answer_when_freed:
+            self._turn_away(tenancy.lease.connection, failure)
+        if tenancy.worker is None:
+            del self._links[tenancy.stream]
+            return
+        tenancy.worker.pipe.send(orders.End(tenancy.stream))
+        details = {"researcher": tenancy.identity.name, "session": tenancy.stream[:8]}
+        _log.info("session ended", extra={**details, "cause": failure.message})
+
+    def _forget(self, session: Tenancy) -> None:
+        assert session.worker and session.ending
+        del self.sessions[session.stream]
+        session.worker.streams.discard(session.stream)
+        if session.lease.connection:
+            self._turn_away(session.lease.connection, session.ending)
+
+    def _closed(self) -> Failure:
+        return Failure.of(errors.ObjectLost, f"the session at {self._name} is closed")
+
+    def _turn_away(self, connection: Connection, failure: Failure) -> None:
+        self.closed(connection, None)
+        refuse(connection, failure)
+
+    def _hang_up(self, connection: Connection) -> None:
+        self.closed(connection, None)
+        connection.close()

@@ -1,0 +1,167 @@
+"""Pairs a session's receives with the parcels from other sites, in whichever order they come.
+
+A parcel that comes before its receive is charged to the site's memory. A session may have as many
+as it has room for, and its credit's worth more, since credit lets any sender run that far ahead.
+"""
+
+from collections import deque
+
+import msgspec
+from msgspec.structs import replace
+
+from farpoint import errors
+from farpoint.site.executor.heap import Cell, Heap
+from farpoint.site.executor.plans import Intake
+from farpoint.site.memory.ledger import Ledger
+from farpoint.site.policy.labels import UPLOADED
+from farpoint.wire import tensors
+from farpoint.wire.frames import NO_BYTES, Parcel
+from farpoint.wire.instructions import Cancel
+from farpoint.wire.limits import CREDIT_BYTES, OBJECTS_MAX
+from farpoint.wire.replies import Failure
+
+
+class _Awaited(msgspec.Struct, gc=False):
+    cell: Cell
+    intake: Intake
+    filled_bytes: int = 0
+
+
+class Arrivals:
+    def __init__(self, heap: Heap, site_name: str, ledger: Ledger) -> None:
+        self._heap = heap
+        self._site_name = site_name
+        self._early_room = Heap(site_name, ledger, ledger.limit_bytes)
+        """Apart from the objects' books, so that an early parcel fails no other operation."""
+        self._last_ticket = -1
+        self._awaited: dict[int, _Awaited] = {}
+        """In the order of their tickets."""
+        self._early: dict[int, list[Parcel]] = {}
+        self._cancelled: dict[int, Failure] = {}
+        self._lost_sources: dict[str, Failure] = {}
+        self._marks: deque[tuple[int, int]] = deque()
+
+    def __len__(self) -> int:
+        return self.pending + len(self._lost_sources)
+
+    @property
+    def pending(self) -> int:
+        """Receives, parcels, cancellations and marks that wait for their counterparts."""
+        return len(self._awaited) + len(self._early) + len(self._cancelled) + len(self._marks)
+
+    def expect(self, cell: Cell, intake: Intake, ticket: int) -> None:
+        """A cell that is poisoned already takes nothing, but its ticket is used up."""
+        if ticket <= self._last_ticket or not intake.layout.is_dense:
+            raise errors.ProtocolError("a receive needs a dense layout and a rising ticket")
+        self._last_ticket = ticket
+        parcels, failure = self._early.pop(ticket, ()), self._cancelled.pop(ticket, None)
+        for parcel in parcels:
+            self._early_room.other_bytes -= len(parcel.data)
+        if cell.failure:
+            return
+        cell.ticket = ticket
+        self._awaited[ticket] = _Awaited(cell, intake)
+        for parcel in parcels:
+            self.arrive(parcel)
+        failure = failure or self._lost_sources.get(intake.source)
+        if failure and ticket in self._awaited:
+            self._fail(ticket, failure)
+
+    def arrive(self, parcel: Parcel) -> None:
+        ticket = parcel.ticket
+        if ticket > self._last_ticket:
+            self._keep_early(parcel)
+        elif (awaited := self._awaited.get(ticket)) is None:
+            return
+        elif parcel.failure:
+            self._fail(ticket, parcel.failure)
+        elif parcel.start == awaited.filled_bytes:
+            # Any other piece is a repeat, or follows one whose loss will cancel the receive.
+            self._fill(awaited, parcel)
+
+    def cancel(self, cancel: Cancel) -> None:
+        if len(self) > OBJECTS_MAX:
+            raise errors.ProtocolError("too many transfers are cancelled ahead of the stream")
+        if cancel.ticket is None:
+            self._lost_sources[cancel.source] = cancel.failure
+            for ticket, awaited in list(self._awaited.items()):
+                if awaited.intake.source == cancel.source:
+                    self._fail(ticket, cancel.failure)
+        elif cancel.ticket > self._last_ticket:
+            self._cancelled[cancel.ticket] = cancel.failure
+        elif cancel.ticket in self._awaited:
+            self._fail(cancel.ticket, cancel.failure)
+
+    def give_back_room(self) -> None:
+        self._early_room.give_back_room()
+
+    def clear(self) -> None:
+        for kept in (self._awaited, self._early, self._cancelled, self._lost_sources, self._marks):
+            kept.clear()
+        self._early_room.clear()
+
+    def mark(self, request: int) -> None:
+        self._marks.append((self._last_ticket, request))
+
+    def has_marks(self) -> bool:
+        return bool(self._marks)
+
+    def completed_marks(self) -> list[int]:
+        """The requests whose earlier receives are all over."""
+        completed = []
+        while self._marks and next(iter(self._awaited), float("inf")) > self._marks[0][0]:
+            completed.append(self._marks.popleft()[1])
+        return completed
+
+    def _fill(self, awaited: _Awaited, parcel: Parcel) -> None:
+        cell, intake, data = awaited.cell, awaited.intake, parcel.data
+        layout = intake.layout
+        end = awaited.filled_bytes = parcel.start + len(data)
+        is_expected = parcel.source == intake.source and parcel.layout == intake.description
+        if not is_expected or end > layout.span_bytes:
+            message = "a transfer does not match its receive"
+            self._fail(parcel.ticket, Failure.of(errors.OperationFailed, message))
+            return
+        is_whole = end == layout.span_bytes
+        if is_whole:
+            del self._awaited[parcel.ticket]
+        # The cell loses its ticket if it is freed or given another value first.
+        if cell.ticket == parcel.ticket:
+            if parcel.start == 0:
+                cell.tensor = tensors.allocate(layout)
+            tensors.memory(cell.tensor)[parcel.start : end] = data
+            if is_whole:
+                cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, UPLOADED, end, None
+
+    def _fail(self, ticket: int, failure: Failure) -> None:
+        cell = self._awaited.pop(ticket).cell
+        if cell.ticket == ticket:
+            self._heap.poison(cell, failure)
+
+    def _keep_early(self, parcel: Parcel) -> None:
+        kept = self._early.get(parcel.ticket, [])
+        if kept and (kept[-1].failure or kept[-1].start >= parcel.start):
+            return
+        if len(self._early) >= OBJECTS_MAX:
+            raise errors.ProtocolError("too many tensors were sent ahead of their receives")
+        try:
+            self._charge_early(len(parcel.data))
+        except errors.QuotaExceeded as error:
+            self._early_room.other_bytes -= sum(len(each.data) for each in kept)
+            failure = Failure.of(errors.QuotaExceeded, str(error))
+            self._early[parcel.ticket] = [replace(parcel, data=NO_BYTES, failure=failure)]
+        else:
+            # A copy, so that it keeps no larger buffer alive than it is charged for.
+            data = memoryview(bytes(parcel.data))
+            self._early.setdefault(parcel.ticket, kept).append(replace(parcel, data=data))
+
+    def _charge_early(self, size_bytes: int) -> None:
+        heap, early = self._heap, self._early_room
+        own_room_bytes = max(heap.quota_bytes - heap.size_bytes - heap.other_bytes, 0)
+        if early.other_bytes + size_bytes > own_room_bytes + CREDIT_BYTES:
+            raise errors.QuotaExceeded(
+                f"tensors sent ahead of their use would pass the session's quota of "
+                f"{heap.quota_bytes} at {self._site_name}: drop pointers, or use smaller tensors"
+            )
+        early.make_room(size_bytes)
+        early.other_bytes += size_bytes

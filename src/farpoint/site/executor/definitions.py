@@ -1,0 +1,53 @@
+"""A signature as a session has defined it: a kernel and its label rule, or why there is none."""
+
+import functools
+from dataclasses import dataclass
+
+import msgspec
+
+from farpoint import errors
+from farpoint.site.kernels.kernels import Kernel, prepare
+from farpoint.site.policy.labels import Rule, rule_for
+from farpoint.wire import operations
+from farpoint.wire.limits import DEFINITIONS_MAX
+from farpoint.wire.signature import Signature
+
+
+@dataclass(frozen=True, slots=True)
+class Runnable:
+    kernel: Kernel
+    rule: Rule
+    name: str
+    written: tuple[int, ...]
+    random: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Refused:
+    reason: str
+    name: str
+    written: tuple[int, ...] | None
+    """None if unknown: then a call poisons all its operands."""
+    random: bool
+
+
+Defined = Runnable | Refused
+
+
+@functools.lru_cache(maxsize=DEFINITIONS_MAX)
+def define(encoded: bytes) -> Defined:
+    try:
+        kernel = prepare(encoded)
+    except Exception as error:
+        return _refuse(encoded, str(error))
+    operation = kernel.operation
+    return Runnable(kernel, rule_for(kernel), operation.name, kernel.written, operation.random)
+
+
+def _refuse(encoded: bytes, reason: str) -> Refused:
+    try:
+        signature = msgspec.msgpack.decode(encoded, type=Signature)
+        operation = operations.lookup(signature.operation)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, errors.FarpointError):
+        return Refused(reason, "an operation", None, True)
+    return Refused(reason, operation.name, operation.written(signature.arguments), operation.random)

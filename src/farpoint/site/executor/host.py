@@ -1,0 +1,44 @@
+"""What a session needs from the executor around it. The simulation gives the same."""
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from farpoint.config import SiteConfig
+from farpoint.site.memory.ledger import Ledger
+from farpoint.site.memory.shares import Shares
+from farpoint.site.orders import Report
+from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.grants import Grants
+from farpoint.site.store import Store
+
+
+class Lock(Protocol):
+    def acquire(self) -> bool: ...
+
+    def release(self) -> None: ...
+
+
+class Reporter(Protocol):
+    def __call__(self, report: Report, /, *tail: bytes | memoryview) -> None:
+        """Sends a message to the door. Its bytes are copied before this returns.
+
+        A `tail` stands for the report's last field, which must be `NO_BYTES`.
+        """
+
+
+@dataclass(frozen=True)
+class Host:
+    config: SiteConfig
+    now: Callable[[], float]
+    report: Reporter
+    offload: Callable[[Callable[[], Any]], Future[Any]]
+    """Runs disk work on another thread, and wakes the executor when it is done."""
+    lock: Lock
+    """Guards all sessions. It is let go around a kernel, so that frees and teardown go on."""
+    ledger: Ledger
+    grants: Grants
+    audit: Audit
+    store: Store
+    shares: Shares

@@ -1,0 +1,315 @@
+"""Runs a session's calls and blocks: the one checker of poison, quota and labels.
+
+A failed or skipped call poisons its results, the storages that it would have written, and the
+generator if it would have drawn from it. Nothing else is touched.
+"""
+
+import operator
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, TypeVar
+
+import torch
+
+from farpoint import errors
+from farpoint.site.compiler import StepFailed
+from farpoint.site.executor.binding import Binding
+from farpoint.site.executor.definitions import Defined, Refused, Runnable
+from farpoint.site.executor.generator import Generator
+from farpoint.site.executor.heap import Cell, Frame, Heap
+from farpoint.site.executor.host import Host
+from farpoint.site.executor.plans import Fused, Item, compile_for
+from farpoint.site.kernels.block import Block
+from farpoint.site.policy.labels import BlockRule, Label
+from farpoint.wire import instructions as ins
+from farpoint.wire import tensors
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import Failure
+
+T = TypeVar("T")
+_MESSAGE_CHARACTERS_MAX = 2000
+
+_layout = operator.attrgetter("layout")
+_label = operator.attrgetter("label")
+
+
+class Awaited(BaseException):
+    """An operand has not arrived. Nothing was changed, so the instruction can be tried again.
+
+    It is no failure, so it passes the handlers that turn an `Exception` into poison.
+    """
+
+    def __init__(self, cells: list[Cell]) -> None:
+        self.cells = cells
+
+
+class Poisoned(Exception):
+    def __init__(self, failure: Failure) -> None:
+        self.failure = failure
+
+
+class SessionEnded(BaseException):
+    """The session was torn down while a kernel ran."""
+
+
+class Interpreter:
+    def __init__(
+        self,
+        host: Host,
+        heap: Heap,
+        threads: int,
+        fail: Callable[[type[errors.FarpointError], str, int | None], Failure],
+    ) -> None:
+        """`fail` reports a new failure to the client, and gives it back as a value."""
+        self.is_ended = False
+        self.generator = Generator(
+            Failure.of(
+                errors.ObjectLost,
+                f"the random generator at {host.config.name} was lost with the earlier session: "
+                "call site.manual_seed",
+            )
+        )
+        self._site_name = host.config.name
+        self._lock = host.lock
+        self._heap = heap
+        self._threads = threads
+        self._fail = fail
+        self._reported: tuple[Failure, Failure] | None = None
+
+    def unlocked(self, work: Callable[..., T], *arguments: Any) -> T:
+        """Do something that may take long, while frees and teardown go on."""
+        self._lock.release()
+        try:
+            return work(*arguments)
+        finally:
+            self._lock.acquire()
+            if self.is_ended:
+                raise SessionEnded
+
+    def ready(self, frame: Frame, keys: Iterable[int]) -> list[Cell]:
+        """The cells for operands. Poison counts before waiting, since it decides the outcome."""
+        cells = []
+        awaited = []
+        for key in keys:
+            cell = frame.get(key)
+            if cell is None or cell.layout is None:
+                if cell is not None and cell.failure:
+                    raise Poisoned(cell.failure)
+                if cell is None or cell.ticket is None:
+                    raise errors.ObjectLost("an operand does not exist")
+                awaited.append(cell)
+            cells.append(cell)
+        if awaited:
+            raise Awaited(awaited)
+        return cells
+
+    def failure_of(
+        self, error: Exception, name: str, labels: Iterable[Label], definition: int | None = None
+    ) -> Failure:
+        """PyTorch's messages quote values, so one is passed on only if no operand is protected."""
+        if isinstance(error, Poisoned):
+            return error.failure if error.failure.origin else self._report_once(error.failure)
+        if isinstance(error, errors.ProtocolError):
+            raise error
+        kind, text = errors.OperationFailed, str(error)[:_MESSAGE_CHARACTERS_MAX]
+        if isinstance(error, errors.FarpointError):
+            return self._fail(type(error), f"{name} at {self._site_name}: {text}", definition)
+        if not all(label.is_open for label in labels):
+            text = (
+                "the message is withheld, since it may quote protected values. "
+                "Run the same code on synthetic data to see it"
+            )
+        message = f"{name} at {self._site_name}: {type(error).__name__}: {text}"
+        return self._fail(kind, message, definition)
+
+    def _report_once(self, failure: Failure) -> Failure:
+        """Poison that no instruction caused, such as a lost generator's, fails its first reader."""
+        if self._reported is None or self._reported[0] is not failure:
+            self._reported = failure, self._fail(type(failure.error()), failure.message, None)
+        return self._reported[1]
+
+    def call(
+        self,
+        frame: Frame,
+        defined: Defined,
+        call: ins.Call,
+        release_shapes: Callable[[Label], None] | None = None,
+    ) -> Failure | None:
+        """Run one call. `release_shapes` is given for one whose shapes depend on values."""
+        cells: list[Cell] = []
+        try:
+            cells = self.ready(frame, call.operands)
+            if isinstance(defined, Refused):
+                raise errors.OperationFailed(defined.reason)
+            self._run(frame, defined, call, cells, release_shapes)
+        except Exception as error:
+            return self._fail_call(frame, defined, call, cells, error)
+        return None
+
+    def _fail_call(
+        self, frame: Frame, defined: Defined, call: ins.Call, cells: list[Cell], error: Exception
+    ) -> Failure:
+        failure = self.failure_of(error, defined.name, map(_label, cells), call.definition)
+        written = call.operands
+        if defined.written is not None:
+            written = [slot for at, slot in enumerate(written) if at in defined.written]
+        self._poison(frame, [*written, *call.results], defined.random, failure)
+        return failure
+
+    def block(self, frame: Frame, fused: Fused, values: Sequence[int | float]) -> Sequence[Item]:
+        """Run as much of a block as can run as one call. Gives what is left to do one by one."""
+        heap = self._heap
+        binding: Binding | None = heap.prepared.get(fused)
+        if binding is None or binding.frame is not frame or not binding.gather():
+            binding = self._bind(frame, fused, binding)
+            if binding is None:
+                return fused.one_by_one
+        try:
+            if fused.random:
+                self._draw()
+            heap.make_room(binding.runner.peak_bytes + binding.new_bytes)
+            answer = binding.rule.apply(binding.labels, values, binding.tensors)
+        except Exception:
+            binding.let_go()
+            return fused.one_by_one
+        try:
+            binding.settle(answer, self.unlocked(binding.run, values))
+        except StepFailed as failed:
+            return self._break_off(frame, fused, failed, (binding.labels, values, binding.tensors))
+        except Exception as error:
+            # The runner itself ran out of memory, at a point that is not known.
+            failure = self.failure_of(error, "a plan", binding.labels)
+            self._poison(frame, fused.block.written + fused.block.outputs, fused.random, failure)
+        finally:
+            binding.let_go()
+        heap.free(frame, *fused.freed_inputs)
+        return ()
+
+    def _bind(self, frame: Frame, fused: Fused, earlier: Binding | None) -> Binding | None:
+        """A gathered binding, or None if the block must go one by one."""
+        try:
+            if earlier and earlier.frame is frame:
+                # Mostly an arrival is late, and the binding will do again once that is in.
+                self.ready(frame, earlier.passed_slots)
+            cells = self.ready(frame, fused.block.inputs)
+        except (Poisoned, errors.ObjectLost):
+            return None
+        layouts = list(map(_layout, cells))
+        if layouts != fused.input_layouts:
+            fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), self._threads)
+            fused.input_layouts = layouts
+            # A dataset's handle is poisoned if its grant was revoked meanwhile.
+            if list(map(_layout, cells)) != layouts:
+                return None
+        if fused.compiled is None or not all(frame[slot].writable for slot in fused.written):
+            return None
+        binding = self._heap.prepared[fused] = Binding(self._heap, frame, fused, fused.compiled)
+        return binding if binding.gather() else None
+
+    def _draw(self) -> None:
+        if self.generator.failure:
+            raise Poisoned(self.generator.failure)
+        self.generator.install()
+
+    def _break_off(
+        self,
+        frame: Frame,
+        fused: Fused,
+        failed: StepFailed,
+        facts: tuple[list[Label], Sequence[int | float], list[torch.Tensor]],
+    ) -> list[Item]:
+        """Leaves the frame as the calls up to a failed one would have, and gives the rest."""
+        block, live, call = fused.block, failed.live, fused.calls[failed.index]
+        finished = Block(block.steps[: failed.index], block.inputs, block.written, tuple(live))
+        rule = BlockRule(finished, [tensors.layout_of(tensor).span_bytes for tensor in facts[2]])
+        labels = iter(rule.apply(*facts))
+        for slot in block.written:
+            self._heap.relabel(frame[slot], next(labels))
+        layouts = finished.result_layouts()
+        for (slot, tensor), label in zip(live.items(), labels, strict=True):
+            self._heap.put(frame, slot, tensor, layouts[slot], label)
+        assert isinstance(failed.__cause__, Exception)
+        cells = [frame[slot] for slot in call.operands]
+        self._fail_call(frame, fused.definitions[call.definition], call, cells, failed.__cause__)
+        at = next(at for at, item in enumerate(fused.one_by_one) if item is call)
+        frees: list[Item] = [item for item in fused.one_by_one[:at] if type(item) is int]
+        return frees + fused.one_by_one[at + 1 :]
+
+    def _run(
+        self,
+        frame: Frame,
+        defined: Runnable,
+        call: ins.Call,
+        cells: list[Cell],
+        release_shapes: Callable[[Label], None] | None,
+    ) -> None:
+        """Plain loops, since for a few operands `zip` and `enumerate` cost more than the work."""
+        offsets: list[Any] = call.offsets
+        scalars: list[Any] = call.scalars
+        kernel, heap = defined.kernel, self._heap
+        wanted, layouts, keys = kernel.operands, kernel.results, call.results
+        if (
+            not len(cells) == len(offsets) == len(wanted)
+            or (tuple(map(type, scalars)) if scalars else ()) != kernel.scalar_kinds
+            or (layouts is None) != (release_shapes is not None)
+            or (bool(kernel.written) if layouts is None else len(layouts) != len(keys))
+        ):
+            raise errors.OperationFailed("the call does not match its signature")
+        operands, labels, sizes = [], [], []
+        at = 0
+        for cell in cells:
+            if cell.layout is wanted[at] and offsets[at] == 0:
+                operands.append(cell.tensor)
+            else:
+                operands.append(cell.view(wanted[at], offsets[at]))
+            labels.append(cell.label)
+            sizes.append(cell.size_bytes)
+            at += 1  # noqa: SIM113
+        for at in kernel.written:
+            if not cells[at].writable:
+                raise errors.AccessDenied("a dataset is read-only: clone the tensor first")
+        if defined.random:
+            self._draw()
+        heap.make_room(kernel.result_bytes)
+        if layouts is None:
+            assert release_shapes
+            facts: Any = (labels, offsets, sizes, scalars, operands)
+            release_shapes(defined.rule.shape_label(*facts))
+            results: Any = self.unlocked(kernel.run, operands, scalars)
+            self._put_measured(frame, keys, results, defined.rule.measured_label(results, *facts))
+        else:
+            answer = defined.rule.apply(labels, offsets, sizes, scalars, operands)
+            results = self.unlocked(kernel.run, operands, scalars)
+            at = 0
+            for index in kernel.written:
+                heap.relabel(cells[index], answer[at])
+                at += 1
+            made = 0
+            for key in keys:
+                heap.put(frame, key, results[made], layouts[made], answer[at + made])
+                made += 1  # noqa: SIM113
+        if kernel.operation.draws_depend_on_values and not all(each.is_open for each in labels):
+            self.generator.failure = Failure.of(
+                errors.ReleaseRefused,
+                f"{defined.name} made the state of the generator at {self._site_name} depend on "
+                "protected values: call site.manual_seed before the next draw",
+            )
+
+    def _put_measured(
+        self, frame: Frame, keys: list[int], results: Sequence[torch.Tensor | None], label: Label
+    ) -> None:
+        if len(keys) != len(results):
+            raise errors.OperationFailed("the call does not match its signature")
+        made: list[tuple[int, torch.Tensor, Layout]] = [
+            (key, tensor, tensors.layout_of(tensor))
+            for key, tensor in zip(keys, results, strict=True)
+            if tensor is not None
+        ]
+        self._heap.make_room(sum(layout.span_bytes for _, _, layout in made))
+        for key, tensor, layout in made:
+            self._heap.put(frame, key, tensor, layout, label)
+
+    def _poison(self, frame: Frame, keys: Iterable[int], random: bool, failure: Failure) -> None:
+        for key in keys:
+            self._heap.blank(frame, key).failure = failure
+        if random and not self.generator.failure:
+            self.generator.failure = failure

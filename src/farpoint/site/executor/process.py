@@ -1,0 +1,203 @@
+"""An executor as a process: its pipe to the door, its clock and its threads.
+
+The main thread reads orders between turns. When one turn lasts long, a second thread does so in
+its place, so that frees, teardown and the door's death are noticed during any kernel.
+"""
+
+import gc
+import logging
+import os
+import select
+import signal
+import socket
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, NoReturn
+
+import torch
+
+from farpoint import linux
+from farpoint.config import SiteConfig
+from farpoint.errors import SetupError
+from farpoint.site import compiler, logs, orders
+from farpoint.site.executor import run_queue
+from farpoint.site.executor.executor import Executor
+from farpoint.site.executor.host import Host
+from farpoint.site.memory import ledger
+from farpoint.site.memory.allocator import Allocator, limit_growth
+from farpoint.site.memory.share_folder import ShareFolder
+from farpoint.site.memory.shares import Shares
+from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.grants import Grants
+from farpoint.site.store import Scrubber, Store
+from farpoint.wire import frames
+from farpoint.wire.limits import KIB, TICK_S
+
+_READ_BYTES = 512 * KIB
+_READS_A_TURN_MAX = 64
+_DISK_THREADS = 64
+_IDLE_S = 1.0
+_LATE_TICK_S = 1.2 * TICK_S
+_AUDIT_FLUSH_S = 3.0
+
+_log = logging.getLogger(__name__)
+
+
+class _Process:
+    def __init__(self, config: SiteConfig, slot: int, pipe: socket.socket) -> None:
+        self._pipe = pipe
+        self._reader = frames.FrameReader(orders.decode_order, orders.PIPE_FRAME_BYTES_MAX)
+        self._lock = threading.Lock()
+        self._wake = os.eventfd(0, os.EFD_NONBLOCK)
+        self._disk = ThreadPoolExecutor(_DISK_THREADS, "disk")
+        self._allocator = Allocator(has_kernel_threads=True)
+        self._ticked_at = self._worked_at = time.monotonic()
+        self._is_tidy = True
+        self._late_tick = linux.Alarm()
+        self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
+        entries = ledger.open_entries(config.run_dir)
+        self.host = Host(
+            config=config,
+            now=time.monotonic,
+            report=self.report,
+            offload=self._offload,
+            lock=self._lock,
+            ledger=ledger.Ledger(entries, slot, config.memory_bytes),
+            grants=Grants(config.state),
+            audit=Audit(config.state),
+            store=Store(config.stores, config.run_dir, config.researcher_disk_bytes),
+            shares=Shares(ShareFolder(config.run_dir, entries)),
+        )
+        self._executor = Executor(self.host, run_queue.clock_for_this_thread())
+
+    def run(self) -> NoReturn:
+        scrubber = Scrubber(self.host.store, self.host.config.run_dir)
+        for duty in (self._stand_in, self._flush_audit, scrubber.run):
+            threading.Thread(target=duty, daemon=True).start()
+        readable = select.poll()
+        readable.register(self._pipe, select.POLLIN)
+        readable.register(self._wake, select.POLLIN)
+        with self._lock, torch.inference_mode():
+            while not self._executor.is_finished:
+                has_run = self._executor.run_turn()
+                if has_run:
+                    self._worked_at, self._is_tidy = time.monotonic(), False
+                else:
+                    self._tidy_when_idle()
+                # After a turn, so that it delays no departure that an arrival has just allowed.
+                self._tick()
+                is_busy = self._executor.can_run() or self._executor.is_finished
+                for descriptor, _ in readable.poll(0 if is_busy else TICK_S * 1000):
+                    if descriptor == self._wake:
+                        os.eventfd_read(self._wake)
+                    else:
+                        self._read_orders()
+        self._exit()
+
+    def report(self, report: orders.Report, *tail: bytes | memoryview) -> None:
+        try:
+            if not tail:
+                self._pipe.sendall(frames.framed(report))
+                return
+            parts = (frames.framed_lead(report, tail_bytes := sum(map(len, tail))), *tail)
+            sent_bytes = self._pipe.sendmsg(parts)
+            if sent_bytes < len(parts[0]) + tail_bytes:
+                self._pipe.sendall(b"".join(parts)[sent_bytes:])
+        except OSError:
+            self._exit()
+
+    def _offload(self, work: Callable[[], Any]) -> Future[Any]:
+        future = self._disk.submit(work)
+        future.add_done_callback(lambda _: os.eventfd_write(self._wake, 1))
+        return future
+
+    def _read_orders(self) -> None:
+        for _ in range(_READS_A_TURN_MAX):
+            try:
+                data = self._pipe.recv(_READ_BYTES, socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                return
+            except OSError:
+                data = b""
+            if not data:
+                self._exit()
+            self._worked_at, self._is_tidy = time.monotonic(), False
+            for order in self._reader.feed(data):
+                self._executor.handle(order)
+            if len(data) < _READ_BYTES:
+                return
+
+    def _tick(self) -> None:
+        now = time.monotonic()
+        if now - self._ticked_at >= TICK_S:
+            self._ticked_at = now
+            self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
+            sessions = self._executor.sessions.values()
+            needed_bytes = sum(session.heap.footprint_bytes for session in sessions)
+            self._executor.tick()
+            self._allocator.tick(needed_bytes)
+            if sessions:
+                limit_growth(self.host.config.session_memory_bytes)
+
+    def _tidy_when_idle(self) -> None:
+        if not self._is_tidy and time.monotonic() - self._worked_at > _IDLE_S:
+            self._is_tidy = True
+            compiler.release_scratch()
+            gc.collect()
+            self._allocator.trim()
+
+    def _stand_in(self) -> None:
+        while True:
+            self._late_tick.wait()
+            if self._lock.acquire(False):
+                try:
+                    self._read_orders()
+                    self._tick()
+                except BaseException:
+                    _log.exception("executor failed")
+                    self._exit()
+                if self._executor.is_finished:
+                    self._exit()
+                self._lock.release()
+
+    def _flush_audit(self) -> None:
+        while True:
+            time.sleep(_AUDIT_FLUSH_S)
+            try:
+                self.host.audit.flush()
+            except Exception:
+                _log.exception("the audit log cannot be written")
+
+    def _exit(self) -> NoReturn:
+        try:
+            self.host.audit.flush()
+        finally:
+            os._exit(0)
+
+
+def _refuse_to_start(pipe: socket.socket, error: SetupError) -> NoReturn:
+    pipe.sendall(frames.framed(orders.Ready(str(error))))
+    # The door exits on a first executor's refusal, and would report an earlier exit as a crash.
+    time.sleep(_IDLE_S)
+    os._exit(0)
+
+
+def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> None:
+    # The door decides when executors stop, so that saves finish first.
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.SIG_IGN)
+    logs.log_as_json()
+    # The collector would otherwise copy every page of PyTorch's objects out of the fork server.
+    gc.freeze()
+    torch.set_num_threads(1)
+    pipe.setblocking(True)
+    try:
+        process = _Process(config, slot, pipe)
+        if is_first:
+            process.host.store.recover()
+    except SetupError as error:
+        _refuse_to_start(pipe, error)
+    process.report(orders.Ready())
+    process.run()

@@ -1,0 +1,198 @@
+"""Answers a session's requests: fetches, datasets and shares. All of them pass the gate."""
+
+import heapq
+from collections.abc import Callable, Generator
+from typing import Any, TypeVar
+
+import torch
+
+from farpoint import errors
+from farpoint.site.executor.heap import Cell, Frame, Heap
+from farpoint.site.executor.host import Host
+from farpoint.site.executor.interpreter import Interpreter
+from farpoint.site.executor.opened_datasets import OpenedDatasets
+from farpoint.site.memory.share_folder import charge_of
+from farpoint.site.memory.shares import Snapshot
+from farpoint.site.orders import Begin
+from farpoint.site.policy.gate import Gate
+from farpoint.site.policy.labels import Label
+from farpoint.site.store import StaleStamp, Timing
+from farpoint.wire import instructions as ins
+from farpoint.wire import limits, tensors
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import Answer, Failure, Usage
+
+T = TypeVar("T")
+Wait = Callable[[], bool]
+"""What a session yields when it cannot go on: it is resumed once this is true."""
+Waiting = Generator[Wait, None, T]
+StoreRequest = ins.Save | ins.Open | ins.Catalogue | ins.Delete | ins.Share | ins.Adopt
+
+
+class Requests:
+    def __init__(
+        self, host: Host, begin: Begin, gate: Gate, heap: Heap, interpreter: Interpreter
+    ) -> None:
+        self.is_on_disk = False
+        """Whether disk work of this session's is under way."""
+        self.received_at = 0.0
+        """When the door got the batch that is running."""
+        self.datasets = OpenedDatasets()
+        self._host = host
+        self._researcher = begin.researcher
+        self._other_sessions = begin.other_sessions
+        self._gate = gate
+        self._heap = heap
+        self._interpreter = interpreter
+        self._protected: dict[int, Cell] = {}
+        self._shares: list[tuple[float, int]] = []
+
+    def release(
+        self, frame: Frame, key: int, layout: Layout, offset: object, destination: str
+    ) -> memoryview:
+        """A value's bytes, if the gate lets it go there. They are valid until the next write."""
+        (cell,) = self._interpreter.ready(frame, [key])
+        tensor = cell.view(layout, offset)
+        size_bytes = layout.elements * layout.item_bytes
+        if size_bytes > limits.VALUE_BYTES_MAX:
+            raise errors.QuotaExceeded(f"one value may have {limits.VALUE_BYTES_MAX} bytes at most")
+        if not layout.is_dense:
+            self._heap.make_room(size_bytes)
+        self._interpreter.unlocked(self._gate.release, cell.label, size_bytes, destination)
+        return tensors.value_bytes(tensor, layout)
+
+    def release_shapes(self, label: Label) -> None:
+        self._interpreter.unlocked(self._gate.release, label, 0, "researcher")
+
+    def answer(self, request: StoreRequest, objects: int) -> Waiting[Answer]:
+        answer = Answer(request.request)
+        match request:
+            case ins.Save() | ins.Delete():
+                answer.is_stale = not (yield from self._write(request))
+                answer.stamp = self._host.now()
+            case ins.Open():
+                answer.names, answer.layouts = yield from self._open(request)
+            case ins.Catalogue():
+                answer.datasets = yield from self._on_disk(self._gate.catalogue)
+                answer.usage = Usage(objects, self._heap.size_bytes, 1)
+                answer.other_sessions = self._other_sessions
+            case ins.Share():
+                answer.names = [(yield from self._share(request))]
+            case ins.Adopt():
+                answer.layouts = [(yield from self._adopt(request))]
+        return answer
+
+    def tick(self, now: float) -> None:
+        """Take back datasets whose grants are gone, and the charge for expired shares."""
+        self.datasets.tick()
+        for key, cell in list(self._protected.items()):
+            if cell.layout is None:
+                del self._protected[key]
+            elif denial := self._gate.revoked(cell.label):
+                self._heap.poison(cell, Failure.of(type(denial), str(denial)))
+        while self._shares and self._shares[0][0] <= now:
+            self._heap.shared_bytes -= heapq.heappop(self._shares)[1]
+
+    def _protect(self, key: int, cell: Cell) -> Cell:
+        if cell.label.sources:
+            self._protected[key] = cell
+        return cell
+
+    def _on_disk(self, work: Callable[[], T]) -> Waiting[T]:
+        """The stream waits meanwhile, so operands need no copy. Other sessions go on."""
+        self.is_on_disk = True
+        future = self._host.offload(work)
+        yield future.done
+        self.is_on_disk = False
+        try:
+            outcome: T = future.result()
+        except OSError as error:
+            raise errors.OperationFailed(f"the disk failed: {error.strerror}") from None
+        finally:
+            # Its error's traceback holds this frame, and the cycle would keep the operands.
+            del future
+        return outcome
+
+    def _views(self, fields: list[ins.Field]) -> list[tuple[torch.Tensor, Label, int, Layout]]:
+        cells = self._interpreter.ready(self._heap.cells, [field.operand for field in fields])
+        return [
+            (cell.view(field.layout, field.offset), cell.label, field.offset, field.layout)
+            for cell, field in zip(cells, fields, strict=True)
+        ]
+
+    def _open(self, request: ins.Open) -> Waiting[tuple[list[str], list[Layout | None]]]:
+        fields, watch = yield from self._on_disk(lambda: self._gate.open(request.name))
+        cells = [
+            self._protect(key, self._heap.put_mapped(key, tensor, label))
+            for key, (tensor, label) in enumerate(fields.values(), request.first_result)
+        ]
+        if watch:
+            self.datasets.add(request.name, watch, cells)
+        return list(fields), [cell.layout for cell in cells]
+
+    def _write(self, write: ins.Save | ins.Delete) -> Waiting[bool]:
+        """False if the client must ask again, with a fresh stamp."""
+        timing = Timing(write.stamp, self.received_at, write.began_at)
+        try:
+            if isinstance(write, ins.Save):
+                yield from self._save(write, timing)
+            else:
+                yield from self._on_disk(lambda: self._gate.delete(write.name, timing))
+        except StaleStamp:
+            return False
+        return True
+
+    def _save(self, save: ins.Save, timing: Timing) -> Waiting[None]:
+        layouts = [field.layout for field in save.fields.values()]
+        repeated = (max(each.elements * each.item_bytes - each.span_bytes, 0) for each in layouts)
+        if sum(repeated) > self._heap.quota_bytes:
+            raise errors.QuotaExceeded(
+                "the expanded views would take more of the disk than the session's quota of "
+                f"{self._heap.quota_bytes} bytes: save them before expanding them"
+            )
+        fields: Any = dict(zip(save.fields, self._views(list(save.fields.values())), strict=True))
+
+        def still_wanted() -> bool:
+            self.datasets.check()
+            return not self._interpreter.is_ended
+
+        yield from self._on_disk(
+            lambda: self._gate.save(save.name, fields, save.overwrite, still_wanted, timing)
+        )
+
+    def _share(self, share: ins.Share) -> Waiting[str]:
+        if not 0 < share.lifetime_s <= limits.SHARE_LIFETIME_S_MAX:
+            raise errors.OperationFailed("the lifetime is out of range")
+        ((tensor, label, offset, layout),) = self._views([share.field])
+        to = self._researcher if share.to is None else share.to
+        # The gate describes a contiguous copy; an open value may keep its strides.
+        kept = tensors.packed(layout)
+        if not label.is_open:
+            kept = Layout.contiguous(layout.dtype, layout.shape)
+        charge_bytes = charge_of(kept.span_bytes)
+        self._heap.make_room(charge_bytes)
+
+        def write() -> str:
+            snapshot = Snapshot(to, kept, self._gate.pack(label, offset, layout, to))
+            value = tensor if kept == layout else tensors.allocate(kept).copy_(tensor)
+            expires_at = self._host.now() + share.lifetime_s
+            return self._host.shares.put(snapshot, tensors.memory(value), expires_at)
+
+        token = yield from self._on_disk(write)
+        self._heap.shared_bytes += charge_bytes
+        self._heap.give_back_room()
+        heapq.heappush(self._shares, (self._host.now() + share.lifetime_s, charge_bytes))
+        return token
+
+    def _adopt(self, adopt: ins.Adopt) -> Waiting[Layout]:
+        def read() -> tuple[torch.Tensor, Layout, Label]:
+            host = self._host
+            snapshot, tensor = host.shares.take(adopt.token, self._researcher, host.now())
+            return tensor, tensors.interned(snapshot.layout), self._gate.unpack(snapshot.label)
+
+        tensor, layout, label = yield from self._on_disk(read)
+        self._heap.make_room(layout.span_bytes)
+        self._protect(
+            adopt.result, self._heap.put(self._heap.cells, adopt.result, tensor, layout, label)
+        )
+        return layout

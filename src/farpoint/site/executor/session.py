@@ -1,0 +1,401 @@
+"""One session in an executor: its stream of instructions, run in order.
+
+The stream is a generator. It yields when its time is up, or when it must wait for an arrival, the
+disk or the door, so a session that waits gives up its executor.
+"""
+
+import functools
+from collections import deque
+from collections.abc import Generator, Iterable, Sequence
+from dataclasses import dataclass, replace
+
+import msgspec
+
+from farpoint import errors
+from farpoint.site import orders
+from farpoint.site.executor.arrivals import Arrivals
+from farpoint.site.executor.definitions import Defined, define
+from farpoint.site.executor.heap import Cell, Frame, Heap
+from farpoint.site.executor.host import Host
+from farpoint.site.executor.interpreter import Awaited, Interpreter, SessionEnded
+from farpoint.site.executor.opened_datasets import OpenedDatasets
+from farpoint.site.executor.plans import Fused, Intake, Item, Landing, Plan, Spread, build_plan
+from farpoint.site.executor.replies import Replies
+from farpoint.site.executor.requests import Requests, StoreRequest, Wait, Waiting
+from farpoint.site.kernels.internals import trim_tensor_memory
+from farpoint.site.policy.gate import Gate
+from farpoint.site.policy.labels import UPLOADED, of_upload
+from farpoint.wire import frames, limits, tensors
+from farpoint.wire import instructions as ins
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import Answer, Failed, Failure
+
+_decode_command: frames.Decoder[ins.Command] = frames.Decoder(ins.Command)
+_decode_instructions: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
+_GENERATOR_LAYOUT = tensors.interned(Layout.contiguous("uint8", (limits.GENERATOR_STATE_BYTES,)))
+
+
+def _now() -> bool:
+    return True
+
+
+def _have_come(cells: list[Cell]) -> bool:
+    """Or one never will, which decides the outcome."""
+    have_come = True
+    for cell in cells:
+        if cell.ticket is not None:
+            have_come = False
+        elif cell.layout is None:
+            return True
+    return have_come
+
+
+@dataclass(slots=True)
+class _Scope:
+    """Where instructions run: in the stream itself, or in one replay of a plan."""
+
+    frame: Frame
+    definitions: dict[int, Defined]
+    values: Sequence[int | float] | None = None
+    first_ticket: int = 0
+
+    def resolve(self, number: int | float | ins.Input) -> int | float:
+        if not isinstance(number, ins.Input):
+            return number
+        if self.values is None or number.index >= len(self.values):
+            raise errors.ProtocolError("an instruction names a value that its replay lacks")
+        value = self.values[number.index]
+        return value + number.plus if number.plus else value
+
+
+class Session:
+    def __init__(self, host: Host, begin: orders.Begin) -> None:
+        self.stream, self.threads = begin.stream, begin.threads
+        self.used_s = 0.0
+        """Executor time so far, by which sessions get fair shares."""
+        self.position = 0
+        """Instructions executed."""
+        self._host = host
+        config = host.config
+        self.heap = Heap(config.name, host.ledger, config.session_memory_bytes)
+        self.arrivals = Arrivals(self.heap, config.name, host.ledger)
+        self.replies = Replies(replace(host, report=self._report_unless_damaged), begin)
+        self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
+        gate = Gate(
+            config.name, begin.researcher, begin.stream, host.grants, host.audit, host.store
+        )
+        self.requests = Requests(host, begin, gate, self.heap, self._interpreter)
+        self._scope = _Scope(self.heap.cells, {})
+        self._replay_frame: Frame = {}
+        self._plans: dict[int, Plan] = {}
+        self._batches: deque[tuple[msgspec.Raw, int, float]] = deque()
+        self._consumed_bytes = 0
+        self._failures = 0
+        self._slice_end = 0.0
+        self._steps = self._run_stream()
+        self.can_go_on: Wait = self._has_batches
+
+    @property
+    def is_ended(self) -> bool:
+        return self._interpreter.is_ended
+
+    @property
+    def objects(self) -> int:
+        return len(self.heap.cells) + len(self._plans)
+
+    def deliver(self, encoded: memoryview, received_at: float) -> None:
+        command = _decode_command(encoded)
+        if isinstance(command, ins.Batch):
+            self._batches.append((command.instructions.copy(), len(encoded), received_at))
+            return
+        self._consumed_bytes += len(encoded)
+        if isinstance(command, ins.Cancel):
+            self.arrivals.cancel(command)
+        else:
+            self._free(command.ids)
+
+    def run(self, slice_end: float) -> None:
+        """Execute until that time, or until the stream must wait."""
+        self._slice_end = slice_end
+        try:
+            self.can_go_on = next(self._steps)
+        except SessionEnded:
+            self.end()
+
+    def answer_marks(self) -> None:
+        """An arrival or a cancellation may complete a mark while the stream is idle."""
+        if self.arrivals.has_marks() and not self.can_go_on():
+            self.report()
+
+    def report(self, *, force: bool = False) -> None:
+        for request in self.arrivals.completed_marks():
+            self.replies.add(Answer(request))
+        books = (self._consumed_bytes, self.position, self.objects, self.heap.size_bytes)
+        self.replies.flush(*books, force=force or self.can_go_on == self._has_batches)
+
+    def tick(self, now: float) -> None:
+        self.requests.tick(now)
+        self.arrivals.give_back_room()
+        self.report(force=True)
+
+    def end(self) -> None:
+        """Free everything. A second call changes nothing."""
+        self._interpreter.is_ended = True
+        self._drop_replay_frame()
+        self.heap.clear()
+        self._plans.clear()
+        self._batches.clear()
+        self.arrivals.clear()
+        self.requests.datasets = OpenedDatasets()
+        if not self._steps.gi_running:  # type: ignore[attr-defined]
+            self._steps.close()
+
+    def _report_unless_damaged(self, report: orders.Report, *tail: bytes | memoryview) -> None:
+        self.requests.datasets.check()
+        self._host.report(report, *tail)
+
+    def _has_batches(self) -> bool:
+        return bool(self._batches)
+
+    def _fail(self, kind: type[errors.FarpointError], text: str, definition: int | None) -> Failure:
+        self._failures += 1
+        failure = Failure(kind.__name__, text, f"{self.stream}/{self._failures}", definition)
+        self.replies.add(Failed(failure))
+        return failure
+
+    def _free(self, keys: list[int]) -> None:
+        self.heap.free(self.heap.cells, *keys)
+        if self._plans and not self._plans.keys().isdisjoint(keys):
+            for key in self._plans.keys() & keys:
+                self.heap.other_bytes -= self._plans.pop(key).size_bytes
+            self.heap.prepared.clear()
+
+    def _run_stream(self) -> Generator[Wait, None, None]:
+        while True:
+            while not self._batches:
+                yield self._has_batches
+            yield from self.replies.room()
+            if self.objects + len(self.arrivals) > limits.OBJECTS_MAX:
+                raise errors.QuotaExceeded(f"a session may hold {limits.OBJECTS_MAX} objects")
+            encoded, size_bytes, self.requests.received_at = self._batches.popleft()
+            yield from self._execute(_decode_instructions(encoded), self._scope)
+            self._consumed_bytes += size_bytes
+            del encoded
+
+    def _execute(self, items: Iterable[Item], scope: _Scope) -> Waiting[None]:
+        is_stream, now = scope is self._scope, self._host.now
+        frame, definitions, interpreter = scope.frame, scope.definitions, self._interpreter
+        dropped: list[int] = []
+        for item in items:
+            if type(item) is int:
+                dropped.append(item)
+                continue
+            if dropped:
+                self._drop(dropped, scope)
+            if now() > self._slice_end:
+                yield _now
+            while True:
+                try:
+                    if type(item) is ins.Call:
+                        if scope.values or item.definition not in definitions:
+                            self._call(item, scope)
+                        else:
+                            interpreter.call(frame, definitions[item.definition], item)
+                    elif type(item) is Fused:
+                        if left := interpreter.block(frame, item, scope.values or ()):
+                            yield from self._execute(left, scope)
+                    elif type(item) is ins.Replay:
+                        yield from self._replay(item)
+                    elif type(item) is Intake:
+                        self._receive(item, scope)
+                    elif type(item) is Spread:
+                        yield from self._send(item, scope)
+                    else:
+                        yield from self._other(item, scope)
+                    break
+                except Awaited as awaited:
+                    cells = awaited.cells
+                yield functools.partial(_have_come, cells)
+            self.position += is_stream
+        if dropped:
+            self._drop(dropped, scope)
+
+    def _drop(self, keys: list[int], scope: _Scope) -> None:
+        """Applies a run of frees, and empties the list."""
+        if scope is self._scope:
+            self._free(keys)
+            self.position += len(keys)
+        else:
+            self.heap.free(scope.frame, *keys)
+        keys.clear()
+
+    def _call(self, call: ins.Call, scope: _Scope, is_measured: bool = False) -> Failure | None:
+        defined = scope.definitions.get(call.definition)
+        if defined is None:
+            raise errors.ProtocolError("a call names a signature that is not defined")
+        if scope.values:
+            offsets = [int(scope.resolve(offset)) for offset in call.offsets]
+            scalars = map(scope.resolve, call.scalars)
+            call = ins.Call(call.definition, call.operands, [*offsets], [*scalars], call.results)
+        release_shapes = self.requests.release_shapes if is_measured else None
+        return self._interpreter.call(scope.frame, defined, call, release_shapes)
+
+    def _other(self, item: Item, scope: _Scope) -> Waiting[None]:
+        """An instruction that raises `Awaited` has changed nothing, and is tried again."""
+        match item:
+            case ins.Upload():
+                self._upload(scope.frame, item)
+            case ins.Send():
+                yield from self._send(Spread.of(item), scope)
+            case ins.Receive():
+                self._receive(Intake.of(item), scope)
+            case ins.Mark():
+                self.arrivals.mark(item.request)
+            case ins.Define():
+                if len(scope.definitions) >= 2 * limits.DEFINITIONS_MAX:
+                    raise errors.ProtocolError("too many signatures are defined")
+                scope.definitions[item.number] = define(item.signature)
+            case ins.Forget():
+                scope.definitions.clear()
+            case ins.Register():
+                self._register(item)
+            case ins.Seed() | ins.SaveGenerator() | ins.LoadGenerator():
+                self._use_generator(item, scope.frame)
+            case ins.Measure():
+                failure = self._call(item.call, scope, is_measured=True)
+                layouts = [scope.frame.get(key, Cell()).layout for key in item.call.results]
+                self.replies.add(Answer(item.request, failure, layouts=layouts))
+            case int() | ins.Call() | Fused() | ins.Replay() | Intake() | Spread():
+                raise AssertionError("the caller runs these")
+            case _:
+                yield from self._answer(item)
+
+    def _answer(self, request: ins.Fetch | StoreRequest) -> Waiting[None]:
+        yield from self.replies.room()
+        try:
+            if isinstance(request, ins.Fetch):
+                where = (request.operand, request.layout, request.offset)
+                data = self.requests.release(self.heap.cells, *where, "researcher")
+                yield from self.replies.value(request.request, data)
+            else:
+                self.replies.add((yield from self.requests.answer(request, self.objects)))
+        except Exception as error:
+            failure = self._failure_of(error, type(request).__name__.lower())
+            self.replies.add(Answer(request.request, failure))
+
+    def _failure_of(self, error: Exception, name: str) -> Failure:
+        """For all but calls, whose errors are Farpoint's own and quote no values."""
+        return self._interpreter.failure_of(error, name, ())
+
+    def _receive(self, intake: Intake, scope: _Scope) -> None:
+        cell = self._allot(scope.frame, intake.result, intake.layout, "a transfer")
+        self.arrivals.expect(cell, intake, scope.first_ticket + intake.ticket)
+
+    def _send(self, spread: Spread, scope: _Scope) -> Waiting[None]:
+        """Sends of one value. The gate decides on each, and only the first can raise `Awaited`."""
+        yield from self.replies.room()
+        first, allowed = spread.sends[0], []
+        where = (first.operand, spread.layout, scope.resolve(first.offset))
+        cell = scope.frame.get(first.operand)
+        is_mapped = cell is not None and not cell.writable
+        for send in spread.sends:
+            to = orders.Destination(send.site, send.stream, scope.first_ticket + send.ticket)
+            try:
+                data = self.requests.release(scope.frame, *where, send.site)
+                allowed.append(to)
+            except Exception as error:
+                failure = self._failure_of(error, f"the transfer to {send.site}")
+                yield from self.replies.transfer([to], spread.description, failure)
+        if allowed:
+            yield from self.replies.transfer(allowed, spread.description, data, is_mapped)
+
+    def _allot(self, frame: Frame, key: int, layout: Layout, name: str) -> Cell:
+        """A charged cell with no value yet, or a poisoned one if the quota has no room."""
+        cell = self.heap.blank(frame, key)
+        try:
+            self.heap.make_room(layout.span_bytes)
+        except errors.QuotaExceeded as error:
+            cell.failure = self._failure_of(error, name)
+            return cell
+        return self.heap.blank(frame, key, layout.span_bytes)
+
+    def _upload(self, frame: Frame, upload: ins.Upload) -> None:
+        """The cell's size counts the bytes so far. It has no layout until it has them all."""
+        layout, end = tensors.interned(upload.layout), upload.start + len(upload.data)
+        if layout != tensors.packed(layout) or end > layout.span_bytes:
+            raise errors.ProtocolError("an upload does not match its layout")
+        if upload.start == 0:
+            cell = self._allot(frame, upload.result, layout, "an upload")
+            if not cell.failure:
+                cell.tensor = tensors.allocate(layout)
+        cell = frame.get(upload.result) or Cell()
+        if cell.failure:
+            return
+        is_next_piece = cell.layout is None and cell.size_bytes == upload.start
+        if not is_next_piece or (upload.start and tensors.layout_of(cell.tensor) != layout):
+            raise errors.ProtocolError("an upload's pieces are out of order")
+        memory = tensors.memory(cell.tensor)
+        memory[upload.start : end] = upload.data
+        cell.size_bytes = end
+        if end == layout.span_bytes:
+            cell.layout, cell.label = layout, of_upload(layout, memory)
+
+    def _use_generator(
+        self, item: ins.Seed | ins.SaveGenerator | ins.LoadGenerator, frame: Frame
+    ) -> None:
+        generator = self._interpreter.generator
+        if isinstance(item, ins.SaveGenerator):
+            if generator.failure:
+                self.heap.blank(frame, item.result).failure = generator.failure
+            elif not self._allot(frame, item.result, _GENERATOR_LAYOUT, "a random state").failure:
+                state = generator.install().get_state()
+                self.heap.put(frame, item.result, state, _GENERATOR_LAYOUT, UPLOADED)
+            return
+        try:
+            if isinstance(item, ins.Seed):
+                generator.install().manual_seed(item.seed)
+            else:
+                (cell,) = self._interpreter.ready(frame, [item.operand])
+                if not cell.label.is_open:
+                    raise errors.ReleaseRefused("a generator's state must be an open value")
+                generator.install().set_state(cell.view(_GENERATOR_LAYOUT, 0))
+            generator.failure = None
+        except Exception as error:
+            generator.failure = self._failure_of(error, "seeding")
+
+    def _register(self, register: ins.Register) -> None:
+        self._free([register.result])
+        # Its replays will need fewer tensors at a time than its recordings did.
+        trim_tensor_memory()
+        plan = self._plans[register.result] = build_plan(register, self._scope.definitions)
+        # Charged and not refused, since a refused plan could not poison what it writes.
+        self.heap.other_bytes += plan.size_bytes
+        if self.heap.other_bytes > self.heap.quota_bytes + limits.BACKLOG_BYTES_MAX:
+            raise errors.QuotaExceeded("the session's plans pass its memory quota")
+
+    def _replay(self, replay: ins.Replay) -> Waiting[None]:
+        plan = self._plans.get(replay.plan)
+        if plan is None:
+            raise errors.ProtocolError("a replay names a plan that is not registered")
+        frame = self._replay_frame = plan.frame(replay, self.heap)
+        for at, landing in enumerate(plan.uploads):
+            self._land(frame, landing, replay.uploads[at])
+        yield from self._execute(
+            plan.program, _Scope(frame, plan.definitions, replay.values, replay.first_ticket)
+        )
+        for slot in range(plan.held_count, plan.held_count + plan.passed_count):
+            del frame[slot]
+        if len(frame) > plan.held_count:
+            self.heap.free(frame, *[landing.slot for landing in plan.uploads])
+        self._replay_frame = {}
+
+    def _land(self, frame: Frame, landing: Landing, data: bytes) -> None:
+        layout, memory = landing.layout, landing.memory
+        if memory is None or len(data) != len(memory) or not self.heap.has_room(len(data)):
+            self._upload(frame, ins.Upload(landing.slot, layout, data))
+        else:
+            memory[:] = data
+            self.heap.put(frame, landing.slot, landing.tensor, layout, of_upload(layout, data))
+
+    def _drop_replay_frame(self) -> None:
+        self.heap.free(self._replay_frame, *self._replay_frame)

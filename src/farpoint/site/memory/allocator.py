@@ -1,0 +1,82 @@
+"""Keeps freed memory for reuse while sessions need it, and gives it back when they do not."""
+
+import ctypes
+import os
+import resource
+from collections import deque
+from collections.abc import Callable
+
+from farpoint.wire.limits import GIB, MIB
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_HEAP_BLOCK_BYTES_MAX = 32 * MIB
+"""glibc's limit. Larger blocks are mapped, and unmapped when freed."""
+_SLACK_BYTES = 4 * MIB
+_RECENT_TICKS = 2
+_TRIM_EVERY_S = 2.0
+_WORKSPACE_BYTES = 4 * GIB
+
+_libc = ctypes.CDLL(None)
+
+
+class Allocator:
+    """Without this, glibc returns each freed 4 MB tensor, and the next one faults it all in."""
+
+    def __init__(self, *, has_kernel_threads: bool = False) -> None:
+        """Kernels' threads each need an arena: MKL allocates in every call, under its lock."""
+        self._recent_bytes: deque[int] = deque(maxlen=_RECENT_TICKS)
+        self._untrimmed_bytes = 0
+        self._trimmed_at = 0.0
+        self._trim_tensors: Callable[[], None] = lambda: None
+        if hasattr(_libc, "malloc_trim"):
+            _libc.mallopt(_M_MMAP_THRESHOLD, _HEAP_BLOCK_BYTES_MAX)
+            _libc.mallopt(_M_TRIM_THRESHOLD, GIB)
+            # Only the main arena is trimmed in full.
+            if not has_kernel_threads:
+                _libc.mallopt(_M_ARENA_MAX, 1)
+            else:
+                # Imported here, so that the door never loads PyTorch.
+                from farpoint.site.kernels import internals as kernel_internals
+
+                kernel_internals.adopt_tensor_memory()
+                self._trim_tensors = kernel_internals.trim_tensor_memory
+
+    def tick(self, needed_bytes: int) -> None:
+        """`needed_bytes` is the most that sessions held since the last tick."""
+        self._recent_bytes.append(needed_bytes)
+        self._untrimmed_bytes = max(self._untrimmed_bytes, needed_bytes)
+        recent_bytes = max(self._recent_bytes)
+        if self._untrimmed_bytes - recent_bytes > 3 * _SLACK_BYTES:
+            self.trim()
+            self._untrimmed_bytes = recent_bytes
+
+    def trim_now_and_then(self, now: float) -> None:
+        """For a process that keeps no count of what it holds."""
+        if now - self._trimmed_at >= _TRIM_EVERY_S:
+            self._trimmed_at = now
+            self.trim()
+
+    def trim(self) -> None:
+        self._trim_tensors()
+        if hasattr(_libc, "malloc_trim"):
+            _libc.malloc_trim(0)
+
+
+def limit_growth(quota_bytes: int) -> None:
+    """Until the next call, let this process grow by one session's quota and some workspace.
+
+    The quota is checked against the sizes that a client states. This stops a kernel that needs far
+    more, by a false statement or by its operands' values, with an error in place of the OOM killer.
+    """
+    hard = resource.getrlimit(resource.RLIMIT_DATA)[1]
+    soft = _data_bytes() + quota_bytes + _WORKSPACE_BYTES
+    resource.setrlimit(resource.RLIMIT_DATA, (soft if hard < 0 else min(soft, hard), hard))
+
+
+def _data_bytes() -> int:
+    """psutil takes 14 system calls for this, and it is read at every tick."""
+    descriptor = os.open("/proc/self/statm", os.O_RDONLY)
+    try:
+        return int(os.read(descriptor, 256).split()[5]) * resource.getpagesize()
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,1 @@
+"""What may leave a site: the `gate` holds `labels/` against `grants`, and writes the `audit`."""

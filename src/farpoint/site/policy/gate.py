@@ -1,0 +1,285 @@
+"""The one place that decides what a session may open, and what may leave the site.
+
+Labels say what a value owes to which datasets. The gate holds them against the grants in force
+at that moment, and writes the audit log before anything is handed over.
+"""
+
+import functools
+from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple, NoReturn
+
+from torch import Tensor
+
+from farpoint.errors import AccessDenied, FarpointError, ReleaseRefused
+from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.grants import Grant, Grants
+from farpoint.site.policy.labels import Kind, Label, Source, encoding
+from farpoint.site.policy.labels.label import FORMS_CACHED_MAX, Form, interned, of_field
+from farpoint.site.store import Description, Store, Stored, Timing, Watch
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import DatasetInfo
+
+_SHARED = "shared"
+
+
+class Gate:
+    """One for each session. Methods that reach the store block, so call them on a worker thread."""
+
+    def __init__(
+        self,
+        site_name: str,
+        researcher: str,
+        stream_id: str,
+        grants: Grants,
+        audit: Audit,
+        store: Store,
+    ) -> None:
+        self._site_name = site_name
+        self._researcher = researcher
+        self._stream_id = stream_id
+        self._grants = grants
+        self._audit = audit
+        self._store = store
+
+    def release(self, label: Label, size_bytes: int, destination: str) -> None:
+        """Returns only if the value may go to `destination`: "researcher", or a site's name."""
+        if not label.form.sources:
+            return
+        datasets, sources, records = _terms(label.form)
+        for source in sources:
+            grant = self._grants.find(source.dataset, self._researcher)
+            if not _permits(grant, source, records):
+                self._check_afresh(label.form, source, size_bytes, destination)
+        if self._grants.releases_stopped():
+            error = ReleaseRefused(
+                f"the steward of {self._site_name} has stopped all releases. Ask them why"
+            )
+            self._refuse(error, datasets, size_bytes, destination)
+        self._audit.tally(
+            "release",
+            self._researcher,
+            datasets,
+            size_bytes=size_bytes,
+            destination=destination,
+            stream=self._stream_id,
+        )
+
+    def revoked(self, label: Label) -> AccessDenied | None:
+        """The error for a value whose researcher has lost a grant that it needs."""
+        try:
+            for source in _terms(label.form).sources:
+                self._covering(source, fresh=False)
+        except AccessDenied as error:
+            return error
+        return None
+
+    def open(self, name: str) -> tuple[dict[str, tuple[Tensor, Label]], Watch | None]:
+        try:
+            # Opening may read the whole dataset, so a stranger is turned away before that.
+            found = self._store.describe(name)
+            if found.owner != self._researcher and not self._grant_on(found):
+                raise Store.unavailable(name)
+            stored = self._store.open(name)
+            labels = self._labels(stored)
+        except AccessDenied as error:
+            self._refuse(error, [name], 0, "")
+        size_bytes = sum(tensor.nbytes for tensor in stored.fields.values())
+        self._record("open", [name, *_datasets(labels.values())], size_bytes)
+        fields = {field: (tensor, labels[field]) for field, tensor in stored.fields.items()}
+        return fields, stored.watch
+
+    def save(
+        self,
+        name: str,
+        fields: Mapping[str, tuple[Tensor, Label, int, Layout]],
+        overwrite: bool,
+        still_wanted: Callable[[], bool],
+        timing: Timing | None = None,
+    ) -> None:
+        """Each field is a view, then its storage's label, its byte offset and its layout."""
+        of_copy = functools.cache(encoding.of_copy)
+        labels = {
+            field: of_copy(label, offset, layout, "save")
+            for field, (_, label, offset, layout) in fields.items()
+        }
+        tensors = {field: tensor for field, (tensor, *_) in fields.items()}
+        sources = self._require_grants(labels.values(), "")
+        self._store.save(
+            name,
+            tensors,
+            owner=self._researcher,
+            provenance=encoding.encode(labels),
+            overwrite=overwrite,
+            still_wanted=still_wanted,
+            timing=timing,
+        )
+        self._record("save", [name, *sources], sum(item.nbytes for item in tensors.values()))
+
+    def delete(self, name: str, timing: Timing | None = None) -> None:
+        try:
+            self._store.delete(name, owner=self._researcher, timing=timing)
+        except AccessDenied as error:
+            self._refuse(error, [name], 0, "")
+        self._record("delete", [name], 0)
+
+    def catalogue(self) -> list[DatasetInfo]:
+        """The researcher's own saves, and the imports on which they have a grant."""
+        found = []
+        for item in self._store.list_for(self._researcher, self._grants.datasets(self._researcher)):
+            if item.owner == self._researcher:
+                found.append(DatasetInfo(item.name, item.fields, item.owner))
+            elif grant := self._grant_on(item):
+                terms = (grant.release, grant.min_records, grant.expires)
+                found.append(DatasetInfo(item.name, item.fields, None, *terms))
+        return found
+
+    def pack(self, label: Label, offset: int, layout: Layout, to: str) -> bytes:
+        """The label of a contiguous copy of a view, for the researcher `to` to adopt."""
+        copy = encoding.of_copy(label, offset, layout, "share")
+        if sources := self._require_grants([copy], to):
+            self._record("share", sources, layout.elements * layout.item_bytes, to)
+        return encoding.encode({_SHARED: copy})
+
+    def unpack(self, packed: bytes) -> Label:
+        """Adoption. From here on the adopter's own grants apply."""
+        label = encoding.decode(packed)[_SHARED]
+        if sources := self._require_grants([label], ""):
+            self._record("adopt", sources, 0)
+        return self._on_own_terms(label)
+
+    def _labels(self, dataset: Stored) -> dict[str, Label]:
+        if dataset.owner == self._researcher:
+            saved = encoding.decode(dataset.provenance)
+            return {field: self._on_own_terms(saved[field]) for field in dataset.fields}
+        grant = self._grant_on(dataset)
+        if grant is None:
+            raise Store.unavailable(dataset.name)
+        source = Source(dataset.name, grant.min_records, dataset.version)
+        return {
+            field: of_field(source, field, item.shape[0], item.nbytes // item.shape[0])
+            for field, item in dataset.fields.items()
+        }
+
+    def _on_own_terms(self, label: Label) -> Label:
+        if not label.form.sources:
+            return label
+        sources = frozenset(
+            Source(item.dataset, self._covering(item, fresh=False).min_records, item.version)
+            for item in _terms(label.form).sources
+        )
+        return Label(interned(label.form.but(sources=sources)), label.rows)
+
+    def _grant_on(self, dataset: Description | Stored) -> Grant | None:
+        grant = self._grants.find(dataset.name, self._researcher, fresh=True)
+        return (
+            grant if grant and dataset.owner is None and grant.version == dataset.version else None
+        )
+
+    def _covering(self, source: Source, fresh: bool = True) -> Grant:
+        """The grant in force on the import that a value comes from."""
+        grant = self._grants.find(source.dataset, self._researcher, fresh=fresh)
+        if grant is None:
+            raise AccessDenied(
+                f"this value comes from dataset {source.dataset!r} at {self._site_name}, on which "
+                f"{self._researcher} has no grant, or one that has ended. Ask the site's steward"
+            )
+        if grant.version == source.version:
+            return grant
+        if not fresh:
+            return self._covering(source)
+        raise AccessDenied(
+            f"this value comes from an import of {source.dataset!r} that the steward of "
+            f"{self._site_name} has since replaced. Open the dataset again and recompute it"
+        )
+
+    def _require_grants(self, labels: Iterable[Label], destination: str) -> list[str]:
+        labels = list(labels)
+        datasets = _datasets(labels)
+        try:
+            for source in frozenset().union(*(label.sources for label in labels)):
+                self._covering(source)
+        except AccessDenied as error:
+            self._refuse(error, datasets, 0, destination)
+        return datasets
+
+    def _check_afresh(self, form: Form, source: Source, size_bytes: int, destination: str) -> None:
+        datasets, _, records = _terms(form)
+        try:
+            grant = self._covering(source)
+        except AccessDenied as denial:
+            self._refuse(denial, datasets, size_bytes, destination)
+        if not _permits(grant, source, records):
+            error = ReleaseRefused(f"this may not leave {self._site_name}: {_reason(form, grant)}")
+            self._refuse(error, datasets, size_bytes, destination)
+
+    def _refuse(
+        self, error: FarpointError, datasets: Iterable[str], size_bytes: int, destination: str
+    ) -> NoReturn:
+        self._audit.tally(
+            "refusal",
+            self._researcher,
+            tuple(datasets),
+            size_bytes=size_bytes,
+            destination=destination,
+            detail=str(error),
+            stream=self._stream_id,
+        )
+        raise error from None
+
+    def _record(self, event: str, datasets: list[str], size_bytes: int, to: str = "") -> None:
+        names = list(dict.fromkeys(datasets))
+        self._audit.record(event, self._researcher, names, size_bytes=size_bytes, destination=to)
+
+
+class _Terms(NamedTuple):
+    datasets: tuple[str, ...]
+    sources: tuple[Source, ...]
+    records: int
+    """That the value is an aggregate of: 0 if it is none."""
+
+
+@functools.lru_cache(maxsize=FORMS_CACHED_MAX)
+def _terms(form: Form) -> _Terms:
+    sources = tuple(sorted(form.sources, key=lambda source: source.dataset))
+    datasets = tuple(dict.fromkeys(source.dataset for source in sources))
+    if form.kind is Kind.AGGREGATE:
+        return _Terms(datasets, sources, form.least)
+    return _Terms(datasets, sources, min(form.least, form.support) if form.is_ripe else 0)
+
+
+def _datasets(labels: Iterable[Label]) -> list[str]:
+    return sorted({source.dataset for label in labels for source in label.sources})
+
+
+def _permits(grant: Grant | None, source: Source, records: int) -> bool:
+    return (
+        grant is not None
+        and grant.release == "aggregates"
+        and grant.version == source.version
+        and records >= grant.min_records
+    )
+
+
+def _reason(form: Form, grant: Grant) -> str:
+    needed = max(grant.min_records, form.min_records)
+    cure = f"Reduce over at least {needed} distinct records, with a sum or a mean for example"
+    if form.kind is Kind.RECORDS:
+        return f"{form.cause} gives separate values for each record, which never leave. {cure}"
+    if grant.release is None:
+        return (
+            f"your grant on {grant.dataset!r} lets you compute, but lets nothing derived from it "
+            "leave. Ask the steward to allow aggregates"
+        )
+    if form.kind is Kind.SEALED:
+        return f"it is sealed, because {form.cause}"
+    if records := _terms(form).records:
+        return (
+            f"it rests on an aggregate of {records} records, and your grant on {grant.dataset!r} "
+            f"now asks for {grant.min_records}. Open the dataset again and recompute it"
+        )
+    if form.support == 0:
+        return form.cause
+    return (
+        f"{form.cause}, so it singles out {form.support} of the {needed} distinct records that it "
+        f"must be spread over. {cure}, or accumulate or train on more of them first"
+    )

@@ -1,0 +1,267 @@
+"""The memoised entry points: labels for one call, and for a block of calls."""
+
+import functools
+import operator
+from collections.abc import Hashable, Sequence
+
+from torch import Tensor
+
+from farpoint.site.kernels.block import Block
+from farpoint.site.kernels.kernels import Kernel
+from farpoint.site.policy.labels import arithmetic, indexing, rows, table
+from farpoint.site.policy.labels.flow import flow
+from farpoint.site.policy.labels.label import Form, Label, Tiling, interned
+from farpoint.site.policy.labels.step import Step, Storage
+from farpoint.site.policy.labels.trace import Program, Trace, Value
+from farpoint.site.policy.labels.view import View
+from farpoint.wire.instructions import Input
+from farpoint.wire.tensors import flatten, layout_of
+
+RULES_CACHED_MAX = 16_384
+SLICES_CACHED_MAX = 4096
+KEYS_MAX = 128
+"""Combinations of forms that a rule or block remembers."""
+PROGRAMS_MAX = 24
+"""For each combination: it has one for each number of distinct records, for example."""
+
+Scalars = Sequence[int | float]
+
+_form = operator.attrgetter("form")
+
+
+class _Memo(dict[Hashable, tuple[Program, ...]]):
+    def add(self, key: Hashable, program: Program) -> None:
+        if key not in self and len(self) >= KEYS_MAX:
+            self.clear()
+        self[key] = (program, *self.get(key, ()))[:PROGRAMS_MAX]
+
+
+class Rule:
+    """Gives the labels of the storages that a kernel writes, then of those that it creates."""
+
+    def __init__(self, kernel: Kernel) -> None:
+        self._kernel = kernel
+        self._family = table.family_of(kernel.operation.packet)
+        self._may_alias = len(kernel.written) > 1 or (
+            # PyTorch itself refuses dense operands of an elementwise kernel that partly overlap.
+            bool(kernel.written)
+            and not (kernel.operation.elementwise and all(o.is_dense for o in kernel.operands))
+        )
+        self._memo = _Memo()
+        self._sliced: frozenset[tuple[int, int]] = frozenset()
+        self.reads_values = self._family in table.READS_VALUES
+        self.indices = _indices(kernel) if self.reads_values else ()
+        """The operands whose values `apply` may read."""
+
+    def apply(
+        self,
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Sequence[Label]:
+        """Call this just before the kernel runs. The caller must not change the answer.
+
+        Of the tensors it reads the values only if `reads_values`, and the addresses only if the
+        kernel writes an operand that may share a storage with another."""
+        if self._sliced:
+            labels, offsets, sizes = list(labels), list(offsets), list(sizes)
+            for at, span_bytes in self._sliced:
+                narrow = _narrowed(labels[at], offsets[at], span_bytes, sizes[at])
+                labels[at], offsets[at], sizes[at] = narrow
+        key = (*map(_form, labels), *offsets, *sizes)
+        if self._may_alias:
+            key += _aliases(tensors)
+        for program in self._memo.get(key, ()):
+            result = program(labels, scalars, tensors)
+            if result is not None:
+                return result
+        if self._learns_of_slices(labels, offsets, sizes):
+            return self.apply(labels, offsets, sizes, scalars, tensors)
+        step = self._step(labels, offsets, sizes, scalars, tensors)
+        created = step.run(self._kernel.signature.results or ())
+        outputs = [step.storages[index].value for index in self._kernel.written] + created
+        self._memo.add(key, step.trace.compile(outputs))
+        return [value.label() for value in outputs]
+
+    def shape_label(
+        self,
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Label:
+        """What must be released for the client to learn shapes that depend on values."""
+        call = self._step(labels, offsets, sizes, scalars, tensors).call()
+        views = list(call.tensors().values())
+        if table.RULES.get(self._family) is indexing.index:
+            views = [view for view in call.tensors("self").values() if indexing.is_mask(view)]
+        elif self._family not in ("nonzero", "bincount") and "unique" not in self._family:
+            return _whole(flow(call, [(view, ()) for view in views], (), ()))
+        return _whole(arithmetic.count_of(call, views))
+
+    def measured_label(
+        self,
+        results: Sequence[Tensor | None],
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Label:
+        """In place of `apply`, for all the results of a kernel whose shapes depend on values.
+
+        Call it afterwards: where the records lie depends on strides that only the kernel knows."""
+        step = self._step(labels, offsets, sizes, scalars, tensors)
+        if self.reads_values and any(label.form.tiling for label in labels):
+            [value] = step.run([None if item is None else layout_of(item) for item in results])
+            return value.label()
+        if self._family == "bincount" and len(labels) == 1:
+            return self.shape_label(labels, offsets, sizes, scalars, tensors)
+        call = step.call()
+        call.shapes = [()]
+        [view] = arithmetic.without_rule(call)
+        assert view is not None
+        return _whole(view)
+
+    def _step(
+        self,
+        labels: Sequence[Label],
+        offsets: Sequence[int],
+        sizes: Sequence[int],
+        scalars: Scalars,
+        tensors: Sequence[Tensor],
+    ) -> Step:
+        trace = Trace()
+        storages = [Storage(trace.label(i, label), sizes[i]) for i, label in enumerate(labels)]
+        if self._may_alias:
+            storages = [storages[first] for first in _aliases(tensors)]
+        return Step(
+            trace,
+            self._kernel,
+            storages,
+            offsets,
+            [trace.scalar(index, value) for index, value in enumerate(scalars)],
+            [trace.tensor(*item) for item in enumerate(tensors)] if self.reads_values else (),
+        )
+
+    def _learns_of_slices(
+        self, labels: Sequence[Label], offsets: Sequence[int], sizes: Sequence[int]
+    ) -> bool:
+        """Notes the operands that are slices of a dataset, and says whether any is new."""
+        found = {
+            (at, layout.span_bytes)
+            for at, layout in enumerate(self._kernel.operands)
+            if not self._kernel.written
+            and _narrowed(labels[at], offsets[at], layout.span_bytes, sizes[at])[2] != sizes[at]
+        }
+        is_new = not found <= self._sliced
+        self._sliced |= found
+        return is_new
+
+
+def _indices(kernel: Kernel) -> tuple[int, ...]:
+    arguments = kernel.arguments(range(len(kernel.operands)), kernel.scalar_kinds)
+    named = flatten([arguments.get(name) for name in ("index", "indices", "mask")])
+    return tuple(at for at in named if at is not None)
+
+
+def _narrowed(
+    label: Label, offset: int, span_bytes: int, size_bytes: int
+) -> tuple[Label, int, int]:
+    """A slice of a dataset as a storage of its own, so that all batches share one key."""
+    held, tiling = label.rows, label.form.tiling
+    if tiling is None or held is None or type(held.entries) is not range or label.form.peers:
+        return label, offset, size_bytes
+    return _slice(label, offset, span_bytes, size_bytes)
+
+
+@functools.lru_cache(maxsize=SLICES_CACHED_MAX)
+def _slice(label: Label, offset: int, span_bytes: int, size_bytes: int) -> tuple[Label, int, int]:
+    assert label.rows and label.form.tiling
+    period, total = label.form.tiling.period_bytes, label.form.tiling.count
+    first, within = divmod(offset, period)
+    count = -(-(within + span_bytes) // period)
+    if period * total != size_bytes or not 0 < count < total or first + count > total:
+        return label, offset, size_bytes
+    held = rows.Rows(label.rows.entries[first : first + count])
+    return Label(_with_count(label.form, period, count), held), within, count * period
+
+
+@functools.lru_cache(maxsize=RULES_CACHED_MAX)
+def _with_count(form: Form, period_bytes: int, count: int) -> Form:
+    return interned(form.but(tiling=Tiling(period_bytes, count), support=count))
+
+
+@functools.lru_cache(maxsize=RULES_CACHED_MAX)
+def rule_for(kernel: Kernel) -> Rule:
+    return Rule(kernel)
+
+
+def _aliases(tensors: Sequence[Tensor]) -> tuple[int, ...]:
+    """For each operand, the first one that has the same storage."""
+    firsts: dict[int, int] = {}
+    return tuple(
+        firsts.setdefault(tensor.untyped_storage().data_ptr() or -index - 1, index)
+        for index, tensor in enumerate(tensors)
+    )
+
+
+def _whole(view: View) -> Label:
+    return Value(view.form, view.rows).label()
+
+
+class BlockRule:
+    """Gives the labels of a block's written inputs, then of its outputs, as its rules would."""
+
+    def __init__(self, block: Block, sizes: Sequence[int]) -> None:
+        self._block = block
+        self._sizes = tuple(sizes)
+        self._memo = _Memo()
+        self._last: tuple[list[Label], tuple[Program, ...]] = ([], ())
+        """Labels, and programs for their forms. In training the same labels come every time."""
+
+    def apply(
+        self, labels: Sequence[Label], values: Scalars, tensors: Sequence[Tensor] = ()
+    ) -> Sequence[Label]:
+        """The caller must not change the answer.
+
+        A step whose rule reads values must have only inputs for operands, unwritten until then.
+        The tensors must have the same layouts at every call."""
+        if labels != self._last[0]:
+            self._last = list(labels), self._memo.get(tuple(map(_form, labels)), ())
+        for program in self._last[1]:
+            result = program(labels, values, tensors)
+            if result is not None:
+                return result
+        key = tuple(map(_form, labels))
+        block, trace = self._block, Trace()
+        slots = {
+            slot: Storage(trace.label(index, labels[index]), self._sizes[index])
+            for index, slot in enumerate(block.inputs)
+        }
+        inputs = [trace.scalar(index, value) for index, value in enumerate(values)]
+        for step in block.steps:
+            kernel = step.kernel
+            storages = [slots[slot] for slot in step.operands]
+            scalars = [
+                inputs[item.index] if isinstance(item, Input) else trace.fixed(item)
+                for item in step.scalars
+            ]
+            operands = zip(step.operands, kernel.operands, step.offsets, strict=True)
+            read = [
+                trace.view(tensors, block.inputs.index(slot), layout, offset)
+                for slot, layout, offset in (operands if rule_for(kernel).reads_values else ())
+            ]
+            traced = Step(trace, kernel, storages, step.offsets, scalars, read)
+            created = traced.run(kernel.signature.results or ())
+            for slot, layout, value in zip(
+                step.results, kernel.results or (), created, strict=True
+            ):
+                slots[slot] = Storage(value, layout.span_bytes)
+        outputs = [slots[slot].value for slot in (*block.written, *block.outputs)]
+        self._memo.add(key, trace.compile(outputs))
+        self._last = list(labels), self._memo[key]
+        return [value.label() for value in outputs]
