@@ -22,10 +22,12 @@ if TYPE_CHECKING:
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
     from farpoint.training import SiteLost, SiteReturned, StepDone, Trainer, average, replicate
+    from farpoint.wire.descriptions import FieldDescription
 
 __all__ = [
     "AccessDenied",
     "FarpointError",
+    "FieldDescription",
     "LeaseExpired",
     "LocalCluster",
     "ObjectLost",
@@ -55,6 +57,7 @@ __all__ = [
 
 # Imported on first use, so that a site's door and the command line start without PyTorch.
 _MODULES = {
+    "FieldDescription": "farpoint.wire.descriptions",
     "LocalCluster": "farpoint.cluster",
     "Plan": "farpoint.client.plans",
     "PlanWarning": "farpoint.client.plans",

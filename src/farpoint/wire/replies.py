@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from farpoint import errors
+from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 
 _ERRORS: dict[str, type[errors.FarpointError]] = {
@@ -42,6 +43,8 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     min_records: int | None = None
     expires: float | None = None
     """When the grant ends, in seconds since 1970."""
+    descriptions: dict[str, FieldDescription] = {}
+    """What each field's numbers mean. An import has one for every field, and a save has none."""
 
 
 class Usage(msgspec.Struct, frozen=True):

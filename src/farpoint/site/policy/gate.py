@@ -16,6 +16,7 @@ from farpoint.site.policy.grants import Grant, Grants
 from farpoint.site.policy.labels import Kind, Label, Source, encoding
 from farpoint.site.policy.labels.label import FORMS_CACHED_MAX, Form, interned, of_field
 from farpoint.site.store import Description, Store, Stored, Timing, Watch
+from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import DatasetInfo
 
@@ -130,7 +131,8 @@ class Gate:
                 found.append(DatasetInfo(item.name, item.fields, item.owner))
             elif grant := self._grant_on(item):
                 terms = (grant.release, grant.min_records, grant.expires)
-                found.append(DatasetInfo(item.name, item.fields, None, *terms))
+                described = dict.fromkeys(item.fields, FieldDescription()) | item.descriptions
+                found.append(DatasetInfo(item.name, item.fields, None, *terms, described))
         return found
 
     def pack(self, label: Label, offset: int, layout: Layout, to: str) -> bytes:

@@ -8,6 +8,7 @@ import xxhash
 
 from farpoint.errors import OperationFailed, QuotaExceeded
 from farpoint.site.store._chunks import Checksums
+from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import FIELDS_MAX, NAME_CHARACTERS_MAX
 
@@ -23,6 +24,7 @@ class Description(msgspec.Struct, frozen=True):
     owner: str | None
     provenance: bytes
     fields: dict[str, Layout]
+    descriptions: dict[str, FieldDescription] = {}
 
 
 class Head(msgspec.Struct, frozen=True):

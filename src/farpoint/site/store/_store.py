@@ -23,6 +23,7 @@ from farpoint.site.store._order import Timing, WriteOrder
 from farpoint.site.store._quota import Quota
 from farpoint.site.store._watch import Condemned, Watch
 from farpoint.site.store._writer import Writer
+from farpoint.wire.descriptions import FieldDescription, checked
 from farpoint.wire.layout import Layout
 
 if TYPE_CHECKING:
@@ -120,10 +121,12 @@ class Store:
         overwrite: bool = False,
         still_wanted: Callable[[], bool] = lambda: True,
         timing: Timing | None = None,
+        descriptions: Mapping[str, FieldDescription] | None = None,
     ) -> Iterator[Writer]:
         """Stream a dataset in. Leaving the block cleanly commits it; an error leaves nothing."""
         fields = {key: contiguous(each.dtype, each.shape) for key, each in layouts.items()}
-        description = Description(name, secrets.token_hex(16), owner, provenance, fields)
+        described = checked(descriptions or {}, fields)
+        description = Description(name, secrets.token_hex(16), owner, provenance, fields, described)
         check(description)
         copies = self._copies(name)
         with _disk_errors("save", name), contextlib.ExitStack() as stack:
