@@ -7,7 +7,15 @@ table           which rule each operation has, in arithmetic, layers, rearrangin
 trace, rule     memoisation, for one call and for a block
 """
 
-from farpoint.site.policy.labels.label import OPEN, UPLOADED, Kind, Label, Source
+from farpoint.site.policy.labels.label import (
+    OPEN,
+    UPLOADED,
+    Kind,
+    Label,
+    Source,
+    holds_any,
+    of_aggregate,
+)
 from farpoint.site.policy.labels.rule import BlockRule, Rule, rule_for
 from farpoint.site.policy.labels.uploads import of_upload
 
@@ -19,6 +27,8 @@ __all__ = [
     "Label",
     "Rule",
     "Source",
+    "holds_any",
+    "of_aggregate",
     "of_upload",
     "rule_for",
 ]

@@ -6,11 +6,12 @@ memoised on it. Its `Rows` say which records this batch holds.
 
 import enum
 import functools
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import msgspec
 
-from farpoint.site.policy.labels.rows import Rows
+from farpoint.site.policy.labels.rows import Rows, records_in
 
 FORMS_CACHED_MAX = 1 << 16
 MIN_RECORDS_FLOOR = 2
@@ -138,14 +139,32 @@ UPLOADED = OPEN
 ZEROS = interned(Form(Kind.OPEN, zero=True))
 
 
-def of_field(source: Source, field: str, records: int, record_bytes: int) -> Label:
-    """The label of a protected dataset's contiguous field."""
+def of_field(
+    source: Source, field: str, records: int | range | tuple[int, ...], record_bytes: int
+) -> Label:
+    """The label of a protected dataset's contiguous field, given its records' ids or number."""
+    ids = range(records) if isinstance(records, int) else records
     form = Form(
         Kind.RECORDS,
         frozenset([source]),
-        support=records,
+        support=len(ids),
         cause=f"the field {field!r} of dataset {source.dataset!r}",
-        tiling=Tiling(max(record_bytes, 1), max(records, 1)),
+        tiling=Tiling(max(record_bytes, 1), max(len(ids), 1)),
         recipe=(f"{source.dataset}/{field}",),
     )
-    return Label(interned(form), Rows(range(records)))
+    return Label(interned(form), Rows(ids, distinct=True))
+
+
+def of_aggregate(sources: Iterable[Source], records: int) -> Label:
+    """The label of a sum that the site itself took over this many distinct records."""
+    return bare(Form(Kind.AGGREGATE, frozenset(sources), records))
+
+
+def holds_any(label: Label, dataset: str, records: Collection[int]) -> bool:
+    """Whether the value may hold one of these records individually. An aggregate holds none."""
+    form = label.form
+    if form.kind is Kind.AGGREGATE or form.is_ripe:
+        return False
+    if all(source.dataset != dataset for source in form.sources):
+        return False
+    return label.rows is None or not set(records).isdisjoint(records_in(label.rows.entries))
