@@ -34,6 +34,8 @@ class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
     dataset: str
     min_records: int
     version: str = ""
+    withdrawals: int = 0
+    """How many the import had had when it was opened, which says what its row numbers mean."""
 
 
 class Tiling(msgspec.Struct, frozen=True, array_like=True, gc=False):
