@@ -1,0 +1,220 @@
+"""The catalogue of one machine, mirrored to the state folder and to every store.
+
+A read looks at every mirror and follows the newest, so one current folder is enough, and nothing
+has to be repaired before the answer is right. A writer first brings the others up to date.
+"""
+
+import contextlib
+import fcntl
+import logging
+import os
+import secrets
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from farpoint.config import SiteConfig
+from farpoint.errors import OperationFailed, SetupError
+from farpoint.site.catalogue.interface import Changes, Transaction
+from farpoint.site.catalogue.mirror import Mirror, encode
+from farpoint.site.catalogue.state import Commit, State, epoch_key
+
+T = TypeVar("T")
+_WRITTEN = "catalogue/written"
+"""The mirrors that the current epoch writes to."""
+_Failures = dict[Mirror, OSError]
+_log = logging.getLogger(__name__)
+
+
+class Embedded:
+    """See `Catalogue` for its promises."""
+
+    def __init__(self, folders: Iterable[Path]) -> None:
+        # Sorted, so that every process takes the locks in one order.
+        self._mirrors = [Mirror(path) for path in sorted({each.resolve() for each in folders})]
+        self._state = State()
+        self._source = self._mirrors[0]
+        """The mirror that the state last came from."""
+        self._unsynced: set[Mirror] = set()
+        """After a failed sync, a file can read back what its disk does not hold."""
+        self._memory = threading.Lock()
+
+    @classmethod
+    def of(cls, config: SiteConfig) -> "Embedded":
+        return cls([config.state, *config.stores])
+
+    @property
+    def generation(self) -> int:
+        with self._current() as state:
+            return state.generation
+
+    def get(self, key: str) -> bytes | None:
+        with self._current() as state:
+            return state.get(key)
+
+    def scan(self, prefix: str) -> dict[str, bytes]:
+        with self._current() as state:
+            return state.scan(prefix)
+
+    def update(self, change: Callable[[Transaction], T], *, urgent: bool = False) -> T:
+        with self._writers_turn() as failures:
+            with self._current() as state:
+                transaction = Transaction(state)
+            # Only the writer moves the state on, so it needs no lock to read it.
+            result = change(transaction)
+            if transaction.changes:
+                self._commit(transaction.changes, failures, urgent)
+            return result
+
+    def settle(self) -> None:
+        # A commit of its own, so that a copy which is away now cannot later pass for an ancestor.
+        with self._writers_turn() as failures:
+            self._commit({}, failures, urgent=False)
+
+    @contextlib.contextmanager
+    def _current(self) -> Iterator[State]:
+        with self._memory:
+            try:
+                for mirror in self._mirrors:
+                    if commits := mirror.read():
+                        self._take(mirror, commits)
+                self._check_for_damage()
+            except BaseException:
+                # So that the next call finds the same fault, or finds it mended.
+                for mirror in self._mirrors:
+                    mirror.rewind()
+                raise
+            yield self._state
+
+    def _take(self, mirror: Mirror, commits: list[Commit]) -> None:
+        if mirror.id == self._state.id:
+            return
+        if not commits[0].parent:
+            self._compare(mirror, State(commits))
+            return
+        for commit in commits:
+            if commit.parent == self._state.id:
+                self._state.apply(commit)
+                self._source = mirror
+            elif commit.generation > self._state.generation:
+                mirror.rewind()
+                self._compare(mirror, State(mirror.read()))
+                return
+
+    def _compare(self, mirror: Mirror, found: State) -> None:
+        if self._state.precedes(found):
+            self._state, self._source = found, mirror
+        elif not found.precedes(self._state):
+            raise SetupError(
+                f"the catalogues in {self._source.folder} (generation {self._state.generation}) "
+                f"and {mirror.folder} (generation {found.generation}) were changed apart, or are "
+                "different sites'. The steward must stop the site, move the `catalogue` folder "
+                "out of each folder that is not to be believed, and then check the datasets, "
+                "grants, budgets and stop switch"
+            )
+
+    def _check_for_damage(self) -> None:
+        for mirror in self._mirrors:
+            if mirror.lost_generation > self._state.generation:
+                raise SetupError(
+                    f"the catalogue in {mirror.folder} is damaged or unreadable, and no other "
+                    "folder's is as new. The steward must restore a current copy of any one "
+                    "folder, or else remove this one's `catalogue` folder and then check the "
+                    "datasets, grants, budgets and stop switch"
+                )
+
+    @contextlib.contextmanager
+    def _writers_turn(self) -> Iterator[_Failures]:
+        """Lock every mirror that can be locked, so that no one folder is needed."""
+        failures: _Failures = {}
+        with contextlib.ExitStack() as stack:
+            for mirror in self._mirrors:
+                with _noting(failures, mirror):
+                    directory = mirror.open_directory()
+                    stack.callback(os.close, directory)
+                    fcntl.flock(directory, fcntl.LOCK_EX)
+                    # Closing would not do: a child forked meanwhile shares the open file.
+                    stack.callback(fcntl.flock, directory, fcntl.LOCK_UN)
+            yield failures
+
+    def _commit(self, changes: Changes, failures: _Failures, urgent: bool) -> None:
+        has_caught_up = self._catch_up(failures)
+        undo = {key: self._state.get(key) for key in changes}
+        size_bytes = len(msgspec.msgpack.encode(changes))
+        for mirror in self._working(failures):
+            with _noting({} if urgent else failures, mirror):
+                mirror.reserve(size_bytes)
+        self._require(failures, urgent)
+        self._append(changes, failures, has_caught_up or not changes)
+        if failures and not urgent:
+            self._append(undo, failures, starts_epoch=True)
+        self._require(failures, urgent)
+        for mirror, error in failures.items():
+            _log.error("the catalogue in %s is out of date: %s", mirror.folder, error.strerror)
+        self._compact(failures)
+
+    def _catch_up(self, failures: _Failures) -> bool:
+        """Rewrite the mirrors that are old, empty or damaged, and say if there were any."""
+        with self._current() as state:
+            behind = [
+                mirror
+                for mirror in self._working(failures)
+                if mirror.id != state.id or mirror.lost_generation or mirror in self._unsynced
+            ]
+        for mirror in behind:
+            with _noting(failures, mirror):
+                mirror.replace(state.snapshot())
+                self._unsynced.discard(mirror)
+                if state.generation:
+                    _log.warning("the catalogue in %s was brought up to date", mirror.folder)
+        with self._current():
+            return bool(behind)
+
+    def _append(self, changes: Changes, failures: _Failures, starts_epoch: bool) -> None:
+        mirrors = self._working(failures)
+        written = bytes(mirror in mirrors for mirror in self._mirrors)
+        with self._current() as state:
+            generation, parent = state.generation + 1, state.id
+            ends = [mirror.end for mirror in mirrors]
+            if starts_epoch or state.get(_WRITTEN) != written:
+                changes = {**changes, _WRITTEN: written, epoch_key(generation): os.urandom(8)}
+        record = encode(Commit(generation, secrets.randbits(63) | 1 << 63, parent, changes))
+        # All are written before any is synced, so that a revocation waits for no slow disk.
+        for mirror, end in zip(mirrors, ends, strict=True):
+            with _noting(failures, mirror):
+                mirror.write(end, record)
+        for mirror in self._working(failures):
+            with _noting(failures, mirror):
+                mirror.sync(generation)
+        self._unsynced.update(mirror for mirror in mirrors if mirror in failures)
+
+    def _compact(self, failures: _Failures) -> None:
+        with self._current() as state:
+            long = [mirror for mirror in self._working(failures) if mirror.is_long]
+        for mirror in long:
+            # A full disk has no room for the new file, and the old one serves as well.
+            with contextlib.suppress(OSError):
+                mirror.replace(state.snapshot())
+
+    def _working(self, failures: _Failures) -> list[Mirror]:
+        return [mirror for mirror in self._mirrors if mirror not in failures]
+
+    def _require(self, failures: _Failures, urgent: bool) -> None:
+        if failures and not (urgent and self._working(failures)):
+            mirror, error = next(iter(failures.items()))
+            raise OperationFailed(
+                f"the site cannot write its catalogue in {mirror.folder.name!r} "
+                f"({error.strerror}): the steward must free space, mend that disk, or take a "
+                "failed store out of `stores`"
+            ) from error
+
+
+@contextlib.contextmanager
+def _noting(failures: _Failures, mirror: Mirror) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        failures[mirror] = error

@@ -1,0 +1,69 @@
+"""What every catalogue offers. It asks no more than a consensus store such as etcd can give."""
+
+from collections.abc import Callable
+from typing import Protocol, TypeVar
+
+T = TypeVar("T")
+Changes = dict[str, bytes | None]
+"""None deletes its key."""
+
+
+class View(Protocol):
+    @property
+    def generation(self) -> int:
+        """It rises with every change."""
+
+    def get(self, key: str) -> bytes | None: ...
+
+    def scan(self, prefix: str) -> dict[str, bytes]:
+        """The items whose keys start with `prefix`, in the order of their keys."""
+
+
+class Transaction:
+    """One state of the catalogue, with the changes made to it so far."""
+
+    def __init__(self, base: View) -> None:
+        self._base = base
+        self.changes: Changes = {}
+
+    @property
+    def generation(self) -> int:
+        """The one that the catalogue will have once this is committed."""
+        return self._base.generation + 1
+
+    def get(self, key: str) -> bytes | None:
+        return self.changes[key] if key in self.changes else self._base.get(key)
+
+    def scan(self, prefix: str) -> dict[str, bytes]:
+        own = {key: value for key, value in self.changes.items() if key.startswith(prefix)}
+        merged = sorted({**self._base.scan(prefix), **own}.items())
+        return {key: value for key, value in merged if value is not None}
+
+    def put(self, key: str, value: bytes) -> None:
+        self.changes[key] = value
+
+    def delete(self, key: str) -> None:
+        if self.get(key) is not None:
+            self.changes[key] = None
+
+
+class Catalogue(View, Protocol):
+    """Safe for any number of threads and processes. A read never waits for a writer.
+
+    A read sees every change that was acknowledged before it, and may see one that is not yet on
+    disk. Values should be small, since every process keeps them all in memory.
+    """
+
+    def update(self, change: Callable[[Transaction], T], *, urgent: bool = False) -> T:
+        """Apply `change` atomically, and return its result once every copy has it on disk.
+
+        `change` may be run more than once, so it must act through its transaction alone. If it
+        raises, nothing changes. If a disk fails, this raises `OperationFailed` and takes the
+        change back as far as the disks allow: only `settle` then makes the outcome certain.
+
+        An `urgent` change, such as a revocation, succeeds if any one copy takes it, and may use
+        the room that is kept for full disks.
+        """
+
+    def settle(self) -> None:
+        """Return once every copy has on disk all that has been read so far."""

@@ -1,0 +1,163 @@
+"""One copy of the catalogue: the file `catalogue/format-1.log` in one folder.
+
+    bytes 0 to 4095   the watermark: a generation that this file is known to have had on disk
+    then              a snapshot, and a record for each later commit
+    then              zeros, allocated ahead so that a full disk still takes urgent changes
+
+Every record has a checksum and names its parent, and reading ends at the first that does not fit.
+That is right for a write that a crash cut short. The watermark is written after the sync, so a
+file that ends before it has been damaged instead.
+"""
+
+import contextlib
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from farpoint.errors import SetupError
+from farpoint.site.catalogue.interface import Changes
+from farpoint.site.catalogue.state import Commit
+from farpoint.site.durable import make_directory, opened, sync_directory
+
+FILE_NAME = "format-1.log"
+RESERVE_BYTES = 128 * 1024
+COMMITS_BYTES_MIN = 256 * 1024
+"""A file is compacted once its commits take more than this, and more than its snapshot."""
+_START = 4096
+_CHECKSUM_BYTES = 8
+_FIELDS = struct.Struct("<IQQQ")
+"""The size of the changes, then the commit's generation, id and parent."""
+_HEADER_BYTES = _CHECKSUM_BYTES + _FIELDS.size
+_decode_changes = msgspec.msgpack.Decoder(Changes).decode
+
+
+def encode(commit: Commit) -> bytes:
+    changes = msgspec.msgpack.encode(commit.changes)
+    checked = _FIELDS.pack(len(changes), *commit[:3]) + changes
+    return xxhash.xxh3_64_digest(checked) + checked
+
+
+class Mirror:
+    """It remembers how far it has read. Its caller serialises the calls that read."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.directory = folder / "catalogue"
+        self.path = self.directory / FILE_NAME
+        self.rewind()
+
+    def rewind(self) -> None:
+        self.id = 0
+        """Of the last commit read."""
+        self.lost_generation = 0
+        """If the file is damaged, a generation that it once had."""
+        self._header = b""
+        self._is_name_synced = False
+        self._header_at = self.end = self._snapshot_end = _START
+
+    @property
+    def is_long(self) -> bool:
+        return self.end - self._snapshot_end > max(self._snapshot_end, COMMITS_BYTES_MIN)
+
+    def read(self) -> list[Commit]:
+        """The commits since the last call, or all from the snapshot on if the file was replaced."""
+        try:
+            with opened(self.path) as file:
+                if self._header and os.pread(file, _HEADER_BYTES, self._header_at) == self._header:
+                    return list(self._follow(file))
+                self.rewind()
+                mark = _commit_at(file, 0)
+                commits = list(self._follow(file))
+        except OSError as error:
+            self.rewind()
+            if isinstance(error, FileNotFoundError | NotADirectoryError):
+                self._refuse_other_formats()
+            else:
+                self.lost_generation = 1
+            return []
+        had_generation = mark[0].generation if mark else 1
+        if (commits[-1].generation if commits else 0) < had_generation:
+            self.lost_generation = had_generation
+        return commits
+
+    def reserve(self, size_bytes: int) -> None:
+        """Make sure that a record of this size can be appended and leave the reserve whole."""
+        needed_bytes = self.end + size_bytes + RESERVE_BYTES
+        with opened(self.path, os.O_WRONLY) as file:
+            if os.fstat(file).st_size < needed_bytes:
+                os.posix_fallocate(file, 0, needed_bytes + RESERVE_BYTES // 2)
+
+    def write(self, offset: int, record: bytes) -> None:
+        with opened(self.path, os.O_WRONLY) as file:
+            _write_all(file, offset, record)
+
+    def sync(self, generation: int) -> None:
+        with opened(self.path, os.O_WRONLY) as file:
+            os.fsync(file)
+            _write_all(file, 0, _watermark(generation))
+        # Whoever renamed this file into place may have died before syncing its name.
+        if not self._is_name_synced:
+            sync_directory(self.directory)
+            self._is_name_synced = True
+
+    def replace(self, snapshot: Commit) -> None:
+        """Start the file afresh, in one step."""
+        draft, record = self.path.with_name("draft"), encode(snapshot)
+        try:
+            with opened(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as file:
+                os.posix_fallocate(file, 0, _START + len(record) + 2 * RESERVE_BYTES)
+                _write_all(file, 0, _watermark(snapshot.generation).ljust(_START, b"\0") + record)
+                os.fsync(file)
+            os.replace(draft, self.path)
+        except OSError:
+            with contextlib.suppress(OSError):
+                draft.unlink()
+            raise
+        sync_directory(self.directory)
+
+    def open_directory(self) -> int:
+        """A descriptor to lock. It can be had on a disk that has become read-only."""
+        make_directory(self.directory)
+        return os.open(self.directory, os.O_RDONLY | os.O_DIRECTORY)
+
+    def _follow(self, file: int) -> Iterator[Commit]:
+        while (found := _commit_at(file, self.end)) and found[0].parent == self.id:
+            commit, self._header, size_bytes = found
+            self._header_at, self.end, self.id = self.end, self.end + size_bytes, commit.id
+            if not commit.parent:
+                self._snapshot_end = self.end
+            yield commit
+
+    def _refuse_other_formats(self) -> None:
+        for other in self.directory.glob("format-*"):
+            if other.name != FILE_NAME:
+                raise SetupError(f"{other} is from a later release: upgrade Farpoint")
+
+
+def _commit_at(file: int, offset: int) -> tuple[Commit, bytes, int] | None:
+    """A sound record's commit, header and size."""
+    header = os.pread(file, _HEADER_BYTES, offset)
+    if len(header) < _HEADER_BYTES:
+        return None
+    size_bytes, generation, commit_id, parent = _FIELDS.unpack_from(header, _CHECKSUM_BYTES)
+    if not size_bytes or offset + size_bytes > os.fstat(file).st_size:
+        return None
+    changes = os.pread(file, size_bytes, offset + _HEADER_BYTES)
+    if xxhash.xxh3_64_digest(header[_CHECKSUM_BYTES:] + changes) != header[:_CHECKSUM_BYTES]:
+        return None
+    commit = Commit(generation, commit_id, parent, _decode_changes(changes))
+    return commit, header, _HEADER_BYTES + size_bytes
+
+
+def _watermark(generation: int) -> bytes:
+    return encode(Commit(generation, 0, 0, {}))
+
+
+def _write_all(file: int, offset: int, content: bytes) -> None:
+    view, done = memoryview(content), 0
+    while done < len(view):
+        done += os.pwrite(file, view[done:], offset + done)

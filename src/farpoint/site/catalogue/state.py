@@ -1,0 +1,68 @@
+"""The catalogue's content in memory, and how to tell an old copy from a different one.
+
+Generations alone cannot tell: two copies that were written apart count through the same numbers.
+So whenever a copy may have been left behind, the writer starts an epoch, which is an item with a
+random value. One state precedes another only if the other had the same epochs at its generation.
+"""
+
+import bisect
+import itertools
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from farpoint.site.catalogue.interface import Changes
+
+EPOCHS = "catalogue/epoch/"
+_EMPTY_ID = 1
+
+
+class Commit(NamedTuple):
+    """One transaction, with a random id. A snapshot of all up to it has the parent 0."""
+
+    generation: int
+    id: int
+    parent: int
+    changes: Changes
+
+
+def epoch_key(generation: int) -> str:
+    return f"{EPOCHS}{generation:020}"
+
+
+class State:
+    def __init__(self, commits: Iterable[Commit] = ()) -> None:
+        self.generation, self.id = 0, _EMPTY_ID
+        self._items: dict[str, bytes] = {}
+        self._keys: list[str] = []
+        for commit in commits:
+            self.apply(commit)
+
+    def get(self, key: str) -> bytes | None:
+        return self._items.get(key)
+
+    def scan(self, prefix: str) -> dict[str, bytes]:
+        keys = self._keys
+        following = (keys[at] for at in range(bisect.bisect_left(keys, prefix), len(keys)))
+        matching = itertools.takewhile(lambda key: key.startswith(prefix), following)
+        return {key: self._items[key] for key in matching}
+
+    def apply(self, commit: Commit) -> None:
+        for key, value in commit.changes.items():
+            if value is not None:
+                if key not in self._items:
+                    bisect.insort(self._keys, key)
+                self._items[key] = value
+            elif self._items.pop(key, None) is not None:
+                del self._keys[bisect.bisect_left(self._keys, key)]
+        self.generation, self.id = commit.generation, commit.id
+
+    def snapshot(self) -> Commit:
+        return Commit(self.generation, self.id, 0, {key: self._items[key] for key in self._keys})
+
+    def precedes(self, later: "State") -> bool:
+        """Whether `later` is this state, or was reached from it."""
+        if self.generation >= later.generation:
+            return self.id == later.id
+        last = epoch_key(self.generation)
+        shared = {key: value for key, value in later.scan(EPOCHS).items() if key <= last}
+        return self.scan(EPOCHS) == shared
