@@ -36,6 +36,7 @@ if TYPE_CHECKING:
 
     from farpoint.client.session import Session
     from farpoint.site.policy.steward import Steward
+    from farpoint.wire.descriptions import FieldDescription
     from farpoint.wire.replies import Usage
 
 SITES_MAX = 100
@@ -101,9 +102,15 @@ class LocalCluster:
     def log_path(self, site: str) -> Path:
         return self._folder.log(self._site(site))
 
-    def add_dataset(self, site: str, name: str, fields: Mapping[str, torch.Tensor]) -> None:
-        """Import protected data, as a steward would."""
-        self._steward(site).add_dataset(name, dict(fields))
+    def add_dataset(
+        self,
+        site: str,
+        name: str,
+        fields: Mapping[str, torch.Tensor],
+        descriptions: Mapping[str, FieldDescription] | None = None,
+    ) -> None:
+        """Import protected data, as a steward would, with what its fields' numbers mean."""
+        self._steward(site).add_dataset(name, dict(fields), descriptions=descriptions)
 
     def grant(
         self,

@@ -17,6 +17,7 @@ from farpoint.config import MIN_RECORDS_DEFAULT, SiteConfig, check_name
 from farpoint.errors import AccessDenied, ObjectLost, SetupError
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.grants import Grant, Grants
+from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 
 if TYPE_CHECKING:
@@ -48,19 +49,29 @@ class Steward:
         return Store(self._config.stores, self._config.run_dir)
 
     def add_dataset(
-        self, name: str, fields: Mapping[str, "torch.Tensor"], overwrite: bool = False
+        self,
+        name: str,
+        fields: Mapping[str, "torch.Tensor"],
+        overwrite: bool = False,
+        descriptions: Mapping[str, FieldDescription] | None = None,
     ) -> None:
         """Import protected data. Axis 0 of every field is the records."""
-        with self.importing(name, self.store.layouts(fields), overwrite) as writer:
+        with self.importing(name, self.store.layouts(fields), overwrite, descriptions) as writer:
             for field, tensor in fields.items():
                 writer.write(field, tensor)
 
     @contextlib.contextmanager
     def importing(
-        self, name: str, layouts: Mapping[str, Layout], overwrite: bool = False
+        self,
+        name: str,
+        layouts: Mapping[str, Layout],
+        overwrite: bool = False,
+        descriptions: Mapping[str, FieldDescription] | None = None,
     ) -> Iterator["Writer"]:
         """Stream protected data in. Overwriting moves the grants; a new dataset has none."""
-        with self.store.writer(name, layouts, owner=None, overwrite=overwrite) as writer:
+        with self.store.writer(
+            name, layouts, owner=None, overwrite=overwrite, descriptions=descriptions
+        ) as writer:
             yield writer
             try:
                 self.store.describe(name)
