@@ -1,6 +1,8 @@
 """The one way in which instructions enter a session's streams."""
 
-from collections.abc import Callable, Sequence
+import contextlib
+import threading
+from collections.abc import Callable, Iterator, Sequence
 from typing import Protocol
 
 import torch
@@ -35,9 +37,43 @@ tracers: dict[int, Tracer] = {}
 """By the id of the thread that is recording a plan."""
 
 
+Sink = Callable[[Place, ins.Instruction, Note, Sequence[Storage]], None]
+
+
+class _Diversion:
+    def __init__(self, sink: Sink) -> None:
+        self.sink = sink
+
+    def issued(self, *args: object) -> None:
+        pass
+
+    uploaded = consulted = issued
+
+
+@contextlib.contextmanager
+def diverted(sink: Sink) -> Iterator[None]:
+    """Inside, what this thread issues goes to `sink`, and to no stream and no plan."""
+    thread = threading.get_ident()
+    outer = tracers.get(thread)
+    try:
+        tracers[thread] = _Diversion(sink)
+        yield
+    finally:
+        if outer:
+            tracers[thread] = outer
+        else:
+            del tracers[thread]
+
+
+def _sink() -> Sink | None:
+    return getattr(tracers.get(threading.get_ident()), "sink", None)
+
+
 def issue(
     place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
 ) -> None:
+    if tracers and (sink := _sink()):
+        return sink(place, instruction, note, storages)
     courier, stream, _ = place
     courier.reserve(stream, note)
     courier.submit(((stream, instruction, note),))
@@ -63,6 +99,9 @@ def mark(place: Place, on_answer: Callable[[Answer], None] | None) -> Waiter:
     """Ask when all earlier work is complete. It needs no credit, and a loss is its answer."""
     waiter = Waiter(on_answer)
     instruction, note = ins.Mark(place.courier.new_id()), Note(work=0, waiter=waiter)
+    if sink := _sink():
+        sink(place, instruction, note, ())
+        return waiter
     place.courier.submit(((place.stream, instruction, note),))
     _tell_tracer(place, instruction, note, ())
     return waiter
@@ -113,6 +152,10 @@ def transfer(source: Storage, layout: Layout, offset: int, place: Place) -> tupl
         ticket = courier.new_id()
         send = ins.Send(source.id, offset, layout, place.stream.site, place.stream.id, ticket)
         receive = ins.Receive(storage.id, arriving, origin.stream.id, ticket)
+        if sink := _sink():
+            sink(origin, send, note, (source,))
+            sink(place, receive, note, (storage,))
+            return storage, arriving
         courier.submit(((origin.stream, send, note), (place.stream, receive, note)))
     _tell_tracer(origin, send, note, (source,))
     _tell_tracer(place, receive, note, (storage,))
