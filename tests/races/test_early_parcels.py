@@ -81,11 +81,11 @@ def sent_to_a_busy_site(world, count):
 def test_early_parcels_count_against_the_site_and_credit_may_pass_the_sessions_quota():
     with World(session_memory_bytes=2 * MIB) as world:
         reserved = []
-        world.after(5, lambda: reserved.append(sum(world.sites["b"].ledger)))
+        world.after(5, lambda: reserved.append(world.sites["b"].reserved_bytes))
         sums, _ = sent_to_a_busy_site(world, 8)
         assert [world.result(each).item() for each in sums] == [ELEMENTS] * 8
         world.run(1)
-        assert reserved[0] >= 8 * MIB > MIB > sum(world.sites["b"].ledger)
+        assert reserved[0] >= 8 * MIB > MIB > world.sites["b"].reserved_bytes
 
 
 def test_early_parcels_past_the_quota_fail_their_own_transfers_only():

@@ -225,5 +225,5 @@ def test_race_10_release_close_expiry_and_a_crash_clean_up_once(
         world.after(1 + 0.021, executor.exit)
     ada.session.close()
     world.run(3)
-    assert (bystander.tolist(), site.objects, sum(site.ledger)) == ([1] * 4, 1, 16)
+    assert (bystander.tolist(), site.objects, site.reserved_bytes) == ([1] * 4, 1, 16)
     assert len(site.door.sessions) == 1

@@ -162,7 +162,7 @@ def test_race_16_term_sweep_and_teardown_fit_in_30_seconds(world, ada, phase_s):
     x.add_(1)
     world.after(0.1, lambda: ada.crash(silently=True))
     world.after(26, lambda: world.pause(site, 1.5))
-    left = at(world, 0.1 + LEASE_RECLAIM_S, lambda: (site.objects, sum(site.ledger)))
+    left = at(world, 0.1 + LEASE_RECLAIM_S, lambda: (site.objects, site.reserved_bytes))
     world.run(40)
     assert left == [(0, 0)]
 

@@ -86,9 +86,9 @@ class EarlyFrees:
 
 def check_books(executor):
     for session in executor.sessions.values():
-        heap = session.heap
-        if heap.size_bytes < 0 or heap.size_bytes > heap.reserved_bytes:
-            raise WrongBooks(f"{heap.size_bytes} bytes are held and {heap.reserved_bytes} reserved")
+        heap, reserved_bytes = session.heap, session.heap.reservation.size_bytes
+        if heap.size_bytes < 0 or heap.size_bytes > reserved_bytes:
+            raise WrongBooks(f"{heap.size_bytes} bytes are held and {reserved_bytes} reserved")
 
 
 def check_dropped_objects_go(world, streams):
@@ -150,7 +150,9 @@ def _kept(site):
         "sessions at the door": len(site.door.sessions),
         "sessions in executors": len(site.sessions),
         "places in the pool": sum(len(worker.streams) for worker in site.door.pool.workers),
-        "bytes in the ledger": sum(site.ledger) + site.orphaned_bytes,
+        "bytes in the ledger": site.reserved_bytes + site.orphaned_bytes,
+        "returnable bytes": sum(site.ledger.returnable),
+        "bytes waited for": sum(site.ledger.shortfalls),
         "parked bytes": site.door.parking.size_bytes,
         "undelivered parcels": site.door.peers.undelivered,
         "share files": len(site.share_files),

@@ -1,5 +1,6 @@
 """A site in the simulation: the production door and executors, with no process and no socket."""
 
+import contextlib
 import functools
 import shutil
 from concurrent.futures import Future
@@ -13,6 +14,7 @@ from farpoint.site.door.door import Door
 from farpoint.site.executor.executor import Executor
 from farpoint.site.executor.host import Host
 from farpoint.site.memory.ledger import Ledger
+from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.memory.share_folder import ShareFolder
 from farpoint.site.memory.shares import Shares
 from farpoint.site.store import Store
@@ -24,7 +26,7 @@ from tests.simulation.disk import Disk
 
 _UNUSED = Path("unused")
 _PIPE_S = 0.0005
-_SLOTS = 16
+_ROOM_POLL_S = 0.02
 
 
 class _Killed(BaseException):
@@ -65,7 +67,7 @@ class ExecutorProcess(Process):
         super().__init__(site.world.clock, site.name)
         self.worker, self._site, self._door = worker, site, site.process
         self._is_in_turn = self._is_turn_due = False
-        ledger = Ledger(site.ledger, worker.slot, site.config.memory_bytes)
+        self._is_poll_due = False
         self.executor = Executor(
             Host(
                 config=site.config,
@@ -73,7 +75,8 @@ class ExecutorProcess(Process):
                 report=self._report,
                 offload=self._offload,
                 lock=self,
-                ledger=ledger,
+                room=RoomQueue(site.ledger, worker.slot, self.clock.now),
+                confine=contextlib.nullcontext,
                 grants=_NoSteward(),
                 audit=_NoSteward(),
                 store=_Lazy(lambda: site.store),
@@ -85,6 +88,14 @@ class ExecutorProcess(Process):
     def send(self, order):
         encoded = frames.encode(order)
         self.after(_PIPE_S, lambda: self._handle(orders.decode_order(encoded)), True)
+
+    def is_computing(self):
+        return False
+
+    def kill(self):
+        """As the door's pipe."""
+        if not self.is_dead:
+            self.exit()
 
     def release(self):
         pass
@@ -102,13 +113,13 @@ class ExecutorProcess(Process):
         site, door = self._site, self._site.door
 
         def notice():
-            site.ledger[self.worker.slot] = 0
+            site.ledger.clear(self.worker.slot)
             site.world.excuses.lose(self.worker.streams, self.clock.time)
             door.worker_exited(self.worker)
 
         if not self.executor.sessions:
-            site.orphaned_bytes += site.ledger[self.worker.slot]
-        self.kill()
+            site.orphaned_bytes += site.ledger.reserved[self.worker.slot]
+        super().kill()
         site.executors.remove(self)
         self._door.after(_PIPE_S, notice, True)
 
@@ -140,8 +151,8 @@ class ExecutorProcess(Process):
         self._wake()
 
     def _tick(self):
+        self.executor.tick()
         if self.executor.sessions:
-            self.executor.tick()
             self._site.world.observe(self.executor)
             self._turn()
 
@@ -170,6 +181,13 @@ class ExecutorProcess(Process):
             self.exit()
         elif has_run:
             self._wake()
+        elif self.executor.is_waiting_for_room and not self._is_poll_due:
+            self._is_poll_due = True
+            self.after(_ROOM_POLL_S, self._poll)
+
+    def _poll(self):
+        self._is_poll_due = False
+        self._wake()
 
 
 class Site:
@@ -207,6 +225,10 @@ class Site:
     def objects(self):
         return sum(session.objects for session in self.sessions.values())
 
+    @property
+    def reserved_bytes(self):
+        return sum(self.ledger.reserved)
+
     @functools.cached_property
     def store(self):
         root = self.world.folder / self.name
@@ -221,7 +243,9 @@ class Site:
         if self._share_folder is None:
             run_dir = self.world.folder / self.name / "run"
             run_dir.mkdir(parents=True, exist_ok=True)
-            folder = self._share_folder = ShareFolder(run_dir, self.ledger)
+            folder = self._share_folder = ShareFolder(
+                run_dir, self.ledger, self.config.session_memory_bytes
+            )
             self.process.every(1.0, lambda: folder.sweep(self.now()))
         return self._share_folder
 
@@ -247,7 +271,7 @@ class Site:
         vars(self).pop("store", None)
         self.process = Process(self.world.clock, self.name)
         self.executors = []
-        self.ledger = memoryview(bytearray(8 * _SLOTS)).cast("q")
+        self.ledger = Ledger(self.config.memory_bytes)
         self.door = Door(self.config, self, self._identify, self._spawn, self.ledger)
         self.world.network.listeners[self.name] = (self.process, self.door)
         self.process.every(TICK_S, self.door.tick)
@@ -276,7 +300,7 @@ class Site:
 
     def _stop(self, *, silently):
         for process in (self.process, *self.executors):
-            process.kill()
+            Process.kill(process)
         self.executors = []
         self.world.network.drop(self.process, silently=silently)
 

@@ -121,7 +121,7 @@ def test_a_dead_clients_backlog_stops_running(world, ada):
 def test_closing_frees_everything_at_once(world, ada):
     held, began = [ones(ada), ones(ada, "b")], world.now
     ada.session.close()
-    assert [sum(site.ledger) for site in world.sites.values()] == [0] * len(held)
+    assert [site.reserved_bytes for site in world.sites.values()] == [0] * len(held)
     assert world.now - began < 0.5
 
 
@@ -152,7 +152,7 @@ def test_an_unadopted_token_expires(world, ada):
     token = fp.share(ones(ada))
     assert site.share_files
     world.run(LEASE_RECLAIM_S)
-    assert (site.share_files, sum(site.ledger)) == ([], 0)
+    assert (site.share_files, site.reserved_bytes) == ([], 0)
     with pytest.raises(fp.ObjectLost, match="expired"):
         ada.session.adopt(token)
 
@@ -197,7 +197,7 @@ def test_a_share_counts_once_against_the_sites_quota_until_it_expires(end):
         site, ada, bob = world.sites["a"], world.connect("ada"), world.connect("bob")
         tokens = [fp.share(ones(ada, elements=50_000), lifetime_s=20) for _ in range(3)]
         world.run(2)
-        assert 600_000 < sum(site.ledger) < 650_000
+        assert 600_000 < site.reserved_bytes < 650_000
         ada.session.close() if end == "close" else site.executors[0].exit()
         world.run(2)
         with pytest.raises(fp.QuotaExceeded, match="all sessions at a share"):

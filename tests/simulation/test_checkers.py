@@ -6,10 +6,10 @@ import pytest
 
 from farpoint.client.transport.stream import Stream
 from farpoint.site.door.door import Door
-from farpoint.site.executor.heap import Heap
 from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.executor.requests import Requests
 from farpoint.site.executor.session import Session
+from farpoint.site.memory.reservations import Reservation
 from farpoint.site.store import _copies
 from farpoint.site.store._folder import Incoming
 from farpoint.site.store._order import WriteOrder
@@ -91,7 +91,7 @@ def a_lease_is_three_seconds_too_short(patch):
 
 
 def an_ended_session_keeps_its_reservation(patch):
-    patch(Heap, "give_back_room", lambda self, **_: None)
+    patch(Reservation, "release", lambda self, *_: None)
 
 
 def receives_from_a_lost_site_are_not_cancelled(patch):

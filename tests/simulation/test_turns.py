@@ -16,6 +16,7 @@ from farpoint.site.executor.executor import Executor
 def test_sessions_get_equal_work_however_their_turns_are_interrupted():
     source, clock = random.Random(0), SimpleNamespace(worked_s=0.0, preempted_s=0.0)
     host = SimpleNamespace(now=lambda: clock.worked_s + clock.preempted_s)
+    host.room = SimpleNamespace(waiting=[])
     executor, turns = Executor(host, lambda: (clock.worked_s, clock.preempted_s)), [0] * 8
 
     def session(number):

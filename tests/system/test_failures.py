@@ -148,7 +148,7 @@ def test_a_result_whose_size_depends_on_values_cannot_exhaust_the_machine(make_c
         repeats = torch.tensor([1 << 30], device=session.sites["site-00"].device)
         session.synchronize()
         time.sleep(1)
-        with pytest.raises(fp.OperationFailed, match="allocate"):
+        with pytest.raises(fp.QuotaExceeded, match="session's quota"):
             torch.repeat_interleave(repeats)
         assert repeats.item() == 1 << 30
 

@@ -7,6 +7,7 @@ from farpoint.wire.limits import COMMAND_BYTES_MAX, MESSAGE_BYTES_MAX, MIB
 from farpoint.wire.replies import Failure, Usage
 
 PIPE_FRAME_BYTES_MAX = MESSAGE_BYTES_MAX + COMMAND_BYTES_MAX
+PULSE_S = 1.0
 DRAINED_EVERY_BYTES = 8 * MIB
 _NOTHING = Usage()
 
@@ -93,7 +94,13 @@ class Ended(_Message, tag=9):
     """The executor is still in a long kernel, which nothing but its exit can stop."""
 
 
+class Pulse(_Message, tag=30):
+    """The executor is alive, whether or not it is in a kernel."""
+
+    slot: int
+
+
 Order = Begin | Deliver | Arrive | Drained | End | Stop
-Report = Ready | Output | Transfer | Ended
+Report = Ready | Pulse | Output | Transfer | Ended
 decode_order: Decoder[Order] = Decoder(Order)
 decode_report: Decoder[Report] = Decoder(Report)

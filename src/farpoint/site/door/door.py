@@ -14,6 +14,7 @@ from farpoint.site.door.lease import Lease, refuse
 from farpoint.site.door.parking import Parking
 from farpoint.site.door.peers import Delivery, Peers
 from farpoint.site.door.pool import Pipe, Pool, Worker
+from farpoint.site.memory.ledger import Ledger
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames, limits
 from farpoint.wire.network import Connection, Network
@@ -72,11 +73,11 @@ class Door:
         network: Network,
         identify: Callable[[Connection], Identity],
         spawn: Callable[[Worker], Pipe],
-        ledger_entries: memoryview,
+        ledger: Ledger,
     ) -> None:
         self.pool = Pool(config, spawn)
         self.sessions: dict[str, Tenancy] = {}
-        self.parking = Parking(config, ledger_entries)
+        self.parking = Parking(config, ledger)
         self._links: dict[str, Tenancy] = {}
         self._config = config
         self._name = config.name
@@ -127,6 +128,8 @@ class Door:
         now = self._now()
         if now - self._ticked_at > _STALL_S:
             self._stalled_at = now
+        for worker in self.pool.kill_stopped(min(now - self._ticked_at, _STALL_S)):
+            self._lose_stopped(worker)
         self._ticked_at = now
         for tenancy in [*self.sessions.values(), *self._links.values()]:
             if tenancy.ending is None and self._has_expired(tenancy.lease, now):
@@ -146,6 +149,9 @@ class Door:
 
     def report(self, report: orders.Report) -> None:
         """Take a message from an executor."""
+        if isinstance(report, orders.Pulse):
+            self.pool.heard_from(report.slot)
+            return
         if isinstance(report, orders.Ready) or not (session := self.sessions.get(report.stream)):
             return
         match report:
@@ -175,6 +181,16 @@ class Door:
         self._shutdown = Failure.of(errors.SiteUnreachable, f"{self._name} is shutting down")
         for worker in self.pool.workers:
             self.pool.stop(worker)
+
+    def _lose_stopped(self, worker: Worker) -> None:
+        """Its clients hear at once, since a process that is stuck on a disk is slow to die."""
+        _log.error("executor stopped responding", extra={"executor": worker.pipe.pid})
+        message = (
+            f"an executor of {self._name} stopped responding for {limits.LEASE_S:.0f} s, and the "
+            "session's objects are lost"
+        )
+        for stream in sorted(worker.streams):
+            self._end(self.sessions[stream], Failure.of(errors.ObjectLost, message))
 
     def _has_expired(self, lease: Lease, now: float) -> bool:
         has_just_stalled = now - self._stalled_at < limits.STALL_GRACE_S

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from farpoint import errors
 from farpoint.config import SiteConfig
+from farpoint.site.memory.ledger import Ledger
 from farpoint.wire import frames
 from farpoint.wire.limits import CREDIT_BYTES, LEASE_S, TICK_S
 from farpoint.wire.replies import Failure
@@ -24,11 +25,11 @@ _Key = tuple[str, str]
 
 
 class Parking:
-    def __init__(self, config: SiteConfig, ledger_entries: memoryview) -> None:
+    def __init__(self, config: SiteConfig, ledger: Ledger) -> None:
         """The ledger is only read, since a write to its mapping can wait for the disk."""
         self.size_bytes = 0
         self._config = config
-        self._ledger_entries = ledger_entries
+        self._ledger = ledger
         self._researcher_bytes: Counter[str] = Counter()
         self._parcels: dict[_Key, list[bytes]] = {}
         self._deadlines: deque[tuple[float, _Key]] = deque()
@@ -63,7 +64,7 @@ class Parking:
                     self._charge(researcher, len(parcels[index]) - len(encoded))
 
     def _site_room_bytes(self) -> int:
-        return self._config.memory_bytes - sum(self._ledger_entries) - self.size_bytes
+        return self._config.memory_bytes - self._ledger.kept_bytes - self.size_bytes
 
     def _refused(self, parcel: frames.Parcel) -> bytes:
         message = (

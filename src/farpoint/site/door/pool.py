@@ -5,11 +5,14 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from farpoint.config import SiteConfig
-from farpoint.site.orders import Order, Stop
+from farpoint.site.orders import PULSE_S, Order, Stop
+from farpoint.wire.limits import LEASE_S
 
 _SPARE_S = 10.0
 """How long an executor with no session is kept. A fresh one replaces the last, since a used one
 has copied pages that it shared with the fork server."""
+_SUSPECT_S = 3 * PULSE_S
+"""An executor that has been silent for this long gets no new session, if there is another way."""
 
 
 class Pipe(Protocol):
@@ -18,6 +21,11 @@ class Pipe(Protocol):
     pid: int | None
 
     def send(self, order: Order) -> None: ...
+
+    def is_computing(self) -> bool:
+        """Whether the process is using a core, or waiting for one."""
+
+    def kill(self) -> None: ...
 
 
 @dataclass(eq=False)
@@ -28,7 +36,10 @@ class Worker:
     streams: set[str] = field(default_factory=set)
     used_at: float = 0.0
     has_served: bool = False
+    has_pulsed: bool = False
     is_stopping: bool = False
+    silent_s: float = 0.0
+    """Since its last sign of life, in time that the door itself has run."""
 
 
 class Pool:
@@ -38,7 +49,9 @@ class Pool:
         self._spawn = spawn
 
     def place(self, stream: str, now: float) -> Worker:
-        serving = self._serving()
+        serving = [each for each in self._serving() if each.silent_s < _SUSPECT_S]
+        if not serving and len(self._serving()) > self._config.executors_max:
+            serving = self._serving()
         worker = min(serving, key=lambda each: len(each.streams), default=None)
         if worker is None or (
             len(worker.streams) >= self._config.sessions_per_executor
@@ -59,6 +72,30 @@ class Pool:
                 self.stop(worker)
         if not self._serving():
             self._start(now)
+
+    def heard_from(self, slot: int) -> None:
+        for worker in self.workers:
+            if worker.slot == slot:
+                worker.silent_s, worker.has_pulsed = 0.0, True
+
+    def kill_stopped(self, elapsed_s: float) -> list[Worker]:
+        """Kill the executors that have given no sign of life for a whole lease, and give them.
+
+        One in a long kernel still sends its pulse. One that cannot, since Python is busy or the
+        machine is crowded, is seen to compute.
+        """
+        stopped = []
+        for worker in self.workers:
+            # The site's first executor may spend long on the disks before its first pulse.
+            if worker.has_served or worker.has_pulsed:
+                was_silent_s, worker.silent_s = worker.silent_s, worker.silent_s + elapsed_s
+                if worker.silent_s >= _SUSPECT_S - PULSE_S and worker.pipe.is_computing():
+                    worker.silent_s = 0.0
+                elif was_silent_s < LEASE_S <= worker.silent_s:
+                    worker.is_stopping = True
+                    worker.pipe.kill()
+                    stopped.append(worker)
+        return stopped
 
     def stop(self, worker: Worker) -> None:
         worker.is_stopping = True

@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable
 
 import msgspec
+import psutil
 
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
@@ -21,8 +22,8 @@ from farpoint.site import logs, orders
 from farpoint.site.door import admin, monitoring
 from farpoint.site.door.door import Door
 from farpoint.site.door.pool import Worker
-from farpoint.site.memory import ledger
 from farpoint.site.memory.allocator import Allocator
+from farpoint.site.memory.ledger import Ledger
 from farpoint.site.memory.share_folder import ShareFolder
 from farpoint.sockets.endpoint import Endpoint
 from farpoint.sockets.loop import Loop
@@ -42,6 +43,8 @@ _BUSY_TRIM_TICKS = 40
 _DOOR_PRIORITY = 10
 """Leases and all traffic pass the one door, so it runs this far ahead of the executors."""
 _PIPE_BUFFER_BYTES = 4 * MIB
+_COMPUTING_PERCENT_MIN = 10
+"""Timers alone take far less of a core."""
 
 _log = logging.getLogger(__name__)
 _processes = multiprocessing.get_context("forkserver")
@@ -60,6 +63,7 @@ class _ExecutorPipe:
         self, loop: Loop, report: Callable[[orders.Report], None], exited: Callable[[], None]
     ) -> None:
         self.pid: int | None = None
+        self._process: psutil.Process | None = None
         self._report = report
         self._exited = exited
         self._reader = frames.FrameReader(orders.decode_report, orders.PIPE_FRAME_BYTES_MAX)
@@ -79,6 +83,20 @@ class _ExecutorPipe:
             except (OSError, EOFError):
                 _log.exception("an executor could not be started")
             self.pid = process.pid
+            with contextlib.suppress(psutil.Error):
+                self._process = psutil.Process(self.pid) if self.pid else None
+
+    def is_computing(self) -> bool:
+        with contextlib.suppress(psutil.Error):
+            if process := self._process:
+                is_busy = process.cpu_percent() >= _COMPUTING_PERCENT_MIN
+                return is_busy or process.status() == psutil.STATUS_RUNNING
+        return False
+
+    def kill(self) -> None:
+        with contextlib.suppress(psutil.Error):
+            if self._process:
+                self._process.kill()
 
     def send(self, order: orders.Order) -> None:
         if type(order) is orders.Arrive:
@@ -106,10 +124,10 @@ class _Server:
         self._loop = Loop()
         self._server_context = tls.server_context(config.credentials)
         self._network = TlsNetwork(self._loop, tls.client_context(config.credentials), config.peers)
-        self._ledger = ledger.open_entries(config.run_dir)
+        self._ledger = Ledger.open(config.run_dir, config.memory_bytes)
         self._door = Door(config, self._network, _identify, self._spawn, self._ledger)
         self._allocator = Allocator()
-        self._shares = ShareFolder(config.run_dir, self._ledger)
+        self._shares = ShareFolder(config.run_dir, self._ledger, config.session_memory_bytes)
         self._ports = self._bind()
         self._listeners: list[Listener] = []
         self._has_started = self._is_stopping = False
@@ -199,7 +217,7 @@ class _Server:
         self._door.report(report)
 
     def _exited(self, worker: Worker) -> None:
-        self._ledger[worker.slot] = 0
+        self._ledger.clear(worker.slot)
         if not self._has_started:
             self._open("the first executor failed: see the log above")
         elif not worker.is_stopping:
@@ -280,4 +298,5 @@ def serve(config: SiteConfig, on_ready: Callable[[], None] = lambda: None) -> No
     # NumPy would start a thread for each core in the fork server, and nothing here uses them.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     _processes.set_forkserver_preload([_EXECUTOR_MODULE])
-    _Server(config, on_ready).run()
+    with logs.never_blocking():
+        _Server(config, on_ready).run()

@@ -2,6 +2,7 @@
 
 A parcel that comes before its receive is charged to the site's memory. A session may have as many
 as it has room for, and its credit's worth more, since credit lets any sender run that far ahead.
+When its own objects grow into that room, the latest parcels give way.
 """
 
 from collections import deque
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from farpoint import errors
 from farpoint.site.executor.heap import Cell, Heap
 from farpoint.site.executor.plans import Intake
-from farpoint.site.memory.ledger import Ledger
+from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.policy.labels import UPLOADED
 from farpoint.wire import tensors
 from farpoint.wire.frames import NO_BYTES, Parcel
@@ -28,10 +29,14 @@ class _Awaited(msgspec.Struct, gc=False):
 
 
 class Arrivals:
-    def __init__(self, heap: Heap, site_name: str, ledger: Ledger) -> None:
+    def __init__(self, heap: Heap, site_name: str, queue: RoomQueue) -> None:
+        self.next_ticket = -1
+        """Of the receive that is being given room. Its parcels are about to move there."""
         self._heap = heap
+        self._queue = queue
+        heap.before_growth = self._give_way
         self._site_name = site_name
-        self._early_room = Heap(site_name, ledger, ledger.limit_bytes)
+        self._early_bytes = self._reserved_bytes = 0
         """Apart from the objects' books, so that an early parcel fails no other operation."""
         self._last_ticket = -1
         self._awaited: dict[int, _Awaited] = {}
@@ -54,15 +59,16 @@ class Arrivals:
         if ticket <= self._last_ticket or not intake.layout.is_dense:
             raise errors.ProtocolError("a receive needs a dense layout and a rising ticket")
         self._last_ticket = ticket
-        parcels, failure = self._early.pop(ticket, ()), self._cancelled.pop(ticket, None)
-        for parcel in parcels:
-            self._early_room.other_bytes -= len(parcel.data)
+        parcels, failure = self._early.pop(ticket, []), self._cancelled.pop(ticket, None)
+        self._early_bytes -= _size_of(parcels)
         if cell.failure:
             return
         cell.ticket = ticket
         self._awaited[ticket] = _Awaited(cell, intake)
-        for parcel in parcels:
-            self.arrive(parcel)
+        parcels.reverse()
+        while parcels:
+            # Each is freed as it is copied, so that the value is never held twice.
+            self.arrive(parcels.pop())
         failure = failure or self._lost_sources.get(intake.source)
         if failure and ticket in self._awaited:
             self._fail(ticket, failure)
@@ -93,12 +99,14 @@ class Arrivals:
             self._fail(cancel.ticket, cancel.failure)
 
     def give_back_room(self) -> None:
-        self._early_room.give_back_room()
+        self._queue.change(self._early_bytes - self._reserved_bytes)
+        self._reserved_bytes = self._early_bytes
 
     def clear(self) -> None:
         for kept in (self._awaited, self._early, self._cancelled, self._lost_sources, self._marks):
             kept.clear()
-        self._early_room.clear()
+        self._early_bytes = 0
+        self.give_back_room()
 
     def mark(self, request: int) -> None:
         self._marks.append((self._last_ticket, request))
@@ -144,24 +152,47 @@ class Arrivals:
             return
         if len(self._early) >= OBJECTS_MAX:
             raise errors.ProtocolError("too many tensors were sent ahead of their receives")
-        try:
-            self._charge_early(len(parcel.data))
-        except errors.QuotaExceeded as error:
-            self._early_room.other_bytes -= sum(len(each.data) for each in kept)
-            failure = Failure.of(errors.QuotaExceeded, str(error))
-            self._early[parcel.ticket] = [replace(parcel, data=NO_BYTES, failure=failure)]
+        size_bytes = len(parcel.data)
+        if self._early_bytes + size_bytes > max(self._heap.quota_left_bytes, 0) + CREDIT_BYTES:
+            self._refuse(parcel, "the session's")
+        elif not self._reserve(self._early_bytes + size_bytes):
+            self._refuse(parcel, "the site's")
         else:
             # A copy, so that it keeps no larger buffer alive than it is charged for.
             data = memoryview(bytes(parcel.data))
             self._early.setdefault(parcel.ticket, kept).append(replace(parcel, data=data))
+            self._early_bytes += size_bytes
 
-    def _charge_early(self, size_bytes: int) -> None:
-        heap, early = self._heap, self._early_room
-        own_room_bytes = max(heap.quota_bytes - heap.size_bytes - heap.other_bytes, 0)
-        if early.other_bytes + size_bytes > own_room_bytes + CREDIT_BYTES:
-            raise errors.QuotaExceeded(
-                f"tensors sent ahead of their use would pass the session's quota of "
-                f"{heap.quota_bytes} at {self._site_name}: drop pointers, or use smaller tensors"
-            )
-        early.make_room(size_bytes)
-        early.other_bytes += size_bytes
+    def _reserve(self, size_bytes: int) -> bool:
+        if size_bytes <= self._reserved_bytes:
+            return True
+        for wanted_bytes in (size_bytes + self._queue.step_bytes, size_bytes):
+            if self._queue.take_at_once(wanted_bytes - self._reserved_bytes):
+                self._reserved_bytes = wanted_bytes
+                return True
+        return False
+
+    def _give_way(self, quota_left_bytes: int) -> None:
+        most_bytes = quota_left_bytes + CREDIT_BYTES
+        if self._early_bytes <= most_bytes:
+            return
+        most_bytes += _size_of(self._early.get(self.next_ticket, []))
+        for ticket in sorted(self._early, reverse=True):
+            if self._early_bytes <= most_bytes:
+                break
+            if ticket != self.next_ticket and _size_of(self._early[ticket]):
+                self._refuse(self._early[ticket][0], "the session's")
+        self.give_back_room()
+
+    def _refuse(self, parcel: Parcel, whose: str) -> None:
+        self._early_bytes -= _size_of(self._early.get(parcel.ticket, []))
+        failure = Failure.of(
+            errors.QuotaExceeded,
+            f"tensors sent ahead of their use would pass {whose} memory quota at "
+            f"{self._site_name}: drop pointers, or use smaller tensors",
+        )
+        self._early[parcel.ticket] = [replace(parcel, data=NO_BYTES, failure=failure)]
+
+
+def _size_of(parcels: list[Parcel]) -> int:
+    return sum(len(parcel.data) for parcel in parcels)

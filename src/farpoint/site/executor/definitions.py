@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import msgspec
 
 from farpoint import errors
+from farpoint.site.executor.workspace import Workspace
 from farpoint.site.kernels.kernels import Kernel, prepare
 from farpoint.site.policy.labels import Rule, rule_for
 from farpoint.wire import operations
@@ -20,6 +21,7 @@ class Runnable:
     name: str
     written: tuple[int, ...]
     random: bool
+    workspace: Workspace | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,8 +42,9 @@ def define(encoded: bytes) -> Defined:
         kernel = prepare(encoded)
     except Exception as error:
         return _refuse(encoded, str(error))
-    operation = kernel.operation
-    return Runnable(kernel, rule_for(kernel), operation.name, kernel.written, operation.random)
+    operation, rule = kernel.operation, rule_for(kernel)
+    workspace = Workspace.of(kernel)
+    return Runnable(kernel, rule, operation.name, kernel.written, operation.random, workspace)
 
 
 def _refuse(encoded: bytes, reason: str) -> Refused:

@@ -38,10 +38,16 @@ class Executor:
         self._share = 1.0
         """The part of recent turns' time that other processes did not take from this one."""
         self._running: Session | None = None
+        self._pulsed_at = float("-inf")
 
     @property
     def is_finished(self) -> bool:
         return self._is_stopping and not any(s.requests.is_on_disk for s in self.sessions.values())
+
+    @property
+    def is_waiting_for_room(self) -> bool:
+        """Other executors free it with no word, so the caller should soon try a turn again."""
+        return bool(self._host.room.waiting)
 
     def handle(self, order: orders.Order) -> None:
         if isinstance(order, orders.Stop):
@@ -59,6 +65,8 @@ class Executor:
 
     def run_turn(self) -> bool:
         """Give a turn to the session that has had the least time. False if none can run."""
+        if self.is_waiting_for_room:
+            self._host.room.serve()
         ready = self._ready()
         if not ready:
             return False
@@ -104,11 +112,14 @@ class Executor:
         now = self._host.now()
         for session in list(self.sessions.values()):
             try:
-                session.tick(now)
-                is_busy = session is self._running or session.requests.is_on_disk
-                session.heap.give_back_room(is_busy=is_busy)
+                session.tick(now, is_running=session is self._running)
             except Exception as error:
                 self._abort(session, error)
+        if self.is_waiting_for_room:
+            self._host.room.serve()
+        if now - self._pulsed_at >= orders.PULSE_S:
+            self._pulsed_at = now
+            self._host.report(orders.Pulse(self._host.room.slot))
 
     def _pass_on(
         self, session: Session, order: orders.Deliver | orders.Arrive | orders.Drained | orders.End

@@ -1,24 +1,25 @@
 """A session's objects at a site, and the memory that they are charged."""
 
+from collections import deque
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
 import torch
 
 from farpoint import errors
-from farpoint.site.memory.ledger import Ledger
+from farpoint.site.memory.reservations import Reservation, RoomQueue
 from farpoint.site.policy.labels import OPEN, Label
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
-from farpoint.wire.limits import MIB
 from farpoint.wire.replies import Failure
 
-_RESERVE_BYTES = 8 * MIB
-"""A session takes the site's memory in steps of this size, or less at a small site."""
-_RESERVE_STEPS_MIN = 4096
 _VIEWS_MAX = 8
+_CELLS_WITH_VIEWS_MAX = 16_384
 _OBJECT_BYTES = 600
 """About what Python and PyTorch keep for a tensor, beside its elements."""
+_FREE_OBJECTS = 1024
+"""So many count as the session's own overhead, and are charged only their elements."""
 NOTHING = torch.empty(0)
 
 
@@ -60,8 +61,15 @@ class Cell(msgspec.Struct, eq=False, gc=False):
         if offset == 0:
             if self.views is None or len(self.views) >= _VIEWS_MAX:
                 self.views = {}
+                _cells_with_views.append(self)
+                if len(_cells_with_views) > _CELLS_WITH_VIEWS_MAX:
+                    _cells_with_views.popleft().views = None
             self.views[layout] = view
         return view
+
+
+_cells_with_views: deque[Cell] = deque()
+"""Cached views are charged to no session, so the process keeps only the latest."""
 
 
 def fits(layout: Layout, offset: int, size_bytes: int) -> bool:
@@ -77,7 +85,7 @@ Frame = dict[int, Cell]
 class Heap:
     """Every change to a cell's charge goes through here, so the books cannot drift."""
 
-    def __init__(self, site_name: str, ledger: Ledger, quota_bytes: int) -> None:
+    def __init__(self, site_name: str, queue: RoomQueue, quota_bytes: int) -> None:
         self.cells: Frame = {}
         self.size_bytes = 0
         self.other_bytes = 0
@@ -85,52 +93,70 @@ class Heap:
         self.shared_bytes = 0
         """Unexpired shares. They may outlive the session, so the site's ledger has them apart."""
         self.quota_bytes = quota_bytes
-        self.reserved_bytes = 0
+        self.reservation = Reservation(queue, self.used_bytes)
+        self.before_growth: Callable[[int], None] = lambda _: None
+        """Told what will be left of the quota."""
         self.prepared: dict[object, Any] = {}
         """What replays have looked up. It is emptied whenever any of it could be out of date."""
         self.relabellings = 0
         """How often a bound cell has got another label."""
-        self._asked_bytes = 0
+        self.asked_bytes = 0
+        """By the last call of `make_room`. A running kernel may be using it."""
         self._site_name = site_name
-        self._ledger = ledger
+        self._site_limit_bytes = queue.ledger.limit_bytes
+
+    @property
+    def overhead_bytes(self) -> int:
+        return _OBJECT_BYTES * max(len(self.cells) - _FREE_OBJECTS, 0)
 
     @property
     def footprint_bytes(self) -> int:
-        """About how much of the process's memory the session may be using."""
-        return self.reserved_bytes + _OBJECT_BYTES * len(self.cells)
+        """About how much of the process's memory the session has used lately."""
+        return max(self.reservation.recent_high_bytes, self.used_bytes())
+
+    @property
+    def held_bytes(self) -> int:
+        """What the objects are charged."""
+        return self.size_bytes + self.overhead_bytes
+
+    @property
+    def quota_left_bytes(self) -> int:
+        return self.quota_bytes - self.shared_bytes - self.used_bytes()
+
+    def used_bytes(self) -> int:
+        return self.size_bytes + self.other_bytes + self.overhead_bytes
 
     def has_room(self, size_bytes: int) -> bool:
         """Whether that much is reserved already."""
-        return self.size_bytes + self.other_bytes + size_bytes <= self.reserved_bytes
+        return self.used_bytes() + size_bytes <= self.reservation.size_bytes
 
-    def make_room(self, size_bytes: int) -> None:
-        """Raises unless the session may allocate this much more."""
-        self._asked_bytes = size_bytes
-        needed = self.size_bytes + self.other_bytes + size_bytes
-        if needed <= self.reserved_bytes:
+    def make_room(self, size_bytes: int, *, is_optional: bool = False) -> None:
+        """Raises `QuotaExceeded` or `NoRoomYet` unless the session may allocate this much more.
+
+        `is_optional` is for a caller that can do with less, and so should not wait long.
+        """
+        self.asked_bytes, reservation = size_bytes, self.reservation
+        used_bytes = self.size_bytes + self.other_bytes
+        if (charged_count := len(self.cells) - _FREE_OBJECTS) > 0:
+            used_bytes += _OBJECT_BYTES * charged_count
+        if reservation.floor_bytes < used_bytes <= reservation.high_bytes - size_bytes:
             return
-        allowed = self.quota_bytes - self.shared_bytes
-        if needed > allowed:
+        allowed_bytes = self.quota_bytes - self.shared_bytes
+        if used_bytes + size_bytes > allowed_bytes:
+            raise self.over_quota(f"{size_bytes} more bytes")
+        self.before_growth(allowed_bytes - used_bytes - size_bytes)
+        if not reservation.ask(size_bytes, allowed_bytes, is_optional=is_optional):
             raise errors.QuotaExceeded(
-                f"{size_bytes} more bytes would pass the session's quota of {self.quota_bytes} "
-                f"at {self._site_name}: drop pointers, or use smaller tensors"
+                f"{size_bytes} more bytes would pass the quota of {self._site_limit_bytes} that "
+                f"all sessions at {self._site_name} share, and no room is coming free: drop "
+                "pointers, or try again later"
             )
-        step_bytes = min(_RESERVE_BYTES, self._ledger.limit_bytes // _RESERVE_STEPS_MIN)
-        for wanted in (min(needed + step_bytes, allowed), needed):
-            if self._ledger.change(wanted - self.reserved_bytes):
-                self.reserved_bytes = wanted
-                return
-        raise errors.QuotaExceeded(
-            f"{size_bytes} more bytes would pass the quota of {self._ledger.limit_bytes} that all "
-            f"sessions at {self._site_name} share: drop pointers, or try again later"
-        )
 
-    def give_back_room(self, *, is_busy: bool = False) -> None:
-        """A session that is in a kernel, or on the disk, keeps the room that it last asked for."""
-        used = self.size_bytes + self.other_bytes + (self._asked_bytes if is_busy else 0)
-        if used < self.reserved_bytes:
-            self._ledger.change(used - self.reserved_bytes)
-            self.reserved_bytes = used
+    def over_quota(self, what: str) -> errors.QuotaExceeded:
+        return errors.QuotaExceeded(
+            f"{what} would pass the session's quota of {self.quota_bytes} at {self._site_name}: "
+            "drop pointers, or use smaller tensors"
+        )
 
     def blank(self, frame: Frame, key: int, charged_bytes: int = 0) -> Cell:
         """The cell for a result, emptied of any earlier value and charged this much."""
@@ -205,4 +231,4 @@ class Heap:
         self.free(self.cells, *self.cells)
         self.prepared.clear()
         self.size_bytes = self.other_bytes = 0
-        self.give_back_room()
+        self.reservation.close()

@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Any, Protocol
 
 from farpoint.config import SiteConfig
-from farpoint.site.memory.ledger import Ledger
+from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.memory.shares import Shares
 from farpoint.site.orders import Report
 from farpoint.site.policy.audit import Audit
@@ -37,7 +38,9 @@ class Host:
     """Runs disk work on another thread, and wakes the executor when it is done."""
     lock: Lock
     """Guards all sessions. It is let go around a kernel, so that frees and teardown go on."""
-    ledger: Ledger
+    room: RoomQueue
+    confine: Callable[[int], AbstractContextManager[object]]
+    """Inside it, allocations fail once the process has grown by that many bytes."""
     grants: Grants
     audit: Audit
     store: Store

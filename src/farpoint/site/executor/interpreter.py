@@ -4,6 +4,7 @@ A failed or skipped call poisons its results, the storages that it would have wr
 generator if it would have drawn from it. Nothing else is touched.
 """
 
+import functools
 import operator
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, TypeVar
@@ -18,7 +19,9 @@ from farpoint.site.executor.generator import Generator
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.plans import Fused, Item, compile_for
+from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.block import Block
+from farpoint.site.memory.reservations import NoRoomYet
 from farpoint.site.policy.labels import BlockRule, Label
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
@@ -69,7 +72,7 @@ class Interpreter:
             )
         )
         self._site_name = host.config.name
-        self._lock = host.lock
+        self._lock, self._confine = host.lock, host.confine
         self._heap = heap
         self._threads = threads
         self._fail = fail
@@ -157,7 +160,11 @@ class Interpreter:
 
     def block(self, frame: Frame, fused: Fused, values: Sequence[int | float]) -> Sequence[Item]:
         """Run as much of a block as can run as one call. Gives what is left to do one by one."""
-        heap = self._heap
+        heap, workspace_bytes = self._heap, 0
+        for workspace in fused.workspaces:
+            if self._threads not in workspace.known_threads:
+                return fused.one_by_one
+            workspace_bytes = max(workspace_bytes, workspace.size_bytes)
         binding: Binding | None = heap.prepared.get(fused)
         if binding is None or binding.frame is not frame or not binding.gather():
             binding = self._bind(frame, fused, binding)
@@ -166,8 +173,12 @@ class Interpreter:
         try:
             if fused.random:
                 self._draw()
-            heap.make_room(binding.runner.peak_bytes + binding.new_bytes)
+            size_bytes = binding.runner.peak_bytes + binding.new_bytes + workspace_bytes
+            heap.make_room(size_bytes, is_optional=True)
             answer = binding.rule.apply(binding.labels, values, binding.tensors)
+        except NoRoomYet:
+            binding.let_go()
+            raise
         except Exception:
             binding.let_go()
             return fused.one_by_one
@@ -274,11 +285,14 @@ class Interpreter:
             assert release_shapes
             facts: Any = (labels, offsets, sizes, scalars, operands)
             release_shapes(defined.rule.shape_label(*facts))
-            results: Any = self.unlocked(kernel.run, operands, scalars)
+            results: Any = self._run_large(defined, operands, scalars)
             self._put_measured(frame, keys, results, defined.rule.measured_label(results, *facts))
         else:
             answer = defined.rule.apply(labels, offsets, sizes, scalars, operands)
-            results = self.unlocked(kernel.run, operands, scalars)
+            if defined.workspace:
+                results = self._run_large(defined, operands, scalars)
+            else:
+                results = self.unlocked(kernel.run, operands, scalars)
             at = 0
             for index in kernel.written:
                 heap.relabel(cells[index], answer[at])
@@ -293,6 +307,16 @@ class Interpreter:
                 f"{defined.name} made the state of the generator at {self._site_name} depend on "
                 "protected values: call site.manual_seed before the next draw",
             )
+
+    def _run_large(
+        self, defined: Runnable, operands: list[torch.Tensor], scalars: list[Any]
+    ) -> Results:
+        assert defined.workspace
+        if defined.kernel.needs_trial:
+            # First, since the trial's process would inherit the limit on growth.
+            self.unlocked(defined.kernel.stand_trial, self._threads)
+        work = functools.partial(self.unlocked, defined.kernel.run, operands, scalars)
+        return defined.workspace.run(work, self._heap, self._threads, self._confine)
 
     def _put_measured(
         self, frame: Frame, keys: list[int], results: Sequence[torch.Tensor | None], label: Label

@@ -8,6 +8,7 @@ from farpoint.errors import ProtocolError
 from farpoint.site.compiler import Runner, compile_block
 from farpoint.site.executor.definitions import Defined, Runnable
 from farpoint.site.executor.heap import NOTHING, Cell, Frame, Heap, fits
+from farpoint.site.executor.workspace import Workspace
 from farpoint.site.kernels.block import Block, Step, exactly
 from farpoint.site.policy.labels import BlockRule
 from farpoint.wire import instructions as ins
@@ -49,6 +50,7 @@ class Fused:
     freed_inputs: list[int]
     output_layouts: list[Layout]
     random: bool
+    workspaces: list[Workspace]
     input_layouts: list[Layout | None] | None = None
     compiled: Compiled | None = None
     """For inputs with `input_layouts`."""
@@ -382,6 +384,7 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
     # A block that fails is labelled again, from its indices' values.
     indices = {slot for call in calls for slot in _indices_of(call, definitions)}
     spent = tuple(slot for slot in inputs if slot in freed and slot not in indices)
+    workspaces = {_runnable(call, definitions).workspace for call in calls}
     return Fused(
         block=Block(tuple(steps), tuple(inputs), written, tuple(outputs), spent),
         calls=calls,
@@ -392,6 +395,7 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
         freed_inputs=[slot for slot in freed if slot not in made],
         output_layouts=list(outputs.values()),
         random=any(step.kernel.operation.random for step in steps),
+        workspaces=[each for each in workspaces if each],
     )
 
 

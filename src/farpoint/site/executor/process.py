@@ -25,8 +25,9 @@ from farpoint.site import compiler, logs, orders
 from farpoint.site.executor import run_queue
 from farpoint.site.executor.executor import Executor
 from farpoint.site.executor.host import Host
-from farpoint.site.memory import ledger
-from farpoint.site.memory.allocator import Allocator, limit_growth
+from farpoint.site.memory.allocator import Allocator, GrowthLimit
+from farpoint.site.memory.ledger import Ledger
+from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.memory.share_folder import ShareFolder
 from farpoint.site.memory.shares import Shares
 from farpoint.site.policy.audit import Audit
@@ -39,6 +40,7 @@ _READ_BYTES = 512 * KIB
 _READS_A_TURN_MAX = 64
 _DISK_THREADS = 64
 _IDLE_S = 1.0
+_ROOM_POLL_S = 0.002
 _LATE_TICK_S = 1.2 * TICK_S
 _AUDIT_FLUSH_S = 3.0
 
@@ -57,18 +59,20 @@ class _Process:
         self._is_tidy = True
         self._late_tick = linux.Alarm()
         self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
-        entries = ledger.open_entries(config.run_dir)
+        self._growth = GrowthLimit(config.session_memory_bytes)
+        ledger = Ledger.open(config.run_dir, config.memory_bytes)
         self.host = Host(
             config=config,
             now=time.monotonic,
             report=self.report,
             offload=self._offload,
             lock=self._lock,
-            ledger=ledger.Ledger(entries, slot, config.memory_bytes),
+            room=RoomQueue(ledger, slot, time.monotonic),
+            confine=self._growth.confined,
             grants=Grants(config.state),
             audit=Audit(config.state),
             store=Store(config.stores, config.run_dir, config.researcher_disk_bytes),
-            shares=Shares(ShareFolder(config.run_dir, entries)),
+            shares=Shares(ShareFolder(config.run_dir, ledger, config.session_memory_bytes)),
         )
         self._executor = Executor(self.host, run_queue.clock_for_this_thread())
 
@@ -89,7 +93,8 @@ class _Process:
                 # After a turn, so that it delays no departure that an arrival has just allowed.
                 self._tick()
                 is_busy = self._executor.can_run() or self._executor.is_finished
-                for descriptor, _ in readable.poll(0 if is_busy else TICK_S * 1000):
+                rest_s = _ROOM_POLL_S if self._executor.is_waiting_for_room else TICK_S
+                for descriptor, _ in readable.poll(0 if is_busy else rest_s * 1000):
                     if descriptor == self._wake:
                         os.eventfd_read(self._wake)
                     else:
@@ -139,7 +144,7 @@ class _Process:
             self._executor.tick()
             self._allocator.tick(needed_bytes)
             if sessions:
-                limit_growth(self.host.config.session_memory_bytes)
+                self._growth.renew()
 
     def _tidy_when_idle(self) -> None:
         if not self._is_tidy and time.monotonic() - self._worked_at > _IDLE_S:
@@ -153,8 +158,9 @@ class _Process:
             self._late_tick.wait()
             if self._lock.acquire(False):
                 try:
-                    self._read_orders()
-                    self._tick()
+                    with self._growth.lifted():
+                        self._read_orders()
+                        self._tick()
                 except BaseException:
                     _log.exception("executor failed")
                     self._exit()
@@ -188,6 +194,8 @@ def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> 
     # The door decides when executors stop, so that saves finish first.
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.SIG_IGN)
+    # MKL and oneDNN print their complaints, and only standard error never blocks.
+    os.dup2(2, 1)
     logs.log_as_json()
     # The collector would otherwise copy every page of PyTorch's objects out of the fork server.
     gc.freeze()

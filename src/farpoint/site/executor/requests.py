@@ -74,7 +74,7 @@ class Requests:
                 answer.names, answer.layouts = yield from self._open(request)
             case ins.Catalogue():
                 answer.datasets = yield from self._on_disk(self._gate.catalogue)
-                answer.usage = Usage(objects, self._heap.size_bytes, 1)
+                answer.usage = Usage(objects, self._heap.held_bytes, 1)
                 answer.other_sessions = self._other_sessions
             case ins.Share():
                 answer.names = [(yield from self._share(request))]
@@ -176,11 +176,13 @@ class Requests:
             snapshot = Snapshot(to, kept, self._gate.pack(label, offset, layout, to))
             value = tensor if kept == layout else tensors.allocate(kept).copy_(tensor)
             expires_at = self._host.now() + share.lifetime_s
-            return self._host.shares.put(snapshot, tensors.memory(value), expires_at)
+            return self._host.shares.put(
+                snapshot, tensors.memory(value), expires_at, self._researcher
+            )
 
         token = yield from self._on_disk(write)
         self._heap.shared_bytes += charge_bytes
-        self._heap.give_back_room()
+        self._heap.reservation.release()
         heapq.heappush(self._shares, (self._host.now() + share.lifetime_s, charge_bytes))
         return token
 

@@ -23,6 +23,7 @@ from farpoint.site.executor.plans import Fused, Intake, Item, Landing, Plan, Spr
 from farpoint.site.executor.replies import Replies
 from farpoint.site.executor.requests import Requests, StoreRequest, Wait, Waiting
 from farpoint.site.kernels.internals import trim_tensor_memory
+from farpoint.site.memory.reservations import NoRoomYet
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.labels import UPLOADED, of_upload
 from farpoint.wire import frames, limits, tensors
@@ -32,6 +33,7 @@ from farpoint.wire.replies import Answer, Failed, Failure
 
 _decode_command: frames.Decoder[ins.Command] = frames.Decoder(ins.Command)
 _decode_instructions: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
+_FAILED_OBJECT_BYTES = 200
 _GENERATOR_LAYOUT = tensors.interned(Layout.contiguous("uint8", (limits.GENERATOR_STATE_BYTES,)))
 
 
@@ -77,8 +79,8 @@ class Session:
         """Instructions executed."""
         self._host = host
         config = host.config
-        self.heap = Heap(config.name, host.ledger, config.session_memory_bytes)
-        self.arrivals = Arrivals(self.heap, config.name, host.ledger)
+        self.heap = Heap(config.name, host.room, config.session_memory_bytes)
+        self.arrivals = Arrivals(self.heap, config.name, host.room)
         self.replies = Replies(replace(host, report=self._report_unless_damaged), begin)
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
         gate = Gate(
@@ -91,6 +93,8 @@ class Session:
         self._batches: deque[tuple[msgspec.Raw, int, float]] = deque()
         self._consumed_bytes = 0
         self._failures = 0
+        self._refusal: Failure | None = None
+        self._is_refusal_reported = False
         self._slice_end = 0.0
         self._steps = self._run_stream()
         self.can_go_on: Wait = self._has_batches
@@ -121,6 +125,8 @@ class Session:
             self.can_go_on = next(self._steps)
         except SessionEnded:
             self.end()
+        if not self.requests.is_on_disk:
+            self.heap.reservation.end_turn()
 
     def answer_marks(self) -> None:
         """An arrival or a cancellation may complete a mark while the stream is idle."""
@@ -130,12 +136,14 @@ class Session:
     def report(self, *, force: bool = False) -> None:
         for request in self.arrivals.completed_marks():
             self.replies.add(Answer(request))
-        books = (self._consumed_bytes, self.position, self.objects, self.heap.size_bytes)
+        books = (self._consumed_bytes, self.position, self.objects, self.heap.held_bytes)
         self.replies.flush(*books, force=force or self.can_go_on == self._has_batches)
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, *, is_running: bool) -> None:
         self.requests.tick(now)
         self.arrivals.give_back_room()
+        is_busy = is_running or self.requests.is_on_disk
+        self.heap.reservation.tick(self.heap.asked_bytes if is_busy else None)
         self.report(force=True)
 
     def end(self) -> None:
@@ -157,10 +165,26 @@ class Session:
     def _has_batches(self) -> bool:
         return bool(self._batches)
 
+    def _has_its_answer(self) -> bool:
+        return not self.heap.reservation.is_waiting
+
     def _fail(self, kind: type[errors.FarpointError], text: str, definition: int | None) -> Failure:
+        last = self._refusal
+        if (
+            kind is errors.QuotaExceeded
+            and last
+            and (last.message, last.definition) == (text, definition)
+        ):
+            # A full session must not fill the site with copies of one refusal.
+            if not self._is_refusal_reported:
+                self.replies.add(Failed(last))
+            self._is_refusal_reported = True
+            return last
         self._failures += 1
         failure = Failure(kind.__name__, text, f"{self.stream}/{self._failures}", definition)
         self.replies.add(Failed(failure))
+        if kind is errors.QuotaExceeded:
+            self._refusal, self._is_refusal_reported = failure, True
         return failure
 
     def _free(self, keys: list[int]) -> None:
@@ -175,12 +199,20 @@ class Session:
             while not self._batches:
                 yield self._has_batches
             yield from self.replies.room()
-            if self.objects + len(self.arrivals) > limits.OBJECTS_MAX:
-                raise errors.QuotaExceeded(f"a session may hold {limits.OBJECTS_MAX} objects")
+            self._check_object_count()
+            self._is_refusal_reported = False
             encoded, size_bytes, self.requests.received_at = self._batches.popleft()
             yield from self._execute(_decode_instructions(encoded), self._scope)
             self._consumed_bytes += size_bytes
             del encoded
+
+    def _check_object_count(self) -> None:
+        """A refused result still takes a cell for its poison, so refusals alone bound nothing."""
+        count = self.objects + len(self.arrivals)
+        if count > limits.OBJECTS_MAX:
+            raise errors.QuotaExceeded(f"a session may hold {limits.OBJECTS_MAX} objects")
+        if count * _FAILED_OBJECT_BYTES > self.heap.quota_bytes + limits.BACKLOG_BYTES_MAX:
+            raise self.heap.over_quota(f"pointers to {count} objects, failed ones included,")
 
     def _execute(self, items: Iterable[Item], scope: _Scope) -> Waiting[None]:
         is_stream, now = scope is self._scope, self._host.now
@@ -214,8 +246,10 @@ class Session:
                         yield from self._other(item, scope)
                     break
                 except Awaited as awaited:
-                    cells = awaited.cells
-                yield functools.partial(_have_come, cells)
+                    wait: Wait = functools.partial(_have_come, awaited.cells)
+                except NoRoomYet:
+                    wait = self._has_its_answer
+                yield wait
             self.position += is_stream
         if dropped:
             self._drop(dropped, scope)
@@ -241,7 +275,7 @@ class Session:
         return self._interpreter.call(scope.frame, defined, call, release_shapes)
 
     def _other(self, item: Item, scope: _Scope) -> Waiting[None]:
-        """An instruction that raises `Awaited` has changed nothing, and is tried again."""
+        """An instruction that raises `Awaited` or `NoRoomYet` is tried again."""
         match item:
             case ins.Upload():
                 self._upload(scope.frame, item)
@@ -288,8 +322,9 @@ class Session:
         return self._interpreter.failure_of(error, name, ())
 
     def _receive(self, intake: Intake, scope: _Scope) -> None:
+        ticket = self.arrivals.next_ticket = scope.first_ticket + intake.ticket
         cell = self._allot(scope.frame, intake.result, intake.layout, "a transfer")
-        self.arrivals.expect(cell, intake, scope.first_ticket + intake.ticket)
+        self.arrivals.expect(cell, intake, ticket)
 
     def _send(self, spread: Spread, scope: _Scope) -> Waiting[None]:
         """Sends of one value. The gate decides on each, and only the first can raise `Awaited`."""
@@ -379,7 +414,8 @@ class Session:
             raise errors.ProtocolError("a replay names a plan that is not registered")
         frame = self._replay_frame = plan.frame(replay, self.heap)
         for at, landing in enumerate(plan.uploads):
-            self._land(frame, landing, replay.uploads[at])
+            while not self._land(frame, landing, replay.uploads[at]):
+                yield self._has_its_answer
         yield from self._execute(
             plan.program, _Scope(frame, plan.definitions, replay.values, replay.first_ticket)
         )
@@ -389,13 +425,18 @@ class Session:
             self.heap.free(frame, *[landing.slot for landing in plan.uploads])
         self._replay_frame = {}
 
-    def _land(self, frame: Frame, landing: Landing, data: bytes) -> None:
+    def _land(self, frame: Frame, landing: Landing, data: bytes) -> bool:
+        """False if it must wait for room."""
         layout, memory = landing.layout, landing.memory
         if memory is None or len(data) != len(memory) or not self.heap.has_room(len(data)):
-            self._upload(frame, ins.Upload(landing.slot, layout, data))
+            try:
+                self._upload(frame, ins.Upload(landing.slot, layout, data))
+            except NoRoomYet:
+                return False
         else:
             memory[:] = data
             self.heap.put(frame, landing.slot, landing.tensor, layout, of_upload(layout, data))
+        return True
 
     def _drop_replay_frame(self) -> None:
         self.heap.free(self._replay_frame, *self._replay_frame)

@@ -137,7 +137,7 @@ class Kernel:
         if self._check_values is not None:
             self._check_values(self.arguments(tensors, scalars))
         if self.needs_trial and tensors[0].is_cpu:
-            self._stand_trial(torch.get_num_threads())
+            self.stand_trial(torch.get_num_threads())
         if self._may_resize:
             self._rehearse(tensors, scalars)
         with contextlib.nullcontext() if self._fills else zeroed_allocations:
@@ -178,7 +178,7 @@ class Kernel:
             layout == Layout.contiguous(layout.dtype, layout.shape) for layout in layouts
         )
 
-    def _stand_trial(self, threads: int) -> None:
+    def stand_trial(self, threads: int) -> None:
         if threads not in self._refusals:
             self._refusals[threads] = kernel_trials.refusal(self.signature, threads)
         if refusal := self._refusals[threads]:

@@ -10,28 +10,46 @@ from pathlib import Path
 
 from farpoint.site.durable import opened
 
-_SLOTS = 4096
-_FILE_BYTES = 8 * _SLOTS
-
-
-def open_entries(run_dir: Path) -> memoryview:
-    """Bytes reserved, by executor slot."""
-    with opened(run_dir / "memory", os.O_RDWR | os.O_CREAT) as descriptor:
-        # Allocated now, since a full disk would otherwise kill the first writer with SIGBUS.
-        os.posix_fallocate(descriptor, 0, _FILE_BYTES)
-        return memoryview(mmap.mmap(descriptor, _FILE_BYTES)).cast("q")
+SLOTS = 4096
+PLACES = 4
+"""How many of one executor's waiting sessions the others can see."""
+_NUMBERS_A_SLOT = 4 + 2 * PLACES
 
 
 class Ledger:
-    def __init__(self, entries: memoryview, slot: int, limit_bytes: int) -> None:
-        self.limit_bytes = limit_bytes
-        self._entries = entries
-        self._slot = slot
+    """Columns of 64-bit numbers, by executor slot. Only a slot's owner writes to it."""
 
-    def change(self, delta_bytes: int) -> bool:
-        """Reserve or give back memory. False if the site has too little."""
-        self._entries[self._slot] += delta_bytes
-        if delta_bytes > 0 and sum(self._entries) > self.limit_bytes:
-            self._entries[self._slot] -= delta_bytes
-            return False
-        return True
+    def __init__(self, limit_bytes: int, memory: memoryview | None = None) -> None:
+        """Without `memory` it is private to this process, and has few slots."""
+        numbers = (memory or memoryview(bytearray(8 * _NUMBERS_A_SLOT * 16))).cast("q")
+        slots = len(numbers) // _NUMBERS_A_SLOT
+        self.limit_bytes = limit_bytes
+        self.reserved = numbers[:slots]
+        """In bytes."""
+        self.returnable = numbers[slots : 2 * slots]
+        """The part of that which a session has taken for a step, and will give back after it."""
+        self.worked_ms = numbers[2 * slots : 3 * slots]
+        self.refused_ms = numbers[3 * slots : 4 * slots]
+        self.tickets = numbers[4 * slots : (4 + PLACES) * slots]
+        """When each waiting session began to wait, in microseconds."""
+        self.shortfalls = numbers[(4 + PLACES) * slots :]
+        """The bytes that each waiting session lacks, or 0 for an empty place."""
+
+    @classmethod
+    def open(cls, run_dir: Path, limit_bytes: int) -> "Ledger":
+        size_bytes = 8 * _NUMBERS_A_SLOT * SLOTS
+        with opened(run_dir / "memory", os.O_RDWR | os.O_CREAT) as descriptor:
+            # Allocated now, since a full disk would otherwise kill the first writer with SIGBUS.
+            os.posix_fallocate(descriptor, 0, size_bytes)
+            return cls(limit_bytes, memoryview(mmap.mmap(descriptor, size_bytes)))
+
+    @property
+    def kept_bytes(self) -> int:
+        """What will still be reserved when the steps under way are over."""
+        return sum(self.reserved) - sum(self.returnable)
+
+    def clear(self, slot: int) -> None:
+        """For an executor that has exited."""
+        self.reserved[slot] = self.returnable[slot] = 0
+        for place in range(slot * PLACES, (slot + 1) * PLACES):
+            self.shortfalls[place] = 0

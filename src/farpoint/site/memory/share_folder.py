@@ -1,21 +1,25 @@
-"""The files behind share tokens, and their charge to the site's memory quota.
+"""The files behind share tokens, and their charge to the site's and the researcher's quotas.
 
-A token starts with the time at which it expires and the size of its value, so the folder's names
+A token gives its expiry, the size of its value and a digest of who shared, so the folder's names
 are the books. They hold whatever becomes of the session or the executor that shared.
 """
 
 import contextlib
 import fcntl
+import hashlib
 import os
 import re
 import secrets
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
+from farpoint.errors import QuotaExceeded
 from farpoint.site.durable import opened
+from farpoint.site.memory.ledger import Ledger
 from farpoint.wire.limits import KIB
 
-_TOKEN = re.compile(r"(\d{1,15})-(\d{1,15})-[0-9a-f]{32}")
+_TOKEN = re.compile(r"(\d{1,15})-(\d{1,15})-[0-9a-f]{16}-[0-9a-f]{32}")
 _OVERHEAD_BYTES = 8 * KIB
 _SLOT = -1
 """In the ledger. Executors take theirs from the other end."""
@@ -26,16 +30,29 @@ def charge_of(size_bytes: int) -> int:
 
 
 class ShareFolder:
-    def __init__(self, run_dir: Path, ledger_entries: memoryview) -> None:
-        self._folder = run_dir / "shares"
-        self._folder.mkdir(mode=0o700, exist_ok=True)
-        self._entries = ledger_entries
+    def __init__(self, run_dir: Path, ledger: Ledger, owner_quota_bytes: int) -> None:
+        self._folder, self._totals = run_dir / "shares", run_dir / "shared-bytes"
+        for folder in (self._folder, self._totals):
+            folder.mkdir(mode=0o700, exist_ok=True)
+        self._entries = ledger.reserved
+        self._owner_quota_bytes = owner_quota_bytes
 
-    def new_token(self, expires_at: float, size_bytes: int) -> str:
+    def new_token(self, expires_at: float, size_bytes: int, owner: str) -> str:
         """Make an empty value file and charge for it. The caller has reserved that much."""
-        token = f"{int(expires_at * 1000)}-{size_bytes}-{secrets.token_hex(16)}"
+        digest = hashlib.sha256(owner.encode()).hexdigest()[:16]
+        token = f"{int(expires_at * 1000)}-{size_bytes}-{digest}-{secrets.token_hex(16)}"
+        total = self._totals / digest
         with self._locked(fcntl.LOCK_EX):
+            total_bytes = charge_of(size_bytes) + (total.stat().st_size if total.exists() else 0)
+            if total_bytes > self._owner_quota_bytes:
+                raise QuotaExceeded(
+                    "your unexpired shares, those of closed sessions included, would pass one "
+                    f"session's quota of {self._owner_quota_bytes}: give them shorter lifetimes"
+                )
             self.paths(token)[0].touch(0o600)
+            total.touch(0o600)
+            # The size of a sparse file is a number that changes in one step.
+            os.truncate(total, total_bytes)
             self._entries[_SLOT] += charge_of(size_bytes)
         return token
 
@@ -54,8 +71,14 @@ class ShareFolder:
                 path.unlink(missing_ok=True)
         # A paused executor may hold the lock. The charge then stands until a later sweep.
         with contextlib.suppress(BlockingIOError), self._locked(fcntl.LOCK_EX | fcntl.LOCK_NB):
-            names = (name for name in os.listdir(self._folder) if name.endswith(".value"))
-            self._entries[_SLOT] = sum(charge_of(int(name.split("-")[1])) for name in names)
+            totals: Counter[str] = Counter()
+            for name in os.listdir(self._folder):
+                if name.endswith(".value"):
+                    _, size_bytes, digest, _ = name.split("-")
+                    totals[digest] += charge_of(int(size_bytes))
+            self._entries[_SLOT] = totals.total()
+            for total in self._totals.iterdir():
+                os.truncate(total, totals[total.name]) if total.name in totals else total.unlink()
 
     @contextlib.contextmanager
     def _locked(self, operation: int) -> Iterator[None]:

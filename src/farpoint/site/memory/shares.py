@@ -24,8 +24,8 @@ class Shares:
     def __init__(self, folder: ShareFolder) -> None:
         self._folder = folder
 
-    def put(self, snapshot: Snapshot, value: memoryview, expires_at: float) -> str:
-        token = self._folder.new_token(expires_at, value.nbytes)
+    def put(self, snapshot: Snapshot, value: memoryview, expires_at: float, owner: str) -> str:
+        token = self._folder.new_token(expires_at, value.nbytes, owner)
         value_path, about_path = self._folder.paths(token)
         try:
             with value_path.open("r+b") as file:

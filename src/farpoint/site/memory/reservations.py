@@ -1,0 +1,301 @@
+"""How sessions share the site's memory: who gets room now, who waits, and who is refused.
+
+While a quarter of the site is free, a session reserves what it needs as it goes. Beyond that:
+
+- It claims room for a whole step at once, so that sessions never hold half a step each and wait
+  for one another. It gives the claim back when its use is down again or level, or it idles.
+- Claims are served in order of arrival. Small ones pass the queue. One that would not fit even
+  after all the steps under way holds up nobody.
+- That one is refused once nothing has come free for a while, and one at a time, since a refusal
+  may free what the next needs.
+"""
+
+import math
+import operator
+from collections.abc import Callable
+
+import numpy as np
+
+from farpoint.site.memory.ledger import PLACES, Ledger
+from farpoint.wire.limits import MIB, TICK_S
+
+PATIENCE_S = 10.0
+"""At a site where nobody works. Dropped pointers are freed within half of it."""
+BUSY_PATIENCE_S = 25.0
+"""While others work, since what they hold may belong to a long step."""
+_REFUSAL_GAP_S = 2 * TICK_S
+_REFUSAL_STANDS_S = 5.0
+"""A refused session's next operations do not each wait again."""
+_STEP_BYTES_MAX = 8 * MIB
+_UNKNOWN_GROWTH = 16
+"""A session that passes its known peak claims this many times what it needs so far."""
+_PEAK_MEMORY_S = 60.0
+_LEVEL_S = 1.0
+
+_ticket = operator.attrgetter("ticket")
+
+
+class NoRoomYet(BaseException):
+    """The session is in the queue. The instruction changed nothing, and is to be tried again.
+
+    It is no failure, so it passes the handlers that turn an `Exception` into poison.
+    """
+
+
+class RoomQueue:
+    """One executor's side of the ledger, with its sessions that wait for room."""
+
+    def __init__(self, ledger: Ledger, slot: int, now: Callable[[], float]) -> None:
+        self.ledger, self.now = ledger, now
+        self.waiting: list[Reservation] = []
+        self.step_bytes = min(_STEP_BYTES_MAX, ledger.limit_bytes // 4096)
+        """Room is reserved this far ahead, so that most operations need not read the ledger."""
+        self.small_bytes = min(4 * _STEP_BYTES_MAX, ledger.limit_bytes // 256)
+        self.slot = slot
+        self._reserved, self._returnable = map(np.asarray, (ledger.reserved, ledger.returnable))
+        self._tickets, self._shortfalls = map(np.asarray, (ledger.tickets, ledger.shortfalls))
+
+    @property
+    def attainable_bytes(self) -> int:
+        """What will be free when the steps under way are over."""
+        return self.ledger.limit_bytes - int(self._reserved.sum() - self._returnable.sum())
+
+    @property
+    def is_contended(self) -> bool:
+        return bool(self._shortfalls.any())
+
+    def change(self, delta_bytes: int, returnable_bytes: int = 0, spare_bytes: int = 0) -> bool:
+        """Reserve or give back memory. False if the site would have less than `spare_bytes`."""
+        ledger, slot = self.ledger, self.slot
+        ledger.reserved[slot] += delta_bytes
+        if delta_bytes > 0 and int(self._reserved.sum()) + spare_bytes > ledger.limit_bytes:
+            ledger.reserved[slot] -= delta_bytes
+            return False
+        ledger.returnable[slot] += returnable_bytes
+        return True
+
+    def take_at_once(self, size_bytes: int) -> bool:
+        """For bytes that are here already and cannot wait. They may overdraw others' claims."""
+        self.ledger.reserved[self.slot] += size_bytes
+        if self.attainable_bytes < 0:
+            self.ledger.reserved[self.slot] -= size_bytes
+            return False
+        return True
+
+    def is_anyone_ahead(self, ticket: int, attainable_bytes: int) -> bool:
+        if not self.is_contended:
+            return False
+        will_fit = (self._shortfalls > 0) & (self._shortfalls <= attainable_bytes)
+        return bool((self._tickets[will_fit] < ticket).any())
+
+    def note_work(self) -> None:
+        self.ledger.worked_ms[self.slot] = int(self.now() * 1000)
+
+    def may_refuse(self, stuck_since: float) -> bool:
+        """If so, it counts as done."""
+        ledger, now = self.ledger, self.now()
+        if now - stuck_since < PATIENCE_S:
+            return False
+        is_still = now - np.max(ledger.worked_ms) / 1000 > PATIENCE_S / 2
+        if not is_still and now - stuck_since < BUSY_PATIENCE_S:
+            return False
+        if now - np.max(ledger.refused_ms) / 1000 < _REFUSAL_GAP_S:
+            return False
+        ledger.refused_ms[self.slot] = int(now * 1000)
+        return True
+
+    def serve(self) -> None:
+        """Give each waiting session its room, or its refusal, if that is due."""
+        attainable_bytes, is_blocked = self.attainable_bytes, False
+        for reservation in list(self.waiting):
+            if reservation.shortfall_bytes > attainable_bytes:
+                reservation.consider_refusal(attainable_bytes)
+            elif not is_blocked or reservation.is_small:
+                is_blocked |= not reservation.try_again()
+
+    def join(self, reservation: "Reservation") -> None:
+        self.waiting.append(reservation)
+        self.waiting.sort(key=_ticket)
+        self.publish()
+
+    def leave(self, reservation: "Reservation") -> None:
+        self.waiting.remove(reservation)
+        self.publish()
+
+    def publish(self) -> None:
+        first, shown = self.slot * PLACES, self.waiting[:PLACES]
+        for place, reservation in enumerate(shown, first):
+            self.ledger.tickets[place] = reservation.ticket
+            self.ledger.shortfalls[place] = max(reservation.shortfall_bytes, 1)
+        self._shortfalls[first + len(shown) : first + PLACES] = 0
+
+
+class Reservation:
+    """One session's part of the site's memory."""
+
+    def __init__(self, queue: RoomQueue, used_bytes: Callable[[], int]) -> None:
+        self.size_bytes = 0
+        self.high_bytes = 0
+        """About the most that the session has needed in this step. Up to there it need not ask."""
+        self.floor_bytes = -1
+        """With its use this low the step is over, and it must ask again: others are waiting."""
+        self.is_waiting = False
+        self.ticket = 0
+        self._queue, self._used_bytes = queue, used_bytes
+        self._base_bytes = 0
+        """What the session held when the step began. The rest is returnable."""
+        self._is_claim = self._has_run = self._has_worked_this_tick = False
+        self._began_at = self._rose_at = self._peak_at = self._stuck_since = 0.0
+        self._seen_high_bytes = self._peak_bytes = 0
+        self._asked_bytes = self._allowed_bytes = self._least_lacking_bytes = 0
+        self._released_high_bytes = 0
+        self._refused_at = -math.inf
+
+    @property
+    def recent_high_bytes(self) -> int:
+        """Since the last tick."""
+        return max(self.high_bytes, self._released_high_bytes)
+
+    @property
+    def shortfall_bytes(self) -> int:
+        return self._used_bytes() + self._asked_bytes - self._base_bytes
+
+    @property
+    def is_small(self) -> bool:
+        growth_bytes = max(self.shortfall_bytes, self._peak_bytes - self._base_bytes)
+        return growth_bytes <= self._queue.small_bytes
+
+    def ask(self, size_bytes: int, allowed_bytes: int, *, is_optional: bool = False) -> bool:
+        """Room for that much more, within the session's quota. False if none can come.
+
+        It raises `NoRoomYet` if the session must wait. With `is_optional` it does so only for room
+        that the steps under way will free.
+        """
+        queue, used_bytes = self._queue, self._used_bytes()
+        if used_bytes <= self.floor_bytes:
+            self.release()
+        if used_bytes + size_bytes <= self.size_bytes:
+            self._rise_to(used_bytes + size_bytes)
+            return True
+        self._asked_bytes, self._allowed_bytes, now = size_bytes, allowed_bytes, queue.now()
+        if not self._is_claim:
+            # One whose claim was too small keeps its place, since it holds half a step.
+            self.ticket = int(now * 1e6)
+            if self._take_plenty(used_bytes + size_bytes):
+                return True
+        self.release()
+        if self._claim():
+            return True
+        lacking_bytes = self.shortfall_bytes - queue.attainable_bytes
+        is_hopeless = used_bytes + size_bytes > queue.ledger.limit_bytes
+        is_refused = is_optional or is_hopeless or now - self._refused_at < _REFUSAL_STANDS_S
+        if lacking_bytes > 0 and is_refused:
+            return False
+        self.is_waiting, self._stuck_since, self._least_lacking_bytes = True, now, lacking_bytes
+        queue.join(self)
+        raise NoRoomYet
+
+    def try_again(self) -> bool:
+        self._stuck_since = self._queue.now()
+        if self._claim():
+            self._stop_waiting()
+        return not self.is_waiting
+
+    def consider_refusal(self, attainable_bytes: int) -> None:
+        queue, lacking_bytes = self._queue, self.shortfall_bytes - attainable_bytes
+        if lacking_bytes < self._least_lacking_bytes - queue.small_bytes:
+            self._least_lacking_bytes, self._stuck_since = lacking_bytes, queue.now()
+        elif queue.may_refuse(self._stuck_since):
+            self._refused_at = queue.now()
+            self._stop_waiting()
+
+    def end_turn(self) -> None:
+        self._has_run = self._has_worked_this_tick = True
+        if self.size_bytes - self._base_bytes <= self._queue.small_bytes:
+            return
+        if self.high_bytes > self._seen_high_bytes:
+            self._seen_high_bytes, self._rose_at = self.high_bytes, self._queue.now()
+        if not self._queue.is_contended:
+            self.floor_bytes = -1
+            return
+        self.floor_bytes = self._base_bytes + (self.high_bytes - self._base_bytes) // 32
+        if not self._is_claim or self._used_bytes() <= self.floor_bytes:
+            self.release()
+
+    def tick(self, busy_bytes: int | None) -> None:
+        """`busy_bytes` is for a session in a kernel or on the disk: what it asked for last."""
+        is_working = self._has_worked_this_tick or busy_bytes is not None
+        self._has_worked_this_tick = False
+        if is_working:
+            self._queue.note_work()
+        # A backward pass takes about twice as long as the growth before it.
+        level_at = self._rose_at + _LEVEL_S + 3 * (self._rose_at - self._began_at)
+        is_in_step = is_working and self._queue.now() < level_at
+        is_unused = not self._has_run and busy_bytes is None
+        if not (self._is_claim and (is_in_step or is_unused)):
+            self.release(busy_bytes or 0)
+        if self.is_waiting:
+            self._queue.publish()
+        self._released_high_bytes = 0
+
+    def release(self, busy_bytes: int = 0) -> None:
+        """End the step, and keep only what is in use."""
+        now, self._released_high_bytes = self._queue.now(), self.recent_high_bytes
+        if self.high_bytes >= self._peak_bytes or now - self._peak_at > _PEAK_MEMORY_S:
+            self._peak_bytes, self._peak_at = self.high_bytes, now
+        used_bytes = min(self._used_bytes(), self.size_bytes)
+        self.high_bytes = min(used_bytes + busy_bytes, self.size_bytes)
+        self._resize(self.high_bytes, used_bytes)
+        self._is_claim, self.floor_bytes = False, -1
+
+    def close(self) -> None:
+        self._stop_waiting()
+        self.release()
+
+    def _take_plenty(self, needed_bytes: int) -> bool:
+        queue = self._queue
+        wanted_bytes = min(needed_bytes + queue.step_bytes, self._allowed_bytes)
+        if queue.is_anyone_ahead(self.ticket, queue.attainable_bytes) or not self._resize(
+            wanted_bytes, self._base_bytes, queue.ledger.limit_bytes // 4
+        ):
+            return False
+        self._rise_to(needed_bytes)
+        return True
+
+    def _claim(self) -> bool:
+        queue, used_bytes = self._queue, self._used_bytes()
+        needed_bytes, attainable_bytes = used_bytes + self._asked_bytes, queue.attainable_bytes
+        wanted_bytes = needed_bytes + queue.step_bytes
+        if not (is_small := self.is_small):
+            if queue.is_anyone_ahead(self.ticket, attainable_bytes):
+                return False
+            if needed_bytes <= self._peak_bytes:
+                wanted_bytes = self._peak_bytes + (self._peak_bytes - used_bytes) // 16
+            else:
+                wanted_bytes = _UNKNOWN_GROWTH * needed_bytes
+        # A sixteenth of the site is left to small steps, and to tensors from other sites.
+        most_bytes = self._base_bytes + attainable_bytes - queue.ledger.limit_bytes // 16
+        wanted_bytes = max(min(wanted_bytes, most_bytes, self._allowed_bytes), needed_bytes)
+        if not self._resize(wanted_bytes, used_bytes):
+            return False
+        self._rise_to(needed_bytes)
+        self._seen_high_bytes = self.high_bytes
+        self._began_at = self._rose_at = queue.now()
+        self._is_claim, self._has_run = not is_small or self.is_waiting, False
+        return True
+
+    def _rise_to(self, needed_bytes: int) -> None:
+        ahead_bytes = min(needed_bytes + self._queue.step_bytes, self.size_bytes)
+        self.high_bytes = max(self.high_bytes, ahead_bytes)
+
+    def _resize(self, size_bytes: int, base_bytes: int, spare_bytes: int = 0) -> bool:
+        returnable_bytes = (size_bytes - base_bytes) - (self.size_bytes - self._base_bytes)
+        if not self._queue.change(size_bytes - self.size_bytes, returnable_bytes, spare_bytes):
+            return False
+        self.size_bytes, self._base_bytes = size_bytes, base_bytes
+        return True
+
+    def _stop_waiting(self) -> None:
+        if self.is_waiting:
+            self.is_waiting = False
+            self._queue.leave(self)
