@@ -1,4 +1,6 @@
 import os
+import random
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -6,11 +8,12 @@ from pathlib import Path
 import pytest
 import safetensors.torch
 import torch
+import torch.nn.functional as F
 from torch import optim
 from torch.optim import lr_scheduler
 
 import farpoint as fp
-from tests.training.one_machine import OneMachine, assert_same, cosine
+from tests.training.one_machine import OneMachine, add_wards, assert_same, cosine, loss, network
 from tests.training.test_trainer import Irregular, modes
 
 RESUME = """
@@ -163,3 +166,94 @@ def test_a_site_that_lost_its_part_is_noticed(session, make_trainer, tmp_path):
     with pytest.raises(fp.SetupError, match="lost their part"):
         make_trainer(**kept)
     assert make_trainer(sites=["site-00", "site-02"], **kept).step == 2
+
+
+FIRST_RELEASE = Path(__file__).parent / "release_0_1_0"
+"""Written by release 0.1.0 after 7 steps: one file, and each site's part of another run."""
+
+
+def assert_goes_on(trainer, **settings):
+    """Nearly, since another processor may have taken the first steps."""
+    assert trainer.step == 7
+    trainer.fit(12)
+    expected = OneMachine(scheduler=cosine, **settings).fit(12)
+    assert trainer.losses[12] == pytest.approx(expected.losses[12], rel=1e-4)
+    torch.testing.assert_close(trainer.model()[4].weight, expected.model()[4].weight)
+
+
+def test_a_file_of_the_first_release_resumes(make_trainer, tmp_path):
+    path = shutil.copy(FIRST_RELEASE / "delayed.safetensors", tmp_path)
+    settings = {"scheduler": cosine, "delay": 2, "checkpoint": path}
+    assert_goes_on(make_trainer(**settings), delay=2)
+    assert make_trainer(**settings).step == 12
+
+
+def test_saves_of_the_first_release_resume(session, make_trainer):
+    for name, site in session.sites.items():
+        fields = safetensors.torch.load_file(FIRST_RELEASE / f"{name}.safetensors")
+        site.save("first-release@7-0123abcd", fields)
+    kept = {"checkpoint": "first-release", "checkpoint_at": "sites"}
+    assert_goes_on(make_trainer(scheduler=cosine, average_every=3, **kept), average_every=3)
+
+
+def sgd(rate=0.1, **settings):
+    return lambda model: optim.SGD(model.parameters(), rate, **settings)
+
+
+def with_dropout(share):
+    model = network()
+    model[3].p = share
+    return model
+
+
+def smoothed(amount):
+    return lambda model, batch: F.cross_entropy(
+        model(batch["scans"]), batch["labels"], label_smoothing=amount
+    )
+
+
+def decaying(factor):
+    return lambda optimizer: lr_scheduler.LambdaLR(optimizer, lambda step: factor**step)
+
+
+def every(steps):
+    return lambda optimizer: lr_scheduler.StepLR(optimizer, steps)
+
+
+@pytest.mark.parametrize(
+    ("name", "make", "values", "message"),
+    [
+        ("optimizer", sgd, (0.1, 0.01), "optimizer settings: {'lr of group 0': '0.1'}"),
+        ("optimizer", lambda x: sgd(weight_decay=x), (0, 1e-6), "weight_decay"),
+        ("scheduler", every, (10, 20), "scheduler settings: {'step_size"),
+        ("scheduler", decaying, (0.9, 0.99), "scheduler settings"),
+        ("model", with_dropout, (0.1, 0.5), "loss or forward"),
+        ("loss", smoothed, (0, 0.1), "loss or forward"),
+        ("rows", lambda fold: range(fold, 50, 2), (0, 1), "rows"),
+    ],
+)
+def test_a_sweep_never_gets_its_first_run_back(make_trainer, tmp_path, name, make, values, message):
+    def trainer(value):
+        return make_trainer(checkpoint=tmp_path / "run", **{name: make(value)})
+
+    trainer(values[0]).fit(2)
+    with pytest.raises(fp.SetupError, match=message):
+        trainer(values[1])
+    assert trainer(values[0]).step == 2
+
+
+def test_another_dataset_of_the_same_size_is_another_run(cluster, make_trainer, kept):
+    add_wards(cluster, other := f"trainer-fold-{kept['checkpoint_at']}")
+    make_trainer(**kept).fit(1)
+    with pytest.raises(fp.SetupError, match="differs in dataset"):
+        make_trainer(dataset=other, **kept)
+
+
+def test_other_initial_weights_and_a_loss_with_its_own_generator_still_resume(make_trainer, kept):
+    def noisy(model, batch):
+        return loss(model, batch) * (1 + random.SystemRandom().random())
+
+    for number, function in enumerate((loss, noisy)):
+        settings = kept | {"checkpoint": f"{kept['checkpoint']}{number}", "loss": function}
+        make_trainer(torch.nn.Linear(12, 2), **settings).fit(1)
+        assert make_trainer(torch.nn.Linear(12, 2), **settings).step == 1

@@ -5,7 +5,7 @@ import os
 import re
 import secrets
 import tempfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -17,19 +17,20 @@ import xxhash
 from torch import Tensor
 
 import farpoint as fp
+from farpoint.training.side_by_side import at_each
 from farpoint.training.state import Frozen, Snapshot
 
 FORMAT = 1
-Terms = dict[str, Any]
-"""The settings that the bits depend on, in JSON's types."""
+_LAYOUT = ("format", "step", "common", "members", "sites", "parts")
+"""An index's other entries are the snapshot's notes."""
 
 
 class OnDisk:
     """One safetensors file of the researcher's, replaced atomically."""
 
-    def __init__(self, path: str | os.PathLike[str], terms: Terms) -> None:
+    def __init__(self, path: str | os.PathLike[str]) -> None:
         self._path = Path(path).resolve()
-        self._terms = terms
+        self.title = str(self._path)
 
     def read(self) -> Snapshot | None:
         if not self._path.exists():
@@ -44,12 +45,12 @@ class OnDisk:
         stated = fields.pop("checksum", None)
         if stated is None or not torch.equal(stated, _checksum(fields)):
             raise self._unusable("its checksum is missing or wrong")
-        index = _index_of(fields, self._terms, str(self._path))
+        index = _index_of(fields, self.title)
         parts = {site: _parts_of(index, site, fields) for site in index["sites"]}
-        return Snapshot(index["step"], parts, tuple(index["common"]))
+        return _snapshot_of(index, parts)
 
     def write(self, snapshot: Snapshot) -> None:
-        fields = _fields_of(snapshot, list(snapshot.parts), self._terms)
+        fields = _fields_of(snapshot, list(snapshot.parts))
         arrivals = {name: fp.fetch(tensor) for name, tensor in fields.items()}
         values = {name: arrival.result() for name, arrival in arrivals.items()}
         data = safetensors.torch.save({**values, "checksum": _checksum(values)})
@@ -83,21 +84,20 @@ class AtSites:
     checkpoint that a site has lost.
     """
 
-    def __init__(self, name: str, terms: Terms, sites: "Mapping[str, fp.Site]") -> None:
+    def __init__(self, name: str, sites: "Mapping[str, fp.Site]") -> None:
         self._name = name
-        self._terms = terms
+        self.title = f"the checkpoint {name!r}"
         self._sites = sites
         self._pattern = re.compile(re.escape(name) + r"@(\d+)-[0-9a-f]{8}")
 
     def read(self) -> Snapshot | None:
-        held = dict(zip(self._sites, self._at_each(self._sites, self._saves), strict=True))
+        held = at_each(self._sites, self._saves)
         steps = {save: step for saves in held.values() for save, step in saves.items()}
         for save in sorted(steps, key=steps.__getitem__, reverse=True):
             holders = [site for site in held if save in held[site]]
-            if steps[save] and (snapshot := self._read_whole(save, holders)):
+            may_be_whole = steps[save] or len(holders) == len(held)
+            if may_be_whole and (snapshot := self._read_whole(save, holders)):
                 return snapshot
-            if not steps[save] and len(holders) == len(held):
-                return None
         if any(steps.values()):
             raise fp.SetupError(
                 f"some sites have lost their part of the checkpoint {self._name!r}: leave those "
@@ -110,7 +110,7 @@ class AtSites:
         save = f"{self._name}@{snapshot.step}-{secrets.token_hex(4)}"
 
         def store(site: str) -> None:
-            self._sites[site].save(save, _fields_of(snapshot, [site], self._terms))
+            self._sites[site].save(save, _fields_of(snapshot, [site]))
 
         def prune(site: str) -> None:
             for other in found[site].result().keys() - {save}:
@@ -119,34 +119,28 @@ class AtSites:
         # Listed meanwhile, which saves a round trip.
         with ThreadPoolExecutor(len(snapshot.parts)) as pool:
             found = {site: pool.submit(self._saves, site) for site in snapshot.parts}
-            self._at_each(snapshot.parts, store)
-        self._at_each(snapshot.parts, prune)
+            at_each(snapshot.parts, store)
+        at_each(snapshot.parts, prune)
 
     def _read_whole(self, save: str, holders: list[str]) -> Snapshot | None:
         def read_at(site: str) -> tuple[Any, dict[str, Frozen]]:
             fields = self._sites[site].dataset(save)
-            index = _index_of(fields, self._terms, f"the checkpoint {self._name!r}")
+            index = _index_of(fields, self.title)
             return index, _parts_of(index, site, fields)
 
-        indexes, parts = zip(*self._at_each(holders, read_at), strict=True)
+        indexes, parts = zip(*at_each(holders, read_at).values(), strict=True)
         if any(site in self._sites and site not in holders for site in indexes[0]["members"]):
             return None
         by_site = dict(zip(holders, parts, strict=True))
-        return Snapshot(indexes[0]["step"], by_site, tuple(indexes[0]["common"]))
+        return _snapshot_of(indexes[0], by_site)
 
     def _saves(self, site: str) -> dict[str, int]:
         found = self._sites[site].datasets()
         matches = [self._pattern.fullmatch(name) for name in found if found[name].owner]
         return {match[0]: int(match[1]) for match in matches if match}
 
-    @staticmethod
-    def _at_each(sites: Any, work: Callable[[str], Any]) -> list[Any]:
-        """Side by side, since each waits for a round trip and a disk."""
-        with ThreadPoolExecutor(len(sites)) as pool:
-            return list(pool.map(work, sites))
 
-
-def _fields_of(snapshot: Snapshot, sites: Sequence[str], terms: Terms) -> dict[str, Tensor]:
+def _fields_of(snapshot: Snapshot, sites: Sequence[str]) -> dict[str, Tensor]:
     """These sites' parts as named tensors, with the common ones once, and an index to them."""
     fields: dict[str, Tensor] = {}
     entries: list[dict[str, Any]] = []
@@ -165,28 +159,22 @@ def _fields_of(snapshot: Snapshot, sites: Sequence[str], terms: Terms) -> dict[s
                 numbers[site][name] = len(entries)
                 at_site, local = named(part.at_site), named(part.local)
                 entries.append({"outline": part.outline, "at_site": at_site, "local": local})
-    index = {"format": FORMAT, "terms": terms, "step": snapshot.step, "common": snapshot.common}
+    index = {"format": FORMAT, "step": snapshot.step, "common": snapshot.common, **snapshot.notes}
     index |= {"members": list(snapshot.parts), "sites": numbers, "parts": entries}
     text = bytearray(json.dumps(index), "ascii")
     return {**fields, "index": torch.frombuffer(text, dtype=torch.uint8)}
 
 
-def _index_of(fields: Mapping[str, Tensor], terms: Terms, source: str) -> Any:
+def _index_of(fields: Mapping[str, Tensor], source: str) -> Any:
     index = json.loads(fields["index"].cpu().numpy().tobytes())
     if index["format"] != FORMAT:
         raise fp.SetupError(f"{source} has format {index['format']}: use the release that wrote it")
-    for name, value in terms.items():
-        saved = index["terms"][name]
-        # A term that is given for each site may be for other sites than last time.
-        if isinstance(value, dict):
-            saved = {site: saved.get(site, value[site]) for site in value}
-        if saved != value:
-            detail = f": {saved}, not {value}" if len(repr((saved, value))) < 400 else ""
-            raise fp.SetupError(
-                f"{source} is of a run that differs in {name}{detail}. Use the same settings to "
-                "resume it, or another checkpoint to start afresh"
-            )
     return index
+
+
+def _snapshot_of(index: Any, parts: dict[str, dict[str, Frozen]]) -> Snapshot:
+    notes = {name: value for name, value in index.items() if name not in _LAYOUT}
+    return Snapshot(index["step"], parts, tuple(index["common"]), notes)
 
 
 def _parts_of(index: Any, site: str, fields: Mapping[str, Tensor]) -> dict[str, Frozen]:
@@ -208,3 +196,16 @@ def _checksum(fields: Mapping[str, Tensor]) -> Tensor:
         if tensor.numel():
             digest.update(tensor.view(torch.uint8).numpy().data)
     return torch.tensor(list(digest.digest()), dtype=torch.uint8)
+
+
+Keeper = OnDisk | AtSites
+
+
+def keeper_for(
+    checkpoint: str | os.PathLike[str] | None, where: str, sites: "Mapping[str, fp.Site]"
+) -> Keeper | None:
+    if checkpoint is None:
+        if where == "sites":
+            raise ValueError("checkpoint_at='sites' needs a name: give it as checkpoint")
+        return None
+    return AtSites(os.fspath(checkpoint), sites) if where == "sites" else OnDisk(checkpoint)

@@ -1,69 +1,172 @@
-"""Means of a metric over all of each site's records."""
+"""A metric over all of each site's records, computed at the site.
+
+Only one call on all the records is right for every metric, so that is tried first. Where it does
+not fit the session's memory, a mean can be pooled from batches, and anything else needs a summary.
+"""
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
-from itertools import zip_longest
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
 import farpoint as fp
-from farpoint.training.batches import Batches
-from farpoint.training.member import Member, in_passes
+from farpoint.training.batches import batch_size_for, derived_seed
+from farpoint.training.generators import SiteGenerators
+from farpoint.training.member import in_passes
+from farpoint.training.records import Records
 from farpoint.training.settings import Batch, Metric, Settings
 
 _UNNAMED = ""
-_Measured = tuple[int, dict[str, Future[Tensor]]]
-"""A batch's size and its means."""
+_JOINED_MAX = 256
+"""Tensors that one call joins."""
+_ROUNDING = 1e-5
+"""How far the two poolings of a mean may lie apart, as a share of its size."""
+
+_Arrivals = dict[str, Future[Tensor]]
 
 
-@torch.no_grad()
-def evaluate(
-    members: Sequence[Member],
-    models: Sequence[nn.Module],
-    datasets: Mapping[str, str],
-    metric: Metric,
-    settings: Settings,
-) -> dict[str, Any]:
-    plans, batches = [], []
-    for member, model in zip(members, models, strict=True):
-        site, dataset = member.site, datasets[member.site.name]
-        batches.append(Batches(site, dataset, settings.batch_size, settings.seed).covering())
-        measure = functools.partial(_measure, metric, model)
-        body = functools.partial(in_passes, measure, site.dataset(dataset))
-        plans.append(fp.plan(functools.partial(body, pass_size=settings.micro_batch_size)))
-    measured: list[list[_Measured]] = [[] for _ in members]
-    # A metric that draws random numbers must not change what training draws next.
-    generators = [member.generator for member in members]
-    try:
-        for turn in zip_longest(*batches):
-            for plan, rows, own in zip(plans, turn, measured, strict=True):
-                if rows is not None:
-                    own.append((len(rows), {k: fp.fetch(mean) for k, mean in plan(rows).items()}))
-    finally:
-        for member, generator in zip(members, generators, strict=True):
-            member.generator = generator
-    # Every failure is looked at, so that none is left for the session to raise again.
-    failures = [mean.exception() for own in measured for _, means in own for mean in means.values()]
-    for failure in filter(None, failures):
-        raise failure
-    return {member.site.name: _pooled(own) for member, own in zip(members, measured, strict=True)}
+class Evaluation:
+    def __init__(
+        self,
+        metric: Metric,
+        summary: Callable[[Any], Any] | None,
+        settings: Settings,
+        settle: Callable[[tuple[type[Exception], ...]], None],
+    ) -> None:
+        self._metric, self._summary, self._settings = metric, summary, settings
+        self._settle = settle
+
+    @torch.no_grad()
+    def run(self, models: Sequence[nn.Module], datasets: Sequence[Records]) -> dict[str, Any]:
+        pairs = {
+            each.site.name: (model, each) for model, each in zip(models, datasets, strict=True)
+        }
+        first = self._summarise if self._summary else self._at_once
+        wholes = {name: self._issue(first, *pair) for name, pair in pairs.items()}
+        errors = {name: _failure_among(arrivals) for name, arrivals in wholes.items()}
+        too_large = [name for name, error in errors.items() if isinstance(error, fp.QuotaExceeded)]
+        for name, error in errors.items():
+            if error and (self._summary or name not in too_large):
+                raise error
+        if too_large:
+            self._settle((fp.QuotaExceeded,))
+        batched = {name: self._issue(self._in_batches, *pairs[name]) for name in too_large}
+        results = {}
+        for name, (_, records) in pairs.items():
+            if name in batched:
+                values = _pooled(batched[name], records, errors[name])
+            else:
+                values = {key: arrival.result() for key, arrival in wholes[name].items()}
+            results[name] = as_numbers(values)
+        return results
+
+    def _issue(self, work: Callable[..., Any], model: nn.Module, records: Records) -> Any:
+        """A metric that draws random numbers gives the same each time, and changes no training."""
+        seed = derived_seed(self._settings.seed, records.site.name, "evaluation")
+        generators = SiteGenerators({records.site: seed})
+        try:
+            with generators.drawing(seed):
+                return work(model, records)
+        finally:
+            generators.put_away()
+
+    def _at_once(self, model: nn.Module, records: Records) -> _Arrivals:
+        try:
+            return _fetched(named(self._metric(model, records.whole()), "metric"))
+        except fp.QuotaExceeded as error:
+            # A metric that reads a value meets the failure itself.
+            failed: Future[Tensor] = Future()
+            failed.set_exception(error)
+            return {_UNNAMED: failed}
+
+    def _in_batches(
+        self, model: nn.Module, records: Records
+    ) -> list[tuple[int, _Arrivals, _Arrivals]]:
+        """Each group of records twice, in passes of two sizes. Only for a mean do they agree."""
+        size = batch_size_for(records, self._settings.batch_size)
+        measure = functools.partial(_measure, self._metric, model)
+        plan = fp.plan(functools.partial(in_passes, measure, records.source))
+        # Shuffled, since in a dataset that is sorted by class most batches hide the difference.
+        order = torch.randperm(records.count, generator=torch.Generator().manual_seed(0))
+        groups = []
+        for rows in records.rows(order).tensor_split(max(1, records.count // (2 * size))):
+            half = -(-len(rows) // 2)
+            small = min(self._settings.micro_batch_size or half, half)
+            groups.append((len(rows), _fetched(plan(rows, small)), _fetched(plan(rows, 2 * small))))
+        return groups
+
+    def _summarise(self, model: nn.Module, records: Records) -> _Arrivals:
+        assert self._summary
+        size = self._settings.micro_batch_size or batch_size_for(records, self._settings.batch_size)
+        plan = fp.plan(functools.partial(_for_each_record, self._metric, model, records.source))
+        parts = [plan(rows) for rows in records.rows(torch.arange(records.count)).split(size)]
+        joined = {key: _joined([part[key] for part in parts]) for key in parts[0]}
+        del parts
+        return _fetched(named(self._summary(joined.get(_UNNAMED, joined)), "summary"))
+
+
+def named(result: Any, source: str) -> dict[str, Tensor]:
+    values = dict(result) if isinstance(result, Mapping) else {_UNNAMED: result}
+    if not values or not all(isinstance(value, Tensor) for value in values.values()):
+        raise TypeError(f"{source} must give a tensor or a dict of tensors")
+    return values
+
+
+def as_numbers(values: Mapping[str, Tensor]) -> Any:
+    """The reverse of `named`, in Python's numbers and lists."""
+    numbers = {key: value.tolist() for key, value in values.items()}
+    return numbers.get(_UNNAMED, numbers)
 
 
 def _measure(metric: Metric, model: nn.Module, batch: Batch, share: float) -> dict[str, Tensor]:
-    result = metric(model, batch)
-    means = dict(result) if isinstance(result, Mapping) else {_UNNAMED: result}
-    if not all(isinstance(mean, Tensor) for mean in means.values()):
-        raise TypeError("metric must give a tensor or a dict of tensors: means over the batch")
+    return named(metric(model, batch), "metric")
+
+
+def _for_each_record(metric: Metric, model: nn.Module, reader: Any, rows: Tensor) -> Any:
+    values = named(metric(model, reader.batch(rows.to(reader.device))), "metric")
+    if any(value.shape[:1] != rows.shape for value in values.values()):
+        raise ValueError("with a summary, metric must give a value for each record, along axis 0")
+    return values
+
+
+def _joined(parts: list[Tensor]) -> Tensor:
+    while len(parts) > 1:
+        parts = [
+            torch.cat(parts[at : at + _JOINED_MAX]) for at in range(0, len(parts), _JOINED_MAX)
+        ]
+    return parts[0]
+
+
+def _fetched(values: Mapping[str, Tensor]) -> _Arrivals:
+    return {key: fp.fetch(value) for key, value in values.items()}
+
+
+def _failure_among(arrivals: _Arrivals) -> BaseException | None:
+    return next(filter(None, [arrival.exception() for arrival in arrivals.values()]), None)
+
+
+def _pooled(
+    groups: list[tuple[int, _Arrivals, _Arrivals]], records: Records, cause: BaseException | None
+) -> dict[str, Tensor]:
+    means = {}
+    for key, first in groups[0][1].items():
+        dtype = first.result().dtype
+        rounding = max(_ROUNDING, 4 * torch.finfo(dtype).eps if dtype.is_floating_point else 0)
+        values = [[each[key].result().double() for each in both] for _, *both in groups]
+        is_mean = len({each.shape for both in values for each in both}) == 1
+        if is_mean:
+            totals = torch.stack([torch.stack(both) for both in values]).movedim(0, -1)
+            small, large = totals * torch.tensor([size for size, *_ in groups], dtype=torch.double)
+            is_mean = bool(((small - large).abs().sum(-1) <= rounding * large.abs().sum(-1)).all())
+        if not is_mean:
+            raise fp.QuotaExceeded(
+                f"{records.title} does not fit the session's memory as one batch, and "
+                f"{'the metric' if key == _UNNAMED else repr(key)} is not a plain mean of finite "
+                "values, one for each record, so batches cannot be pooled. Let metric give a value "
+                "for each record, and give the rest as summary="
+            ) from cause
+        means[key] = large.sum(-1) / records.count
     return means
-
-
-def _pooled(batches: list[_Measured]) -> Any:
-    records = sum(size for size, _ in batches)
-    pooled = {}
-    for name in batches[0][1]:
-        totals = [size * means[name].result().double() for size, means in batches]
-        pooled[name] = (torch.stack(totals).sum(0) / records).tolist()
-    return pooled.get(_UNNAMED, pooled)

@@ -2,16 +2,20 @@
 
 import functools
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
+from concurrent.futures import Future
+from contextlib import AbstractContextManager
 
 import torch
 from torch import Tensor, nn
 
 import farpoint as fp
-from farpoint.training import steps
+from farpoint.training import packing, steps
 from farpoint.training.averaging import Weights, average
 from farpoint.training.batches import Batches, derived_seed
+from farpoint.training.generators import SiteGenerators
 from farpoint.training.member import Member, Recipe
+from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
 from farpoint.training.state import Frozen, Snapshot
 
@@ -19,26 +23,24 @@ _STATISTICS = ("running_mean", "running_var")
 
 
 class Federation:
-    def __init__(
-        self,
-        recipe: Recipe,
-        sites: "Sequence[fp.Site]",
-        batches: Mapping[str, Batches],
-        start: Snapshot | None,
-    ) -> None:
+    def __init__(self, recipe: Recipe, datasets: Sequence[Records], start: Snapshot | None) -> None:
         settings = self._settings = recipe.settings
         self.step = start.step if start else 0
-        self.members = [Member(recipe, site) for site in sites]
-        self.names = [site.name for site in sites]
-        self._batches = [batches[name] for name in self.names]
-        records = [each.records for each in self._batches]
+        self.members = [Member(recipe, each) for each in datasets]
+        self.names = [each.site.name for each in datasets]
+        self._batches = [
+            Batches.of_size(each, settings.seed, settings.batch_size) for each in datasets
+        ]
+        records = [each.count for each in datasets]
         self._weights: Weights = None
         if settings.weighting == "records" and len(set(records)) > 1:
             # Shares, since a count times a half-precision value could overflow.
             self._weights = [count / sum(records) for count in records]
         self._underway: deque[steps.Underway] = deque()
-        for site in sites:
-            site.manual_seed(derived_seed(settings.seed, site.name, "step", self.step))
+        sites = [each.site for each in datasets]
+        self.generators = SiteGenerators(
+            {site: derived_seed(settings.seed, site.name, "step", self.step) for site in sites}
+        )
         if start:
             self._load(start)
         learners = [member.learner for member in self.members]
@@ -55,6 +57,10 @@ class Federation:
 
     def advance(self) -> list[Tensor]:
         """Issue one step, and give each site's loss."""
+        with self._drawing():
+            return self._advance()
+
+    def _advance(self) -> list[Tensor]:
         settings = self._settings
         rows = [each.at(self.step) for each in self._batches]
         if settings.delay:
@@ -76,7 +82,7 @@ class Federation:
         underway = [(each.is_used, each.means(self._weights)) for each in self._underway]
         parts = {}
         for number, member in enumerate(self.members):
-            state = member.state()
+            state = member.state() | {"generator": self.generators.state(member.site)}
             state["underway"] = [(is_used, means[number]) for is_used, means in underway]
             parts[member.site.name] = {name: Frozen.of(value) for name, value in state.items()}
         common = ["scheduler", "underway"]
@@ -100,6 +106,35 @@ class Federation:
                 tensor.copy_(mean)
         return [model.eval() for model in models]
 
+    @torch.no_grad()
+    def finiteness(self) -> list[tuple[str, Future[Tensor]]]:
+        """Whether all that training has computed is finite, in parts, each with its site."""
+        answers = []
+        for number, member in enumerate(self.members):
+            tensors = _statistics(member.learner.model)
+            # What is equal at every site is looked at once.
+            if number == 0 or not self.is_between_rounds:
+                tensors += member.learner.trained
+                for each in self._underway:
+                    tensors += [term for terms in each.terms[number] for term in terms]
+            answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
+        return answers
+
+    def sites_with_bad_gradients(self) -> list[str]:
+        """Those whose next gradient is not finite. The federation is of no use afterwards."""
+        answers = []
+        with self._drawing():
+            for member, batches in zip(self.members, self._batches, strict=True):
+                _, gradients = member.learner.differentiate(batches.at(self.step))
+                tensors = [each for each in gradients if each is not None]
+                tensors += _statistics(member.learner.model)
+                answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
+        return not_finite(answers)
+
+    def _drawing(self) -> AbstractContextManager[None]:
+        """Local draws depend on the step alone, so a snapshot need not hold their state."""
+        return self.generators.drawing(derived_seed(self._settings.seed, "local", self.step))
+
     def _load(self, start: Snapshot) -> None:
         """A site that the snapshot lacks takes all but the generator from the first that it has."""
         holders = [name for name in self.names if name in start.parts]
@@ -112,11 +147,21 @@ class Federation:
             name, device = member.site.name, member.site.device
             parts = start.parts[name if name in holders else holders[0]]
             state = {part: frozen.thawed(device) for part, frozen in parts.items()}
-            member.load(state if name in holders else {**state, "generator": member.generator})
+            member.load(state)
+            if name in holders:
+                self.generators.load(member.site, state["generator"])
             underway.append(state["underway"])
         for entries in zip(*underway, strict=True):
             means = [own for _, own in entries]
             self._underway.append(steps.Underway.of_means(entries[0][0], means))
+
+
+def not_finite(answers: list[tuple[str, Future[Tensor]]]) -> list[str]:
+    return sorted({site for site, answer in answers if not answer.result()})
+
+
+def _finiteness(tensors: list[Tensor]) -> list[Future[Tensor]]:
+    return [fp.fetch(segment.isfinite().all()) for segment in packing.pack(tensors)]
 
 
 def _statistics(model: nn.Module) -> list[Tensor]:

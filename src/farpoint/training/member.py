@@ -1,4 +1,4 @@
-"""One site's share of the training: its model, optimizer, schedule and random generator."""
+"""One site's share of the training: its model, optimizer and schedule."""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-import farpoint as fp
+from farpoint.training.records import Reader, Records
 from farpoint.training.replication import copy_on
 from farpoint.training.settings import Loss, Settings
 
@@ -19,8 +19,6 @@ class Recipe:
     """What every site's share is made from."""
 
     model: nn.Module
-    datasets: Mapping[str, str]
-    """Each site's, by name."""
     loss: Loss
     optimizer: Callable[[Any], Optimizer]
     scheduler: Callable[[Optimizer], LRScheduler] | None
@@ -30,10 +28,10 @@ class Recipe:
 class Learner:
     """All that a step touches at one site. A plan guards this, so it holds no counters."""
 
-    def __init__(self, recipe: Recipe, site: "fp.Site") -> None:
-        self.device = site.device
-        self.data = site.dataset(recipe.datasets[site.name])
-        self.model = copy_on(recipe.model, site.device)
+    def __init__(self, recipe: Recipe, records: Records) -> None:
+        self.device = records.site.device
+        self.data = records.source
+        self.model = copy_on(recipe.model, self.device)
         self.optimizer = recipe.optimizer(self.model)
         if not isinstance(self.optimizer, Optimizer):
             raise TypeError(f"optimizer gave a {type(self.optimizer).__name__}, not an Optimizer")
@@ -74,16 +72,16 @@ class Learner:
 
 def in_passes(
     measure: Callable[[Mapping[str, Tensor], float], Mapping[str, Tensor]],
-    data: Mapping[str, Tensor],
+    data: Reader,
     rows: Tensor,
     pass_size: int | None,
 ) -> Mapping[str, Tensor]:
     """Means over a batch, from means over its parts. `measure` is told each part's share."""
-    rows = rows.to(next(iter(data.values())).device)
+    rows = rows.to(data.device)
     totals: dict[str, Tensor] = {}
     for part in rows.split(pass_size or len(rows)):
         share = len(part) / len(rows)
-        means = measure({field: values[part] for field, values in data.items()}, share)
+        means = measure(data.batch(part), share)
         if share == 1:
             return means
         for name, mean in means.items():
@@ -92,21 +90,12 @@ def in_passes(
 
 
 class Member:
-    def __init__(self, recipe: Recipe, site: "fp.Site") -> None:
-        self.site = site
-        self.learner = Learner(recipe, site)
+    def __init__(self, recipe: Recipe, records: Records) -> None:
+        self.site = records.site
+        self.learner = Learner(recipe, records)
         self.scheduler = recipe.scheduler(self.learner.optimizer) if recipe.scheduler else None
         if isinstance(self.scheduler, ReduceLROnPlateau):
             raise ValueError("ReduceLROnPlateau would wait for a metric: use a schedule by steps")
-
-    @property
-    def generator(self) -> Tensor:
-        state: Tensor = torch.get_device_module(self.site.device).get_rng_state(self.site.device)
-        return state
-
-    @generator.setter
-    def generator(self, state: Tensor) -> None:
-        torch.get_device_module(self.site.device).set_rng_state(state, self.site.device)
 
     def state(self) -> dict[str, Any]:
         model = self.learner.model
@@ -115,7 +104,6 @@ class Member:
             "buffers": list(model.buffers()),
             "optimizer": self.learner.optimizer.state_dict(),
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
-            "generator": self.generator,
         }
 
     @torch.no_grad()
@@ -131,4 +119,3 @@ class Member:
             optimizer.state[parameters[number]] = entries
         if self.scheduler:
             self.scheduler.load_state_dict(state["scheduler"])
-        self.generator = state["generator"]

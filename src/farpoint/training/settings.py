@@ -1,14 +1,16 @@
 """What the researcher chose."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from numpy.typing import NDArray
 from torch import Tensor
 
 Batch = Mapping[str, Tensor]
 Loss = Callable[[Any, Batch], Tensor]
 Metric = Callable[[Any, Batch], Tensor | Mapping[str, Tensor]]
+Rows = Sequence[int] | Tensor | NDArray[Any]
 
 DELAY_MAX = 64
 

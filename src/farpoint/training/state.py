@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 import torch
@@ -51,6 +51,8 @@ class Snapshot:
     """By site, then by the part's name."""
     common: tuple[str, ...]
     """The parts that have equal bits at every site."""
+    notes: dict[str, Any] = field(default_factory=dict)
+    """What a checkpoint keeps about the run besides its tensors, in JSON's types."""
 
 
 def _outline(value: Any, at_site: list[Tensor], local: list[Tensor]) -> Any:

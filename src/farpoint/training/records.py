@@ -1,0 +1,178 @@
+"""Which of a dataset's records a run uses at one site. Nothing is copied."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+import xxhash
+from torch import Tensor
+
+import farpoint as fp
+from farpoint.training.generators import made_usable
+from farpoint.training.settings import Batch, Rows
+
+_RECORDS_FLOOR = 2
+"""One record is never an aggregate."""
+
+
+@dataclass(frozen=True)
+class Selection:
+    """What the researcher asked for at one site."""
+
+    dataset: str
+    rows: Rows | None = None
+    where: Callable[[Batch], Tensor] | None = None
+
+
+class Pin(NamedTuple):
+    """The records that a dataset had when a run began, by which the run numbers its rows."""
+
+    import_id: str
+    record_ids: Sequence[Sequence[int]]
+    """Ascending half-open ranges."""
+
+    @property
+    def size(self) -> int:
+        return sum(stop - start for start, stop in self.record_ids)
+
+    def ids(self) -> Tensor:
+        return torch.cat([torch.arange(*span) for span in [(0, 0), *self.record_ids]])
+
+
+class Reader:
+    """Gathers batches at a site. Planned steps use it, so it holds nothing that changes."""
+
+    def __init__(self, fields: Mapping[str, Tensor], cohort: Tensor | None) -> None:
+        self.fields = dict(fields)
+        self.cohort = cohort
+        """The rows that a condition on the values chose, which only the site knows."""
+        self.device = next(iter(fields.values())).device
+
+    def batch(self, rows: Tensor) -> dict[str, Tensor]:
+        rows = rows if self.cohort is None else self.cohort[rows]
+        return {field: values[rows] for field, values in self.fields.items()}
+
+
+class Records:
+    """A selection, opened. It fails at once if its grant would let nothing leave."""
+
+    def __init__(
+        self, site: "fp.Site", selection: Selection, pin: Pin | None, *, is_private: bool
+    ) -> None:
+        self.site, self.selection = site, selection
+        self.title = f"{selection.dataset!r} at {site.name}"
+        self._is_private = is_private
+        with made_usable(site):
+            self.info = self._info()
+        self._check_grant(is_private)
+        self.source: Any = self._open(is_private)
+        """A `PrivateDataset` if that is asked for, and otherwise a `Reader`."""
+        self.pin = pin or _pin_of(self.info)
+        is_left = self._still_there()
+        left = int(is_left.sum())
+        self.has_withdrawals = left < len(is_left)
+        self.chosen = self._chosen(len(is_left))
+        """In the pin's numbering, or None for all."""
+        self._rows: Tensor | None = None
+        if self.chosen is not None:
+            self._rows = (is_left.cumsum(0) - 1)[self.chosen[is_left[self.chosen]]]
+        self.count = left if self._rows is None else len(self._rows)
+        if not is_private:
+            self._narrow(left)
+        self.least = 1 if is_private else max(self.info.min_records or 0, _RECORDS_FLOOR)
+        if self.count < self.least:
+            raise fp.ReleaseRefused(
+                f"{self.title} has {self.count} records to use, and only aggregates of "
+                f"{self.least} or more may leave: select more, or leave it out of `sites`"
+            )
+
+    @property
+    def digest(self) -> str:
+        """Tells one choice of rows from another."""
+        return "all" if self.chosen is None else xxhash.xxh3_64_hexdigest(self.chosen.numpy().data)
+
+    def reopened(self) -> "Records":
+        """The same records, as far as they are still there, after the site was lost."""
+        selection = replace(self.selection, rows=self.chosen)
+        return Records(self.site, selection, self.pin, is_private=self._is_private)
+
+    def rows(self, positions: Tensor) -> Tensor:
+        """What `source` takes for the records at these positions, from 0 to `count`."""
+        return positions if self._rows is None else self._rows[positions]
+
+    def whole(self) -> dict[str, Tensor]:
+        """All the records as one batch. Without a selection, these are the stored fields."""
+        reader: Reader = self.source
+        if self._rows is None and reader.cohort is None:
+            return dict(reader.fields)
+        return reader.batch(self.rows(torch.arange(self.count)).to(reader.device))
+
+    def _info(self) -> Any:
+        catalogue, name = self.site.datasets(), self.selection.dataset
+        if name not in catalogue:
+            raise fp.AccessDenied(
+                f"{self.site.name} has no dataset {name!r} that you may open; it has "
+                f"{list(catalogue)}. Ask its steward for a grant, or leave it out of `sites`"
+            )
+        if len({layout.shape[0] for layout in catalogue[name].fields.values()}) != 1:
+            raise ValueError(f"the fields of {self.title} differ in number of records")
+        return catalogue[name]
+
+    def _check_grant(self, is_private: bool) -> None:
+        if not is_private and self.info.owner is None and self.info.release != "aggregates":
+            raise fp.ReleaseRefused(
+                f"your grant on {self.title} lets no loss or gradient leave: ask its "
+                "steward to allow aggregates, or leave it out of `sites`"
+            )
+
+    def _open(self, is_private: bool) -> Any:
+        return Reader(self.site.dataset(self.selection.dataset), None)
+
+    def _still_there(self) -> Tensor:
+        """For each pinned record, whether the dataset has it. Appended ones come after them all."""
+        return torch.ones(self.pin.size, dtype=torch.bool)
+
+    def _chosen(self, size: int) -> Tensor | None:
+        given = self.selection.rows
+        if given is None:
+            return None
+        array = np.asarray(given.cpu() if isinstance(given, Tensor) else given)
+        if array.ndim != 1 or (array.size and array.dtype.kind not in "biu"):
+            raise TypeError("rows must be a sequence of row numbers, or a boolean for each record")
+        rows = torch.from_numpy(array.astype(bool if array.dtype == bool else np.int64))
+        known = f"{self.title} had {size} records when this run began"
+        if rows.dtype is torch.bool:
+            if len(rows) != size:
+                raise ValueError(f"rows has {len(rows)} booleans, but {known}")
+            return rows.nonzero()[:, 0].contiguous()
+        ordered: Tensor = rows.unique()
+        if len(ordered) != len(rows):
+            raise ValueError(f"rows names a record of {self.title} twice: give each once")
+        if len(rows) and not 0 <= ordered[0] <= ordered[-1] < size:
+            raise ValueError(f"rows runs from {ordered[0]} to {ordered[-1]}, but {known}")
+        return ordered
+
+    def _narrow(self, left: int) -> None:
+        """Leave out records appended since the pin, and those that fail the condition."""
+        fields = {k: v if len(v) == left else v[:left] for k, v in self.source.fields.items()}
+        cohort = None
+        if self.selection.where:
+            is_kept = self.selection.where(dict(fields))
+            is_mask = isinstance(is_kept, Tensor) and is_kept.dtype is torch.bool
+            if not is_mask or is_kept.shape != (left,) or is_kept.device != self.site.device:
+                raise TypeError(
+                    "where must compute a boolean for each record from the fields that it is "
+                    "given, as in `lambda data: data['age'] > 60`"
+                )
+            if self._rows is not None:
+                is_chosen = torch.zeros(left, dtype=torch.bool).index_fill_(0, self._rows, True)
+                is_kept = is_kept & is_chosen.to(is_kept.device)
+            cohort = is_kept.nonzero()[:, 0]
+            self._rows, self.count = None, len(cohort)
+        self.source = Reader(fields, cohort)
+
+
+def _pin_of(info: Any) -> Pin:
+    return Pin("", [(0, next(iter(info.fields.values())).shape[0])])

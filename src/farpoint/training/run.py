@@ -1,0 +1,364 @@
+"""The training loop: it issues steps, collects what the sites confirm, and outlives a site."""
+
+import contextlib
+import dataclasses
+import math
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future
+from typing import Any, NamedTuple, NoReturn
+
+from torch import Tensor
+
+import farpoint as fp
+from farpoint.training.checkpoints import AtSites, Keeper
+from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
+from farpoint.training.federation import Federation, not_finite
+from farpoint.training.member import Recipe
+from farpoint.training.records import Records
+from farpoint.training.reporting import Reporter, Stopped
+from farpoint.training.roster import LOSSES, Roster, log
+from farpoint.training.snapshots import RestorePoint, Rounds, Unconfirmed
+from farpoint.training.state import Snapshot
+
+ROUNDS_AHEAD_MAX = 4
+"""Snapshots taken and not yet confirmed, beyond `delay`. Each is a copy of a site's state."""
+
+
+class Saving(NamedTuple):
+    keeper: Keeper
+    every: int
+    terms: dict[str, Any]
+
+
+@dataclasses.dataclass
+class _Issued:
+    """A step that is not yet reported."""
+
+    step: int
+    losses: dict[str, Future[Tensor]]
+    finiteness: list[tuple[str, Future[Tensor]]] = dataclasses.field(default_factory=list)
+    restore_point: Unconfirmed | None = None
+
+    def loss_values(self) -> dict[str, float]:
+        return {name: loss.result().item() for name, loss in self.losses.items()}
+
+
+class Run:
+    def __init__(
+        self,
+        session: "fp.Session",
+        recipe: Recipe,
+        datasets: Mapping[str, Records],
+        start: Snapshot | None,
+        saving: Saving | None,
+        *,
+        outlives_sites: bool,
+    ) -> None:
+        self.losses: dict[int, dict[str, float]] = {}
+        self.events: list[SiteLost | SiteReturned] = []
+        self.datasets = dict(datasets)
+        self.roster = Roster(session)
+        self._session, self._recipe, self._saving = session, recipe, saving
+        self._outlives_sites = outlives_sites
+        self._unreported: deque[_Issued] = deque()
+        self._rounds = Rounds()
+        self._reporter = Reporter()
+        self._show: Callable[[Event], None] | None = None
+        self._is_torn = False
+        self.federation = Federation(recipe, list(datasets.values()), start)
+        self._restore_point = RestorePoint(start)
+        self._saved_step = self._finite_step = self.step
+        if start is None and saving and isinstance(saving.keeper, AtSites):
+            self._save()
+        elif outlives_sites or saving:
+            # For a checkpoint, this finds state that cannot be saved before any training is done.
+            self._confirm_now()
+
+    @property
+    def step(self) -> int:
+        return self.federation.step
+
+    def fit(
+        self, steps: int, report: Callable[[Event], None] | None, show: Callable[[Event], None]
+    ) -> None:
+        if self._reporter.step is not None:
+            raise fp.OperationFailed("fit was called from its own report: raise to stop it first")
+        self._check_whole()
+        self._reporter.start(report)
+        self._show, reason = show, None
+        with self._tidied():
+            try:
+                self._outliving(lambda: self._reach(steps))
+            except Stopped as stopped:
+                last, reason = stopped.step, stopped.reason
+            if reason:
+                self._reporter.start(None)
+                self._outliving(lambda: self._go_back_to(last))
+                self._outliving(lambda: self._reach(last))
+        if reason:
+            raise reason
+
+    def as_reported(self) -> Federation:
+        """The federation to look at. Inside a report, it is at the step that is being reported."""
+        self._check_whole()
+        if self._reporter.step is not None:
+            self._reporter.note_look()
+            self._go_back_to(self._reporter.step)
+            self.federation.generators.put_away()
+        return self.federation
+
+    @contextlib.contextmanager
+    def _tidied(self) -> Iterator[None]:
+        try:
+            yield
+        except fp.FarpointError:
+            self.federation.generators.put_away()
+            self._dismiss_failures()
+            raise
+        finally:
+            self.federation.generators.put_away()
+            self.roster.hang_up()
+
+    def _outliving(self, work: Callable[[], None]) -> None:
+        """Do the work again whenever sites were lost on the way, and the others are set back."""
+        while True:
+            try:
+                return work()
+            except LOSSES:
+                if not self._outlives_sites or not self._leave_out_lost():
+                    raise
+
+    def _reach(self, steps: int) -> None:
+        self._take_back_returned()
+        if self._reporter.report and self._restore_point.step < self.step < steps - 1:
+            # Between two fits, the researcher may have changed something that `loss` reads.
+            self._catch_up()
+            if successor := self._restore_point.successor(self.federation):
+                self._restore_point.move_to(successor)
+        while True:
+            while self.step < steps:
+                self._take_step()
+            # A report that looks at the model takes training back to its step.
+            self._catch_up()
+            if self.step >= steps:
+                break
+        if self._saving and self.step != self._saved_step:
+            self._save()
+        elif self._outlives_sites:
+            self._confirm_now()
+        self.federation.generators.put_away()
+        self.roster.hang_up()
+        self._session.synchronize()
+
+    def _take_step(self) -> None:
+        self._unreported.append(issued := self._issue())
+        is_due = self._saving and self.step % self._saving.every == 0
+        if is_due:
+            self._catch_up()
+            if self.step == issued.step:
+                self._save()
+        else:
+            if self._restore_point.is_old:
+                issued.finiteness = self.federation.finiteness()
+                issued.restore_point = self._restore_point.successor(self.federation)
+            if self._outlives_sites and self.federation.is_between_rounds:
+                self._rounds.waiting.append(Unconfirmed.of(self.federation))
+            self._rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
+            self._report_losses(self._reporter.steps_ahead(self.step))
+        self._take_back_returned()
+
+    def _issue(self) -> _Issued:
+        self._is_torn = True
+        losses = map(fp.fetch, self.federation.advance())
+        issued = _Issued(self.step, dict(zip(self.federation.names, losses, strict=True)))
+        self._is_torn = False
+        return issued
+
+    def _catch_up(self) -> None:
+        """Report every step that is issued, and see that the state is finite."""
+        if self._unreported and self._unreported[-1].step == self.step:
+            last = self._unreported[-1]
+            last.finiteness = last.finiteness or self.federation.finiteness()
+        self._report_losses(ahead=0)
+        self._check_finite()
+
+    def _report_losses(self, ahead: int) -> None:
+        """Report the losses that have arrived, and wait for all but the newest `ahead` steps'."""
+        waiting = self._unreported
+        while len(waiting) > ahead or (
+            waiting and all(x.done() for x in waiting[0].losses.values())
+        ):
+            issued = waiting[0]
+            losses = issued.loss_values()
+            if not_finite(issued.finiteness):
+                self._fail_not_finite(issued.step)
+            if issued.finiteness:
+                self._finite_step = max(self._finite_step, issued.step)
+            # Such a loss may be harmless, as when every label of a batch is ignored.
+            if issued.step > self._finite_step and not all(map(math.isfinite, losses.values())):
+                self._check_finite()
+            if issued.restore_point:
+                self._restore_point.move_to(issued.restore_point)
+            self.losses[issued.step] = losses
+            waiting.popleft()
+            self._tell(StepDone(issued.step, losses))
+
+    def _check_finite(self) -> None:
+        if self._finite_step < self.step and not_finite(self.federation.finiteness()):
+            self._fail_not_finite(self.step)
+        self._finite_step = self.step
+
+    def _fail_not_finite(self, last: int) -> NoReturn:
+        """Find the first step that left a value which is not finite, and go back to before it."""
+        self._dismiss_failures()
+        self._restart_from_restore_point()
+        checks = {self._issue().step: self.federation.finiteness() for _ in range(self.step, last)}
+        step = next((step for step, answers in checks.items() if not_finite(answers)), last)
+        self._dismiss_failures()
+        self._go_back_to(step - 1)
+        sites = self.federation.sites_with_bad_gradients()
+        self._restart_from_restore_point()
+        self._advance_to(step - 1)
+        cause = (
+            f"the gradient at {', '.join(sites)} holds NaN or infinity. Look for such values in "
+            "the records there, for a division by zero in loss, or for too high a learning rate"
+            if sites
+            else "the update made weights NaN or infinite. Lower the learning rate"
+        )
+        raise fp.OperationFailed(
+            f"training stopped in step {step}: {cause}. The model is that of step {self.step}, "
+            "and no checkpoint was written from the bad values"
+        )
+
+    def _go_back_to(self, step: int) -> None:
+        """As nearly as can be: steps from before a site left or came back cannot be taken again."""
+        if self.step > max(step, self._restore_point.step):
+            self._restart_from_restore_point()
+            self._advance_to(step)
+
+    def _restart_from_restore_point(self) -> None:
+        self._go_on_from(self._restore_point.snapshot, self.federation.names)
+        self._unreported.clear()
+        self._rounds.waiting.clear()
+        if self._outlives_sites:
+            self._confirm_now()
+
+    def _advance_to(self, step: int) -> None:
+        """Take steps again, without reporting them."""
+        self._forget_losses_after(step)
+        for issued in [self._issue() for _ in range(self.step, step)]:
+            self.losses[issued.step] = issued.loss_values()
+
+    def _forget_losses_after(self, step: int) -> None:
+        for later in [each for each in self.losses if each > step]:
+            del self.losses[later]
+
+    def _dismiss_failures(self) -> None:
+        """One cause fails many operations. The session must not raise the rest at a later fit."""
+        arrivals = [loss for issued in self._unreported for loss in issued.losses.values()]
+        for arrival in arrivals + [proof for each in self._rounds.waiting for proof in each.proofs]:
+            arrival.exception()
+        self.roster.settle((fp.FarpointError,))
+
+    def _confirm_now(self) -> Snapshot:
+        self._rounds.waiting.append(Unconfirmed.of(self.federation))
+        self._rounds.confirm(ahead=0)
+        snapshot = self._rounds.last
+        assert snapshot
+        self._rounds.restart(snapshot if self._outlives_sites else None)
+        return snapshot
+
+    def _save(self) -> None:
+        assert self._saving
+        snapshot = self._confirm_now()
+        self._saving.keeper.write(
+            dataclasses.replace(snapshot, notes={"terms": self._saving.terms})
+        )
+        self._saved_step = self.step
+        self._restore_point = RestorePoint(snapshot)
+
+    def _leave_out_lost(self) -> bool:
+        """Go back to the last confirmed round. False if no site is lost, or none is left."""
+        causes: dict[str, str] = {}
+        names = self.federation.names
+        while lost := self.roster.lost_among(set(names) - causes.keys()):
+            causes |= lost
+            remaining = [name for name in names if name not in causes]
+            self.federation.generators.put_away()
+            self.roster.settle()
+            try:
+                self._rounds.confirm(ahead=0)
+            except LOSSES:
+                self._rounds.waiting.clear()
+            start = self._rounds.last
+            assert start
+            if start.parts.keys().isdisjoint(remaining):
+                return False
+            try:
+                self._go_on_from(start, remaining)
+            except LOSSES:
+                continue
+            self._restore_point = RestorePoint(start)
+            kept = [_Issued(x.step, x.losses) for x in self._unreported if x.step <= start.step]
+            self._unreported.clear()
+            self._unreported.extend(kept)
+            self._forget_losses_after(start.step)
+            events = [SiteLost(name, start.step, cause) for name, cause in sorted(causes.items())]
+            self._announce(events)
+            return True
+        return False
+
+    def _take_back_returned(self) -> None:
+        names = self.federation.names
+        if len(names) == len(self.datasets) or not self.federation.is_between_rounds:
+            return
+        returned = self.roster.returned_among([name for name in self.datasets if name not in names])
+        if not returned:
+            return
+        self._catch_up()
+        if not self.federation.is_between_rounds:
+            # A report took training back. The site is called again at the round's end.
+            return
+        start = self._confirm_now()
+        self._restore_point = RestorePoint(start)
+        try:
+            for name in returned:
+                self.datasets[name] = self.datasets[name].reopened()
+            self._go_on_from(start, [*names, *returned])
+        except LOSSES:
+            # It has gone again. If another site has, the next attempt raises that.
+            self.roster.settle()
+            self._go_on_from(start, names)
+            return
+        self._announce([SiteReturned(name, start.step) for name in returned])
+
+    def _go_on_from(self, start: Snapshot | None, names: Iterable[str]) -> None:
+        self.federation.generators.put_away()
+        self._is_torn = True
+        self.federation = Federation(self._recipe, [self.datasets[x] for x in sorted(names)], start)
+        self._is_torn = False
+        self._finite_step = min(self._finite_step, self.step)
+
+    def _announce(self, events: Sequence[SiteLost | SiteReturned]) -> None:
+        """They are on record before any report can stop training."""
+        for event in events:
+            self.events.append(event)
+            log.warning("%s", event)
+        self._report_losses(ahead=0)
+        for event in events:
+            self._tell(event)
+
+    def _tell(self, event: Event) -> None:
+        if self._show:
+            self._show(event)
+        if self._reporter.report:
+            self.federation.generators.put_away()
+            self._reporter.tell(event)
+
+    def _check_whole(self) -> None:
+        if self._is_torn:
+            raise fp.OperationFailed(
+                "a step was cut short, so the sites may disagree: make a new Trainer, which goes "
+                "on from the last checkpoint"
+            )

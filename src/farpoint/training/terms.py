@@ -1,0 +1,143 @@
+"""What makes a run the same run, so that one never goes on from another's checkpoint."""
+
+import contextlib
+import dataclasses
+import math
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import torch
+from torch import Tensor
+
+import farpoint as fp
+from farpoint.training.batches import batch_size_for
+from farpoint.training.made_up import made_up_batch, tried
+from farpoint.training.member import Recipe
+from farpoint.training.records import Pin, Records, Selection
+from farpoint.training.replication import copy_on
+
+Terms = dict[str, Any]
+"""In JSON's types. Where a term is a dict, only the keys that both runs have are compared."""
+
+_PINS = "pins"
+_TRIAL = "loss or forward"
+_TRIAL_ROUNDING = 1e-4
+"""Another processor may resume the run."""
+_BY_COUNT = ("records", "batch sizes")
+_SAMPLED_STEPS = (0, 1, 10, 100, 1000, 10_000)
+
+
+def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> Terms:
+    """Sites that sit a part of the run out keep their terms from `saved`."""
+    model = recipe.model
+    tensors = (*model.named_parameters(), *model.named_buffers())
+    terms = dataclasses.asdict(recipe.settings)
+    terms["model"] = [f"{name} {t.dtype} {list(t.shape)} {t.requires_grad}" for name, t in tensors]
+    terms |= _optimization(recipe)
+    asked = recipe.settings.batch_size
+    by_site: dict[str, Callable[[Records], Any]] = {
+        "dataset": lambda each: each.selection.dataset,
+        "rows": lambda each: each.digest,
+        "where": lambda each: each.selection.where is not None,
+        "records": lambda each: each.count,
+        "batch sizes": lambda each: batch_size_for(each, asked),
+        _PINS: lambda each: each.pin,
+    }
+    for name, term in by_site.items():
+        terms[name] = saved.get(name, {}) | {site: term(each) for site, each in datasets.items()}
+    terms[_TRIAL] = _trial(recipe, next(iter(datasets.values())))
+    return terms
+
+
+def pins_in(saved: Terms, selections: Mapping[str, Selection]) -> dict[str, Pin]:
+    return {
+        site: Pin(*pin)
+        for site, pin in saved.get(_PINS, {}).items()
+        if site in selections and selections[site].dataset == saved["dataset"][site]
+    }
+
+
+def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], source: str) -> None:
+    """A checkpoint of an earlier release lacks some terms, and gains them when it is replaced."""
+    smaller = {site for site, each in datasets.items() if each.has_withdrawals}
+    for name in [name for name in terms if name in saved and name != _PINS]:
+        old, new = saved[name], terms[name]
+        if isinstance(old, dict) and isinstance(new, dict):
+            keys = (old.keys() & new.keys()) - (smaller if name in _BY_COUNT else set())
+            differs = _trials_differ if name == _TRIAL else lambda a, b: a != b
+            keys = {key for key in keys if differs(old[key], new[key])}
+            old, new = ({key: each[key] for key in sorted(keys)} for each in (old, new))
+        if old != new:
+            is_shown = name not in (_TRIAL, "rows") and len(repr((old, new))) < 400
+            raise fp.SetupError(
+                f"{source} is of a run that differs in {name}"
+                f"{f': {old}, not {new}' if is_shown else ''}. Use the same settings to resume "
+                "it, or another checkpoint to start afresh"
+            )
+
+
+def _optimization(recipe: Recipe) -> Terms:
+    """The optimizer and the schedule as they start, from a trial on the CPU."""
+    optimizer = recipe.optimizer(recipe.model)
+    names = {id(parameter): name for name, parameter in recipe.model.named_parameters()}
+    groups = {
+        f"{key} of group {number}": _text(
+            [names.get(id(each)) for each in value] if key == "params" else value
+        )
+        for number, group in enumerate(optimizer.param_groups)
+        for key, value in group.items()
+    }
+    scheduler = recipe.scheduler(optimizer) if recipe.scheduler else None
+    schedule = {k: _text(v) for k, v in scheduler.state_dict().items()} if scheduler else {}
+    for number, factor in enumerate(getattr(scheduler, "lr_lambdas", ())):
+        for step in _SAMPLED_STEPS:
+            # The function need not be defined beyond the run's end.
+            with contextlib.suppress(Exception):
+                schedule[f"factor of group {number} at step {step}"] = _text(factor(step))
+    return {
+        "optimizer": type(optimizer).__name__,
+        "scheduler": type(scheduler).__name__,
+        "optimizer settings": groups | {"groups": len(optimizer.param_groups)},
+        "scheduler settings": schedule,
+    }
+
+
+def _text(value: Any) -> str:
+    if isinstance(value, Tensor):
+        return _text(value.tolist())
+    if isinstance(value, Mapping):
+        return _text(list(value.items()))
+    if isinstance(value, list | tuple):
+        return f"[{', '.join(map(_text, value))}]"
+    if isinstance(value, int | float):
+        return f"{value:.12g}"
+    return str(value) if value is None or isinstance(value, str) else type(value).__name__
+
+
+@torch.no_grad()
+def _trial(recipe: Recipe, records: Records) -> dict[str, float]:
+    """The loss of made-up weights on made-up records, under the records' shapes.
+
+    Code cannot be compared, but what it computes can. The given weights would not do, since a
+    script that is run again may draw others.
+    """
+    model = copy_on(recipe.model, torch.device("cpu"))
+    source = torch.Generator().manual_seed(0)
+    for tensor in (*model.parameters(), *model.buffers()):
+        if tensor.is_floating_point():
+            values = torch.rand(tensor.shape, generator=source)
+            # Positive for scales and variances. Matrices keep the size of their inputs.
+            fan_in = max(1, math.prod(tensor.shape[1:]))
+            tensor.copy_((values - 0.5) * 3 / fan_in**0.5 if tensor.dim() > 1 else values + 0.5)
+        elif tensor.dim() == 0:
+            tensor.zero_()
+    batch = made_up_batch(records.info.fields, (0, 1))
+    one, two = (tried(recipe.loss, copy_on(model, torch.device("cpu")), batch) for _ in range(2))
+    # A loss with a state of its own, such as a generator, says nothing about the run.
+    if one is None or two is None or len(one) != 1 or not torch.equal(one, two):
+        return {}
+    return {str([(field, t.dtype, *t.shape) for field, t in batch.items()]): one.item()}
+
+
+def _trials_differ(old: float, new: float) -> bool:
+    return not math.isclose(old, new, rel_tol=_TRIAL_ROUNDING)

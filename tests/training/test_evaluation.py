@@ -1,0 +1,140 @@
+"""Metrics are those of the whole dataset, or an error, whether or not it fits the memory."""
+
+import pytest
+import torch
+import torch.nn.functional as F
+from torch import nn
+
+import farpoint as fp
+
+RECORDS, FEATURES = 1000, 10_000
+"""40 MB, against a session's 20."""
+SITE = "site-00"
+
+
+def scans(features):
+    values = torch.randn(RECORDS, features, generator=torch.Generator().manual_seed(0))
+    values = values[values[:, 0].argsort()]
+    ages = torch.arange(RECORDS) * 7 % 100
+    return {"scans": values, "labels": (torch.arange(RECORDS) >= 970).long(), "ages": ages}
+
+
+DATA = {"small": scans(8), "large": scans(FEATURES)}
+
+
+def scores(model, batch):
+    return {"scores": model(batch["scans"].tanh())[:, 1] + batch["scans"][:, 0], **targets(batch)}
+
+
+def targets(batch):
+    return {"labels": batch["labels"].float()}
+
+
+def area(values):
+    sick, score = values["labels"], values["scores"]
+    wins = (score[:, None] > score[None]) * sick[:, None] * (1 - sick)[None]
+    return wins.sum() / (sick.sum() * (1 - sick).sum()).clamp(min=1)
+
+
+def auroc(model, batch):
+    return area(scores(model, batch))
+
+
+def cross_entropy(model, batch):
+    return F.cross_entropy(model(batch["scans"].tanh()), batch["labels"])
+
+
+def class_weighted(model, batch):
+    weight = torch.tensor([1.0, 9.0], device=batch["labels"].device)
+    return F.cross_entropy(model(batch["scans"].tanh()), batch["labels"], weight=weight)
+
+
+def counts(model, batch):
+    found = F.one_hot(model(batch["scans"].tanh()).argmax(1), 2).float()
+    return F.one_hot(batch["labels"], 2).float().T @ found
+
+
+def root_mean_square(model, batch):
+    return model(batch["scans"].tanh()).square().mean().sqrt()
+
+
+NO_MEANS = [auroc, class_weighted, counts, root_mean_square]
+
+
+@pytest.fixture(scope="module")
+def tight():
+    with fp.LocalCluster(sites=1, rtt_ms=0, session_memory_bytes=20_000_000) as cluster:
+        for name, fields in DATA.items():
+            cluster.add_dataset(SITE, name, fields)
+            cluster.grant(SITE, name, release="aggregates")
+        yield cluster
+
+
+@pytest.fixture
+def trainer_on(tight):
+    def make(name, **settings):
+        torch.manual_seed(0)
+        model = nn.Linear(DATA[name]["scans"].shape[1], 2)
+        settings |= {"optimizer": lambda model: torch.optim.SGD(model.parameters(), 0.01)}
+        return fp.Trainer(session, model, name, loss=cross_entropy, **settings)
+
+    with tight.connect() as session:
+        yield make
+
+
+def truth(metric, trainer, name, rows=slice(None)):
+    return metric(trainer.model(), {field: values[rows] for field, values in DATA[name].items()})
+
+
+@pytest.mark.parametrize("metric", NO_MEANS)
+def test_any_metric_is_that_of_the_whole_dataset(trainer_on, metric):
+    trainer = trainer_on("small", batch_size=10)
+    assert trainer.evaluate(metric) == {SITE: truth(metric, trainer, "small").tolist()}
+
+
+@pytest.mark.parametrize("settings", [{}, {"micro_batch_size": 3}], ids=str)
+def test_a_mean_is_pooled_where_the_dataset_does_not_fit(trainer_on, settings):
+    trainer = trainer_on("large", **settings)
+    expected = truth(cross_entropy, trainer, "large").item()
+    assert trainer.evaluate()[SITE] == pytest.approx(expected, rel=1e-5)
+    trainer.fit(2)
+
+
+@pytest.mark.parametrize("metric", NO_MEANS)
+def test_anything_else_is_then_an_error_that_names_the_cure(trainer_on, metric):
+    trainer = trainer_on("large")
+    with pytest.raises(fp.QuotaExceeded, match=r"not a plain mean.*summary="):
+        trainer.evaluate(metric)
+    trainer.fit(2)
+
+
+@pytest.mark.parametrize("settings", [{}, {"micro_batch_size": 3}], ids=str)
+def test_a_summary_is_right_at_any_size(trainer_on, settings):
+    trainer = trainer_on("large", **settings)
+    expected = truth(auroc, trainer, "large").item()
+    assert trainer.evaluate(scores, summary=area)[SITE] == pytest.approx(expected, rel=1e-6)
+    assert expected > 0.9
+
+
+def test_a_summary_needs_a_value_for_each_record(trainer_on):
+    with pytest.raises(ValueError, match="a value for each record"):
+        trainer_on("small").evaluate(cross_entropy, summary=torch.mean)
+
+
+def test_a_split_needs_no_copy(trainer_on):
+    train, test = torch.randperm(RECORDS, generator=torch.Generator().manual_seed(1)).split(800)
+    trainer = trainer_on("large", rows=train)
+    trainer.fit(30)
+    for got, rows in ((trainer.evaluate(), train), (trainer.evaluate(rows=test), test)):
+        expected = truth(cross_entropy, trainer, "large", rows).item()
+        assert got[SITE] == pytest.approx(expected, rel=1e-5)
+
+
+def test_nor_does_a_cohort(trainer_on):
+    def is_old(data):
+        return data["ages"] >= 30
+
+    trainer = trainer_on("large", where=is_old)
+    trainer.fit(30)
+    expected = truth(cross_entropy, trainer, "large", is_old(DATA["large"])).item()
+    assert trainer.evaluate()[SITE] == pytest.approx(expected, rel=1e-5)

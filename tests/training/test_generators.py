@@ -1,0 +1,78 @@
+"""A run's `seed` fixes it, whatever else draws random numbers meanwhile."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+
+from tests.training import one_machine
+from tests.training.one_machine import OneMachine, assert_same
+
+DRAWS = {
+    "torch": lambda: torch.rand(()).item(),
+    "numpy": lambda: np.random.rand(),
+    "random": lambda: random.random(),
+}
+
+
+def flipping(draw):
+    def loss(model, batch):
+        scans = batch["scans"].flip(1) if draw() < 0.5 else batch["scans"]
+        return one_machine.loss(model, {**batch, "scans": scans})
+
+    return loss
+
+
+def test_trainers_that_take_turns_do_not_share_a_generator(make_trainer):
+    trainers = {seed: make_trainer(seed=seed) for seed in (0, 1)}
+    for steps in (3, 9):
+        for trainer in trainers.values():
+            trainer.fit(steps)
+    for seed, trainer in trainers.items():
+        assert_same(trainer, OneMachine(seed=seed).fit(9))
+
+
+def test_trainers_in_two_threads_do_not_share_one_either(make_trainer):
+    alone, *together = (make_trainer(loss=flipping(DRAWS["torch"])) for _ in range(3))
+    alone.fit(25)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda trainer: trainer.fit(25, progress=False), together))
+    assert together[0].losses == together[1].losses == alone.losses
+
+
+def test_the_researcher_s_draws_and_the_run_s_leave_each_other_alone(session, make_trainer):
+    def draw_everywhere(_=None):
+        drawn.append([torch.rand((), device=device).item(), *(draw() for draw in DRAWS.values())])
+
+    def seed_everything():
+        for seed in (torch.manual_seed, np.random.seed, random.seed):
+            seed(11)
+
+    device, drawn = session.sites["site-01"].device, []
+    seed_everything()
+    for _ in range(5):
+        draw_everywhere()
+    expected, drawn, model = drawn, [], one_machine.network()
+    seed_everything()
+    trainer = make_trainer(model)
+    trainer.fit(4, draw_everywhere)
+    trainer.evaluate(flipping(DRAWS["numpy"]))
+    draw_everywhere()
+    assert drawn == expected
+    assert_same(trainer, OneMachine().fit(4))
+
+
+@pytest.mark.parametrize("draw", DRAWS.values(), ids=DRAWS)
+def test_a_run_that_draws_locally_resumes_to_the_same_bits(make_trainer, tmp_path, draw):
+    unbroken = make_trainer(loss=flipping(draw))
+    unbroken.fit(12)
+    for steps in (5, 12):
+        draw()
+        resumed = make_trainer(loss=flipping(draw), checkpoint=tmp_path / "run")
+        resumed.fit(steps)
+    assert resumed.losses == {step: unbroken.losses[step] for step in range(6, 13)}
+    for never_or_always in (1, 0):
+        fixed = OneMachine(loss=flipping(lambda value=never_or_always: value)).fit(12)
+        assert unbroken.losses != fixed.losses
