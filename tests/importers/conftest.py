@@ -1,7 +1,8 @@
 import pytest
 
 from farpoint.importers import workers
-from farpoint.importers.dataset import Sources, gather, import_fields
+from farpoint.importers.dataset import gather, import_fields
+from farpoint.importers.options import Sources
 from tests.steward.helpers import steward_in
 
 
@@ -20,6 +21,12 @@ def imported(steward):
         return steward.store.open("d").fields
 
     return run
+
+
+@pytest.fixture
+def described(steward):
+    """The stored description of a field of the last import."""
+    return lambda field="scans": steward.store.describe("d").descriptions[field]
 
 
 @pytest.fixture

@@ -5,9 +5,9 @@ from safetensors.torch import save_file
 
 from farpoint.errors import FarpointError, SetupError
 from farpoint.importers import arrays
-from farpoint.importers.dataset import Sources, gather
-from farpoint.importers.labels import Labels
-from tests.store.helpers import files
+from farpoint.importers.dataset import gather
+from farpoint.importers.options import Labels, Sources
+from tests.store.helpers import files, flip_byte
 
 VALUES = np.arange(7 * 3 * 5).reshape(7, 3, 5)
 
@@ -83,3 +83,21 @@ def test_a_type_that_would_change_a_value_is_refused(imported, tmp_path, value, 
     np.save(tmp_path / "x.npy", np.array([value]))
     with pytest.raises(SetupError, match="cannot hold"):
         imported(tmp_path / "x.npy", dtypes={"x": dtype})
+
+
+@pytest.mark.parametrize("save", [np.savez, np.savez_compressed])
+def test_npz_streams_each_array(imported, tmp_path, save):
+    arrays = {"x": VALUES.astype(">f4"), "y": np.asfortranarray(VALUES)}
+    save(tmp_path / "a.npz", **arrays)
+    for name, stored in imported(tmp_path / "a.npz").items():
+        assert np.array_equal(stored, arrays[name])
+    assert len(list(gather(Sources([(None, tmp_path / "a.npz")]))["x"].pieces())) == 4
+    picked = imported(("scans", tmp_path / "a.npz"), patterns={"scans": ["y"]})
+    assert np.array_equal(picked["scans"], VALUES)
+
+
+def test_a_damaged_npz_is_refused(imported, tmp_path):
+    np.savez(tmp_path / "a.npz", x=np.zeros((9000, 2)))
+    flip_byte(tmp_path / "a.npz", 100_000)
+    with pytest.raises(SetupError, match=r"a\.npz"):
+        imported(tmp_path / "a.npz")

@@ -1,17 +1,19 @@
 import pytest
 
 from farpoint.errors import SetupError
-from farpoint.importers.labels import Labels, read_labels
+from farpoint.importers.labels import read_labels
+from farpoint.importers.options import Labels
 
 NAMES = ["007", "Zoë"]
 
 
 @pytest.fixture
 def read(tmp_path):
-    def run(text, records=NAMES, **options):
+    def run(text, records=NAMES, dtype=None, **options):
         path = tmp_path / "labels.csv"
         path.write_bytes(text if isinstance(text, bytes) else text.encode())
-        [(_, values)] = read_labels(Labels(path, **options), records)["labels"].pieces()
+        fields = read_labels(Labels(path, **options), records, dtype and {"labels": dtype})
+        [(_, values)] = fields["labels"].pieces()
         return values.tolist()
 
     return run
@@ -66,8 +68,8 @@ def test_what_is_wrong_or_doubtful_is_refused_with_its_cause(read, text, problem
 
 
 def test_options_settle_the_doubts(read):
-    assert read("id;label\n007;1,250\nZoë;0\n", decimal_mark=",") == [1.25, 0]
-    assert read("id;label\n007;1,250\nZoë;0,5\n") == [1.25, 0.5]
+    assert read("id;label\n007;1,250\nZoë;0\n", decimal_mark=",", dtype="float32") == [1.25, 0]
+    assert read("id;label\n007;1,250\nZoë;0,5\n", dtype="float32") == [1.25, 0.5]
     assert read("id,file,label\n1,007,1\n2,Zoë,0\n", id_column="File") == [1, 0]
     assert read("id\tlabel\n007\t1\nZoë\t0\n".encode("utf-16"), encoding="utf-16") == [1, 0]
     assert read("id,label\n007,Ill\nZoë,well\n", classes={"labels": ["well", "ill"]}) == [1, 0]

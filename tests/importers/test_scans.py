@@ -10,7 +10,7 @@ import torch
 from nibabel import orientations
 
 from farpoint.errors import SetupError
-from farpoint.importers.labels import Labels
+from farpoint.importers.options import Labels
 from tests.store.helpers import files, flip_byte
 
 NIFTI = Path(nibabel.__file__).parent / "tests/data"
@@ -92,7 +92,7 @@ def test_scans_masks_and_labels_line_up_by_name(imported, scans, tmp_path):
     assert fields["masks"].dtype == torch.uint8
     assert all(each.reshape(3, -1)[:, 0].tolist() == [1, 10, 9] for each in fields.values())
     save_nifti(tmp_path / "masks/9.nii", RAS[1:])
-    with pytest.raises(SetupError, match="would not line them up"):
+    with pytest.raises(SetupError, match="would not line up"):
         imported(*paths, size=(2, 2, 2))
     (tmp_path / "masks/9.nii").rename(tmp_path / "masks/8.nii")
     with pytest.raises(SetupError, match="no partner named '9'"):
@@ -174,7 +174,7 @@ def test_colours_become_channels(imported, scans, sample):
     dataset = pydicom.dcmread(shutil.copy(DICOM / sample, scans))
     expected = dataset.pixel_array
     if expected.ndim == 2:
-        expected = pydicom.pixels.apply_color_lut(expected, dataset)
+        expected = pydicom.pixels.apply_color_lut(expected, dataset) // 256
     assert np.array_equal(imported(scans)["scans"][0].permute(1, 2, 0), expected)
 
 
@@ -184,11 +184,10 @@ def test_colours_become_channels(imported, scans, sample):
         ("dicomdirtests/77654033/CT2", "17106.*missing slices"),
         ("dicomdirtests/98892001/CT2N", "differ in orientation"),
         ("dicomdirtests/98892003/MR1", "different series"),
-        ("SC_rgb_rle_2frame.dcm", "no position"),
         ("MR_truncated.dcm", "cannot read .*MR_truncated"),
         ("rtplan.dcm", "not a scan"),
         ("rtdose.dcm", "not a scan"),
-        ("crayons.icc", "neither NIfTI nor DICOM"),
+        ("crayons.icc", "not DICOM, NIfTI"),
     ],
 )
 def test_what_is_not_one_volume_is_refused(imported, scans, sample, problem):

@@ -1,50 +1,71 @@
 """Importing, listing and deleting a site's datasets."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
+import msgspec
 import typer
 
 from farpoint.cli import shared
 from farpoint.cli.shared import SITE_FILE, AsJson, ConfigPath, named, steward_of
 from farpoint.errors import SetupError
+from farpoint.importers.options import TABLES, Labels, Sources
 
 if TYPE_CHECKING:
-    from farpoint.importers.dataset import Sources
     from farpoint.site.policy.steward import Steward
+    from farpoint.wire.descriptions import FieldDescription
 
 commands = shared.group()
 
+T = TypeVar("T")
 _Texts = list[str] | None
+_RECORDS, _FITTING, _MEANING, _TABLE = "Records", "Fitting", "Meaning", "The table of labels"
+
+
+def _option(panel: str, metavar: str | None, help: str, *names: str) -> Any:
+    return typer.Option(*names, metavar=metavar, help=help, rich_help_panel=panel)
 
 
 @commands.command("import")
 def import_dataset(
     name: Annotated[str, typer.Argument(help="The dataset's name.")],
     paths: Annotated[
-        list[str],
-        typer.Argument(help="Folders of NIfTI or DICOM, or .npy and safetensors files. FIELD=PATH"),
-    ],
-    labels: Annotated[Path | None, typer.Option(help="A CSV file of labels.")] = None,
-    label: Annotated[
-        _Texts, typer.Option(metavar="FIELD=COLUMN", help="A column to import: labels=label.")
+        _Texts, typer.Argument(help="Folders of scans, array files or a table, as [FIELD=]PATH.")
     ] = None,
-    classes: Annotated[
-        _Texts, typer.Option(metavar="FIELD=A,B,C", help="Number these names 0, 1, 2...")
+    match: Annotated[
+        _Texts, _option(_RECORDS, "FIELD=PATTERN", "Pick a file or series; repeat for channels.")
     ] = None,
-    id_column: Annotated[str | None, typer.Option(help="The column that names the scans.")] = None,
-    decimal_mark: Annotated[str | None, typer.Option(help="The CSV file's '.' or ','.")] = None,
-    encoding: Annotated[str, typer.Option(help="The CSV file's encoding.")] = "utf-8",
+    each_scan: Annotated[
+        bool, _option(_RECORDS, None, "Every file or series is a record.", "--each-scan")
+    ] = False,
+    mask: Annotated[_Texts, _option(_RECORDS, "FIELD", "Its voxels are classes.")] = None,
+    own_grid: Annotated[
+        _Texts, _option(_RECORDS, "FIELD", "It need not line up with the other fields.")
+    ] = None,
+    spacing: Annotated[str | None, _option(_FITTING, "X,Y,Z", "Resample to these mm.")] = None,
     shape: Annotated[
-        str | None, typer.Option(metavar="X,Y,Z", help="Crop or pad each scan about its centre.")
+        str | None, _option(_FITTING, "X,Y,Z", "Crop or pad each scan about its centre.")
     ] = None,
-    pad_value: Annotated[
-        _Texts, typer.Option(metavar="FIELD=VALUE", help="What to pad with, if not 0.")
+    pad_value: Annotated[_Texts, _option(_FITTING, "FIELD=VALUE", "Pad with this, not 0.")] = None,
+    frames: Annotated[int | None, _option(_FITTING, "N", "Keep the first N frames.")] = None,
+    colour: Annotated[_Texts, _option(_FITTING, "FIELD=rgb|grey", "Convert pictures.")] = None,
+    non_finite: Annotated[
+        _Texts, _option(_FITTING, "FIELD=VALUE|keep", "Replace NaN and infinity, or keep them.")
     ] = None,
-    dtype: Annotated[
-        _Texts, typer.Option(metavar="FIELD=TYPE", help="Store as this type, such as float16.")
+    dtype: Annotated[_Texts, _option(_FITTING, "FIELD=TYPE", "Store as this type.")] = None,
+    classes: Annotated[_Texts, _option(_MEANING, "FIELD=A,B,C", "Classes 0, 1, 2...")] = None,
+    units: Annotated[_Texts, _option(_MEANING, "FIELD=UNIT", "Such as HU or years.")] = None,
+    modality: Annotated[_Texts, _option(_MEANING, "FIELD=NAME", "Such as CT or MR.")] = None,
+    channels: Annotated[_Texts, _option(_MEANING, "FIELD=A,B", "Such as T1,T2.")] = None,
+    labels: Annotated[Path | None, _option(_TABLE, None, "A CSV or Excel file.")] = None,
+    label: Annotated[
+        _Texts, _option(_TABLE, "FIELD=COLUMN", "A column to import: labels=label.")
     ] = None,
+    id_column: Annotated[str | None, _option(_TABLE, None, "It names the records.")] = None,
+    sheet: Annotated[str | None, _option(_TABLE, None, "The workbook's sheet.")] = None,
+    decimal_mark: Annotated[str | None, _option(_TABLE, None, "Its '.' or ','.")] = None,
+    encoding: Annotated[str, _option(_TABLE, None, "The CSV file's encoding.")] = "utf-8",
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Replace it. Grants stay; saves made from it close.")
     ] = False,
@@ -54,26 +75,35 @@ def import_dataset(
 
     Without FIELD=, --label and --classes are for the field "labels", and the rest for "scans".
     """
-    from farpoint.importers.dataset import Sources
-    from farpoint.importers.labels import Labels
-
-    if labels is None and (label or classes or id_column or decimal_mark):
-        raise SetupError("options for labels were given without --labels: name the CSV file")
+    field_paths = _field_paths(paths or ())
+    if labels is None and len(field_paths) == 1 and field_paths[0][1].suffix.lower() in TABLES:
+        if not label:
+            raise SetupError(
+                f"{field_paths[0][1]} is a table: name its columns with --label FIELD=COLUMN, "
+                "or give it with --labels beside the scans"
+            )
+        labels = field_paths.pop()[1]
+    if labels is None and (label or id_column or decimal_mark or sheet):
+        raise SetupError("options for labels were given without --labels: name the table")
     columns = named("--label", label or ["label"], "labels")
-    class_names = {
-        field: text.split(",") for field, text in named("--classes", classes, "labels").items()
-    }
-    try:
-        size = None if shape is None else tuple(map(int, shape.replace("x", ",").split(",")))
-        pads = {key: float(text) for key, text in named("--pad-value", pad_value, "scans").items()}
-    except ValueError as error:
-        raise SetupError(f"--shape and --pad-value take numbers ({error})") from None
     sources = Sources(
-        _field_paths(paths),
-        Labels(labels, columns, class_names, id_column, decimal_mark, encoding) if labels else None,
-        size,
-        pads,
-        named("--dtype", dtype, "scans"),
+        field_paths,
+        Labels(labels, columns, {}, id_column, decimal_mark, encoding, sheet) if labels else None,
+        size=_numbers("--shape", shape, int),
+        spacing=_numbers("--spacing", spacing, float),
+        pad_values=_field_numbers("--pad-value", pad_value),
+        non_finite=_field_numbers("--non-finite", non_finite),
+        dtypes=named("--dtype", dtype, "scans"),
+        patterns=_patterns(match or ()),
+        each_scan=each_scan,
+        masks=mask or (),
+        own_grids=own_grid or (),
+        classes=_field_lists("--classes", classes, "labels"),
+        channels=_field_lists("--channels", channels, "scans"),
+        units=named("--units", units, "scans"),
+        modalities=named("--modality", modality, "scans"),
+        colours=named("--colour", colour, "scans"),
+        frames=frames,
     )
     _import_with_progress(steward_of(config), name, sources, overwrite)
 
@@ -87,9 +117,34 @@ def _field_paths(texts: Sequence[str]) -> list[tuple[str | None, Path]]:
     return paths
 
 
-def _import_with_progress(
-    steward: "Steward", name: str, sources: "Sources", overwrite: bool
-) -> None:
+def _numbers(option: str, text: str | None, kind: Callable[[str], T]) -> tuple[T, ...] | None:
+    try:
+        return None if text is None else tuple(map(kind, text.replace("x", ",").split(",")))
+    except ValueError:
+        raise SetupError(f"{option} takes numbers with commas between them, not {text!r}") from None
+
+
+def _field_numbers(option: str, texts: _Texts) -> dict[str, float]:
+    found = named(option, texts, "scans")
+    try:
+        return {field: float("nan" if text == "keep" else text) for field, text in found.items()}
+    except ValueError as error:
+        raise SetupError(f"{option} takes numbers ({error})") from None
+
+
+def _field_lists(option: str, texts: _Texts, default: str) -> dict[str, list[str]]:
+    return {field: text.split(",") for field, text in named(option, texts, default).items()}
+
+
+def _patterns(texts: Sequence[str]) -> dict[str, list[str]]:
+    patterns: dict[str, list[str]] = {}
+    for text in texts:
+        [(field, pattern)] = named("--match", [text], "scans").items()
+        patterns.setdefault(field, []).append(pattern)
+    return patterns
+
+
+def _import_with_progress(steward: "Steward", name: str, sources: Sources, overwrite: bool) -> None:
     from rich.console import Console
     from rich.progress import DownloadColumn, Progress, TransferSpeedColumn
 
@@ -105,7 +160,25 @@ def _import_with_progress(
         import_fields(steward, name, fields, overwrite, lambda done: progress.advance(task, done))
     granted = [grant.researcher for grant in steward.grants.list() if grant.dataset == name]
     typer.echo(f"Imported {name}: {shared.fields_text(layouts(fields))}.")
+    for key, field in fields.items():
+        if text := _description_text(field.description):
+            typer.echo(shared.printable(f"  {key}: {text}"))
     typer.echo(f"Granted to: {', '.join(granted) or 'nobody yet'}.")
+
+
+def _description_text(description: "FieldDescription") -> str:
+    spacing = " x ".join(f"{each:g}" for each in description.spacing or ())
+    classes = ", ".join(f"{at} {each}" for at, each in enumerate(description.classes or ()))
+    parts = [
+        description.is_mask and "a mask",
+        description.modality,
+        description.units and f"values in {description.units}",
+        spacing and f"{'resampled to' if description.is_resampled else 'spacing'} {spacing} mm",
+        description.axes and not spacing and "no common spacing",
+        description.channels and f"channels {', '.join(description.channels)}",
+        classes and f"classes {classes}",
+    ]
+    return "; ".join(str(each) for each in parts if each)
 
 
 @commands.command()
@@ -123,6 +196,7 @@ def datasets(as_json: AsJson = False, config: ConfigPath = SITE_FILE) -> None:
                     "owner": each.owner,
                     "size_bytes": size_bytes,
                     "fields": shared.fields_json(each.fields),
+                    "descriptions": msgspec.to_builtins(each.descriptions),
                 }
                 for each, size_bytes in found
             ]

@@ -1,9 +1,13 @@
-"""Arrays whose axis 0 is already the records: `.npy` and safetensors files."""
+"""Arrays whose axis 0 is already the records: `.npy`, `.npz` and safetensors files."""
 
+import dataclasses
+import fnmatch
 import json
 import math
+import zipfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import IO, Any
 
 import numpy as np
 import safetensors
@@ -11,7 +15,10 @@ import torch
 
 from farpoint.errors import SetupError
 from farpoint.importers.field import Field
+from farpoint.importers.grid import Array
+from farpoint.importers.options import Sources
 from farpoint.importers.reading import reading
+from farpoint.importers.screening import screened
 from farpoint.wire.tensors import DTYPES
 
 PIECE_BYTES = 16 << 20
@@ -26,18 +33,98 @@ _SAFETENSORS_TYPES = {
 }
 
 
-def read_npy(path: Path) -> Field:
+def read_arrays(sources: Sources) -> list[tuple[str, Field]]:
+    named: list[tuple[str, Field]] = []
+    for name, path in sources.paths:
+        arrays = _arrays_in(path)
+        keys = list(arrays)
+        for pattern in sources.patterns.get(name or "", ()):
+            keys = fnmatch.filter(keys, pattern)
+        if not keys or (name and len(keys) > 1):
+            raise SetupError(
+                f"{path} holds {len(arrays)} arrays ({', '.join(arrays):.200}): give a file that "
+                "has some, and to name a field pick just one with --match FIELD=NAME"
+            )
+        named += [(name or key, _screened(arrays[key], name or key, sources)) for key in keys]
+    return named
+
+
+def _arrays_in(path: Path) -> dict[str, Field]:
+    match path.suffix.lower():
+        case ".npy":
+            return {path.stem: _read_npy(path)}
+        case ".npz":
+            return _read_npz(path)
+        case ".safetensors":
+            return _read_safetensors(path)
+    raise SetupError(
+        f"{path} is not a .npy, .npz or .safetensors file: give scans as the folder that holds "
+        "them, and a table with --labels"
+    )
+
+
+def _screened(field: Field, name: str, sources: Sources) -> Field:
+    non_finite, classes = sources.non_finite.get(name), sources.classes_of(name)
+
+    def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
+        for path, piece in field.pieces():
+            values = (piece.float() if piece.dtype == torch.bfloat16 else piece).numpy()
+            kept = screened(values, path, name, non_finite, len(classes) if classes else None)
+            yield path, piece if kept is values else torch.from_numpy(kept)
+
+    return dataclasses.replace(field, pieces=pieces)
+
+
+def _read_npz(path: Path) -> dict[str, Field]:
+    # NumPy's own reader would load each array whole.
+    with reading(path), zipfile.ZipFile(path) as archive:
+        return {
+            name.removesuffix(".npy"): _member(path, archive, name) for name in archive.namelist()
+        }
+
+
+def _member(path: Path, archive: zipfile.ZipFile, name: str) -> Field:
+    with archive.open(name) as file:
+        shape, is_fortran, dtype = _npy_header(file)
+    step = _rows_a_piece(path, shape, dtype.name)
+
+    def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
+        with reading(path):
+            archive = zipfile.ZipFile(path)
+        with archive, archive.open(name) as file:
+            _npy_header(file)
+            # In Fortran order no record is whole before the end.
+            for start in range(0, shape[0], rows := shape[0] if is_fortran else step):
+                part = (min(rows, shape[0] - start), *shape[1:])
+                with reading(path):
+                    flat = np.frombuffer(file.read(math.prod(part) * dtype.itemsize), dtype)
+                    piece = _native(flat.reshape(part, order="F" if is_fortran else "C"))
+                yield path, piece
+
+    return Field(shape, DTYPES[dtype.name], pieces)
+
+
+def _npy_header(file: IO[bytes]) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+    if np.lib.format.read_magic(file) == (1, 0):
+        return np.lib.format.read_array_header_1_0(file)
+    return np.lib.format.read_array_header_2_0(file)
+
+
+def _native(array: Array) -> torch.Tensor:
+    return torch.from_numpy(np.array(array, array.dtype.newbyteorder("="), order="C"))
+
+
+def _read_npy(path: Path) -> Field:
     def rows(start: int, stop: int) -> torch.Tensor:
         # Mapped anew for each piece, so that the pages read so far leave this process.
-        array = np.lib.format.open_memmap(path, mode="r")[start:stop]
-        return torch.from_numpy(np.array(array, array.dtype.newbyteorder("="), order="C"))
+        return _native(np.lib.format.open_memmap(path, mode="r")[start:stop])
 
     with reading(path):
         array = np.lib.format.open_memmap(path, mode="r")
     return _in_pieces(path, array.shape, array.dtype.name, rows)
 
 
-def read_safetensors(path: Path) -> dict[str, Field]:
+def _read_safetensors(path: Path) -> dict[str, Field]:
     """Every tensor in the file, under its own name. The file's metadata is left behind."""
     with reading(path):
         # The library checks the header. It cannot stream: it gives NumPy no bfloat16, and its
@@ -66,14 +153,18 @@ def _tensor(path: Path, code: str, shape: tuple[int, ...], offset_bytes: int) ->
     return _in_pieces(path, shape, dtype, rows)
 
 
-def _in_pieces(
-    path: Path, shape: tuple[int, ...], dtype: str, rows: Callable[[int, int], torch.Tensor]
-) -> Field:
+def _rows_a_piece(path: Path, shape: tuple[int, ...], dtype: str) -> int:
     if dtype not in DTYPES:
         raise SetupError(f"{path} holds values of type {dtype}: save it as plain numbers")
     if not shape or 0 in shape:
         raise SetupError(f"{path} holds an array of shape {list(shape)}: axis 0 must hold records")
-    step = max(PIECE_BYTES // (math.prod(shape[1:]) * DTYPES[dtype].itemsize), 1)
+    return max(PIECE_BYTES // (math.prod(shape[1:]) * DTYPES[dtype].itemsize), 1)
+
+
+def _in_pieces(
+    path: Path, shape: tuple[int, ...], dtype: str, rows: Callable[[int, int], torch.Tensor]
+) -> Field:
+    step = _rows_a_piece(path, shape, dtype)
 
     def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
         for start in range(0, shape[0], step):

@@ -1,64 +1,50 @@
 """Lines up an import's files record by record, and streams them into the store."""
 
 import dataclasses
-import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from pathlib import Path
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
-import torch
+from msgspec.structs import replace
 
 from farpoint.errors import SetupError
-from farpoint.importers.arrays import read_npy, read_safetensors
+from farpoint.importers import units
+from farpoint.importers.arrays import read_arrays
 from farpoint.importers.field import Field, convert
-from farpoint.importers.fitting import fitted
-from farpoint.importers.folders import find_scans
-from farpoint.importers.labels import Labels, read_labels
-from farpoint.importers.scan import Scan, record_shape
+from farpoint.importers.file_names import channel_named
+from farpoint.importers.labels import read_labels
+from farpoint.importers.options import Sources, class_parts
+from farpoint.importers.records import Record
+from farpoint.importers.scan_fields import read_scans
+from farpoint.importers.table import fold
 from farpoint.site.policy.steward import Steward
+from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, dtype_name
-
-SCAN_VOXELS_MAX = 1 << 31
-
-
-@dataclasses.dataclass(frozen=True)
-class Sources:
-    """`paths` pairs each file or folder with its field's name, or None for the usual one."""
-
-    paths: Sequence[tuple[str | None, Path]]
-    labels: Labels | None = None
-    size: tuple[int, ...] | None = None
-    pad_values: Mapping[str, float] = dataclasses.field(default_factory=dict)
-    dtypes: Mapping[str, str] = dataclasses.field(default_factory=dict)
 
 
 def gather(sources: Sources) -> dict[str, Field]:
     """Read the headers and the labels, so that most mistakes show before anything is written."""
-    for _, path in sources.paths:
-        if not path.exists():
-            raise SetupError(f"there is no file or folder {path}: check the path")
-    kinds = {path.is_dir() for _, path in sources.paths}
-    if len(kinds) != 1:
-        raise SetupError(
-            "give either folders of scans or array files: an array's rows have no names to match "
-            "with scans, so put such values in the --labels file"
-        )
-    named, records = _scan_fields(sources) if kinds.pop() else _array_fields(sources)
+    for text in sources.dtypes.values():
+        if text not in DTYPES:
+            raise SetupError(f"{text!r} is not a type: choose from {', '.join(DTYPES)}")
+    named, records = _read_paths(sources)
     if sources.labels:
-        named += read_labels(sources.labels, records).items()
+        classes = {**sources.labels.classes, **sources.classes}
+        labels = dataclasses.replace(sources.labels, classes=classes)
+        named += read_labels(labels, records, sources.dtypes).items()
     fields: dict[str, Field] = {}
     for name, field in named:
         if name in fields:
             raise SetupError(f"two fields are named {name!r}: name each as FIELD=PATH")
-        fields[name] = field
-    classes = sources.labels.classes if sources.labels else {}
-    for name in (*sources.dtypes, *sources.pad_values, *classes):
+        dtype = DTYPES[sources.dtypes[name]] if name in sources.dtypes else field.dtype
+        description = _as_stated(name, field, sources)
+        fields[name] = dataclasses.replace(field, dtype=dtype, description=description)
+    for name in sources.fields_named():
         if name not in fields:
-            raise SetupError(f"an option is for field {name!r}: choose from {', '.join(fields)}")
-    for name, dtype in sources.dtypes.items():
-        if dtype not in DTYPES:
-            raise SetupError(f"{dtype!r} is not a type: choose from {', '.join(DTYPES)}")
-        fields[name] = dataclasses.replace(fields[name], dtype=DTYPES[dtype])
+            raise SetupError(
+                f"an option is for field {name!r}: choose from {', '.join(fields)}, "
+                "or add it as FIELD=PATH or with --labels"
+            )
     return fields
 
 
@@ -77,7 +63,8 @@ def import_fields(
     advance: Callable[[int], None] = lambda size_bytes: None,
 ) -> None:
     """All or nothing. `advance` is told the bytes of each piece written."""
-    with steward.importing(name, layouts(fields), overwrite) as writer:
+    descriptions = {key: field.description for key, field in fields.items()}
+    with steward.importing(name, layouts(fields), overwrite, descriptions) as writer:
         for field_name, field in fields.items():
             for path, piece in field.pieces():
                 values = convert(piece, field.dtype, path)
@@ -85,64 +72,48 @@ def import_fields(
                 advance(values.nbytes)
 
 
-def _scan_fields(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[str] | int]:
-    size = sources.size
-    if size is not None and not (min(size) > 0 and math.prod(size) <= SCAN_VOXELS_MAX):
-        raise SetupError(f"--shape must be positive, with at most {SCAN_VOXELS_MAX} voxels in all")
-    folders = [(name or "scans", path, find_scans(path)) for name, path in sources.paths]
-    for _, _, scans in folders:
-        for _, other_path, other_scans in folders:
-            _check_partners(scans, other_scans, other_path, size is not None)
-    named = [
-        (name, _stack(scans, size, sources.pad_values.get(name, 0.0))) for name, _, scans in folders
-    ]
-    return named, [scan.name for scan in folders[0][2]]
+def _read_paths(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[Record] | int | None]:
+    for _, path in sources.paths:
+        if not path.exists():
+            raise SetupError(f"there is no file or folder {path}: check the path")
+    kinds = {path.is_dir() for _, path in sources.paths}
+    if len(kinds) > 1:
+        raise SetupError(
+            "give either folders of scans or array files: an array's rows have no names to match "
+            "with scans, so put such values in the --labels file"
+        )
+    if kinds == {True}:
+        return read_scans(sources)
+    fitting = (sources.size, sources.pad_values, sources.spacing, sources.frames, sources.colours)
+    if any(fitting) or sources.each_scan or sources.own_grids:
+        raise SetupError(
+            "--shape, --spacing, --pad-value, --frames, --colour, --each-scan and --own-grid are "
+            "for folders of scans: leave them out"
+        )
+    if not (kinds or sources.labels):
+        raise SetupError("there is nothing to import: give a folder, an array file or --labels")
+    named = read_arrays(sources)
+    return named, named[0][1].shape[0] if named else None
 
 
-def _stack(scans: Sequence[Scan], size: tuple[int, ...] | None, pad_value: float) -> Field:
-    shape = record_shape(scans, size)
-
-    def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
-        for path, values in fitted(scans, shape, pad_value):
-            yield path, torch.from_numpy(values)
-
-    return Field((len(scans), *shape), torch.float32, pieces)
-
-
-def _check_partners(
-    scans: Sequence[Scan], others: Sequence[Scan], other_folder: Path, is_fitted: bool
-) -> None:
-    partners = {other.name: other for other in others}
-    for scan in scans:
-        if scan.name not in partners:
+def _as_stated(name: str, field: Field, sources: Sources) -> FieldDescription:
+    """The steward's own words are kept as they are, since they come from no record."""
+    stated: dict[str, Any] = {}
+    if classes := sources.classes_of(name):
+        stated["classes"] = tuple(each for _, each in class_parts(classes))
+        if len({fold(each) for each in stated["classes"]} - {""}) != len(classes):
+            raise SetupError("--classes has an empty or repeated name: list each class once")
+    if channels := sources.channels.get(name):
+        if field.shape[1:2] != (len(channels),):
             raise SetupError(
-                f"{scan.path} has no partner named {scan.name!r} in {other_folder}: "
-                "every folder must hold the same names"
+                f"--channels has {len(channels)} names, but each record of {name!r} has shape "
+                f"{list(field.shape[1:])}: give one name for each place along its first axis"
             )
-        if is_fitted and scan.shape[1:] != partners[scan.name].shape[1:]:
-            raise SetupError(
-                f"{scan.path} and {partners[scan.name].path} differ in shape, so cropping or "
-                "padding would not line them up: resample one onto the other's grid"
-            )
-
-
-def _array_fields(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[str] | int]:
-    if sources.size or sources.pad_values:
-        raise SetupError("--shape and --pad-value are for folders of scans: leave them out")
-    named: list[tuple[str, Field]] = []
-    for name, path in sources.paths:
-        if path.suffix.lower() == ".npy":
-            named.append((name or path.stem, read_npy(path)))
-        elif path.suffix.lower() != ".safetensors":
-            raise SetupError(
-                f"{path} is not a .npy or .safetensors file: give NIfTI and DICOM as the folder "
-                "that holds them, and a CSV file with --labels"
-            )
-        elif not (tensors := read_safetensors(path)) or (name and len(tensors) > 1):
-            raise SetupError(
-                f"{path} holds {len(tensors)} tensors: give a file that has some, "
-                "and name its field only if it has one"
-            )
-        else:
-            named += [(name or own_name, field) for own_name, field in tensors.items()]
-    return named, named[0][1].shape[0]
+        stated["channels"] = tuple(channel_named(each.strip()) for each in channels)
+    if name in sources.units:
+        stated["units"] = units.unit_named(sources.units[name]) or None
+    if modality := sources.modalities.get(name):
+        stated["modality"] = units.modality_named(modality) or modality
+    if name in sources.masks:
+        stated["is_mask"] = True
+    return replace(field.description, **stated)

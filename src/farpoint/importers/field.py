@@ -1,12 +1,13 @@
 """What every reader produces: a shape known in advance, and the values piece by piece."""
 
 import dataclasses
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import torch
 
 from farpoint.errors import SetupError
+from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.tensors import dtype_name
 
 _SUMMED = (torch.float32, torch.float64)
@@ -22,6 +23,9 @@ class Field:
     shape: tuple[int, ...]
     dtype: torch.dtype
     pieces: Callable[[], Iterator[tuple[Path, torch.Tensor]]]
+    description: FieldDescription = dataclasses.field(default_factory=FieldDescription)
+    names: Sequence[str] | None = None
+    """What the records are called in their source. These never reach the store."""
 
 
 def convert(values: torch.Tensor, dtype: torch.dtype, source: Path) -> torch.Tensor:

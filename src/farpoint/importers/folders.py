@@ -1,82 +1,157 @@
-"""Finds the scans in a folder: each NIfTI file, DICOM subfolder or loose DICOM series is one."""
+"""Finds every scan under a folder, from the headers alone."""
 
 import dataclasses
-import itertools
+import fnmatch
+import functools
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from farpoint.errors import SetupError
 from farpoint.importers import workers
-from farpoint.importers.dicom import Slice, read_series, read_slices
-from farpoint.importers.nifti import is_nifti, read_nifti
 from farpoint.importers.reading import reading
-from farpoint.importers.scan import Scan, scan_name
+from farpoint.importers.scan import Scan
+
+if TYPE_CHECKING:
+    from farpoint.importers.formats.dicom_headers import Series, Slice
 
 # Only these are passed over. Skipping every unreadable file could drop a damaged scan unseen.
 _COMPANION = re.compile(
-    r"\..*|__MACOSX|DICOMDIR|README|LICENSE|VERSION|Thumbs\.db"
-    r"|.*\.(bval|bvec|csv|html?|ini|json|log|md|pdf|tsv|txt|xlsx?|xml)",
+    r"\..*|__MACOSX|DICOMDIR|README|LICEN[CS]E|VERSION|CHANGES|LOCKFILE|Thumbs\.db"
+    r"|.*\.(bval|bvec|cff|csv|dll|docx?|exe|html?|inf|ini|json|log|md|ods|pdf|rst|tsv(\.gz)?|txt"
+    r"|xls[bmx]?|xml|ya?ml)",
     re.IGNORECASE,
 )
+_NOT_SUBJECTS = ("code", "derivatives", "phenotype", "sourcedata", "stimuli")
+"""The folders that BIDS keeps beside its subjects'."""
+_NIFTI = (".nii", ".nii.gz")
+_DETACHED = (".nhdr", ".mhd")
+_ITK = (".nrrd", ".mha", *_DETACHED)
+_PICTURES = (".png", ".jpg", ".jpeg", ".tif", ".tiff", ".bmp")
 _JOBS_MIN = 100
 _JOB_ENTRIES_MAX = 32
 
 
-def find_scans(folder: Path) -> list[Scan]:
-    """The scans in name order, from their headers alone."""
-    scans = []
-    loose: dict[str, list[Slice]] = {}
+@dataclasses.dataclass(frozen=True)
+class Found:
+    scan: Scan
+    is_one_file: bool = True
+    series: "Series | None" = None
+    description: str = ""
+    patterns: tuple[int, ...] = ()
+    """The numbers of those that it matches."""
+
+
+def find_scans(folder: Path, patterns: Sequence[str] = ()) -> list[Found]:
+    """With patterns, only the scans that match one. Every subfolder must have a scan."""
     entries = _entries(folder)
+    if any(entry.name.startswith("sub-") and entry.is_dir() for entry in entries):
+        entries = [entry for entry in entries if entry.name not in _NOT_SUBJECTS]
     a_job = max(min(len(entries) // _JOBS_MIN, _JOB_ENTRIES_MAX), 1)
     jobs = [entries[start : start + a_job] for start in range(0, len(entries), a_job)]
-    for found in workers.in_order(_read_headers, jobs, workers.available()):
-        for each in found:
-            if isinstance(each, Scan):
-                scans.append(each)
-            else:
-                loose.setdefault(each.series, []).append(each)
-    for series, slices in loose.items():
-        path = slices[0].path
-        if path == slices[-1].path:
-            scans.append(read_series(scan_name(path.name), path, slices))
-        else:
-            name = folder.resolve().name if len(loose) == 1 else series
-            scans.append(read_series(name, path, slices))
-    if not scans:
-        raise SetupError(f"{folder} holds no NIfTI or DICOM files: check the path")
-    scans.sort(key=lambda scan: scan.name)
-    for before, after in itertools.pairwise(scans):
-        if before.name == after.name:
-            raise SetupError(f"{before.path} and {after.path} have one name: remove or rename one")
-    return scans
+    read = functools.partial(_read_headers, folder, patterns)
+    found, loose = [], []
+    for scans, slices in workers.in_order(read, jobs, workers.available()):
+        found += scans
+        loose += slices
+    return _some(found + _series(loose, folder, patterns), folder, patterns)
 
 
-def _read_headers(entries: list[Path]) -> list[Scan | Slice]:
-    found: list[Scan | Slice] = []
-    for entry in entries:
-        if entry.is_dir():
-            found.append(_subfolder(entry))
-        else:
-            found += [read_nifti(entry)] if is_nifti(entry) else read_slices(entry)
-    return found
+def _read_headers(
+    root: Path, patterns: Sequence[str], entries: list[Path]
+) -> tuple[list[Found], list["Slice"]]:
+    """The slices of loose files come back as they are, since other jobs have more of them."""
+    found, loose = _read_files((each for each in entries if not each.is_dir()), root, patterns)
+    for folder in filter(Path.is_dir, entries):
+        scans, slices = _read_files(_files(folder), root, patterns)
+        found += _some(scans + _series(slices, root, patterns), folder, patterns)
+    return found, loose
 
 
-def _subfolder(folder: Path) -> Scan:
-    files = list(_files(folder))
-    if not files:
-        raise SetupError(f"{folder} holds no scan: add it, or remove the folder")
-    if not any(map(is_nifti, files)):
-        slices = [each for file in files for each in read_slices(file)]
-        return read_series(folder.name, folder, slices)
-    if len(files) > 1:
-        raise SetupError(f"{folder} holds more than one scan: put each kind in a folder of its own")
-    return dataclasses.replace(read_nifti(files[0]), name=folder.name)
+def _read_files(
+    files: Iterable[Path], root: Path, patterns: Sequence[str]
+) -> tuple[list[Found], list["Slice"]]:
+    # Each format's library is loaded only when a file needs it.
+    found, slices = [], []
+    for path in files:
+        if not path.name.lower().endswith((*_NIFTI, *_ITK, *_PICTURES)):
+            from farpoint.importers.formats.dicom_headers import read_slices
+
+            slices += read_slices(path)
+        elif (matched := _matching(patterns, path, root)) or not patterns:
+            found.append(Found(_read_file(path), patterns=matched))
+    return found, slices
+
+
+def _read_file(path: Path) -> Scan:
+    if path.name.lower().endswith(_NIFTI):
+        from farpoint.importers.formats.nifti import read_nifti
+
+        return read_nifti(path)
+    if path.name.lower().endswith(_ITK):
+        from farpoint.importers.formats.itk import read_itk
+
+        return read_itk(path)
+    from farpoint.importers.formats.pictures import read_picture
+
+    return read_picture(path)
+
+
+def _series(slices: Sequence["Slice"], root: Path, patterns: Sequence[str]) -> list[Found]:
+    if not slices:
+        return []
+    from farpoint.importers.formats.dicom_series import read_series
+
+    matched = [(each, _matching(patterns, each.path, root, each.description)) for each in slices]
+    matched = [(each, numbers) for each, numbers in matched if numbers or not patterns]
+    # A localiser or a screenshot is the scan only in a study that has nothing else.
+    studies = {(e.series.patient, e.series.study) for e, _ in matched if not e.is_auxiliary}
+    by_series: dict[tuple[Series, tuple[int, ...]], list[Slice]] = {}
+    for each, numbers in matched:
+        if not (each.is_auxiliary and (each.series.patient, each.series.study) in studies):
+            by_series.setdefault((each.series, numbers), []).append(each)
+    return [
+        Found(scan, is_one_file, series, members[0].description, numbers)
+        for (series, numbers), members in by_series.items()
+        for scan in read_series(members)
+        for is_one_file in [not scan.grid.is_volume or members[0].path == members[-1].path]
+    ]
+
+
+def _matching(
+    patterns: Sequence[str], path: Path, root: Path, description: str = ""
+) -> tuple[int, ...]:
+    if not patterns:
+        return ()
+    relative = path.relative_to(root)
+    texts = [each.lower() for each in (str(relative), *relative.parts, description) if each]
+    return tuple(at for at, each in enumerate(patterns) if fnmatch.filter(texts, each.lower()))
+
+
+def _some(found: list[Found], folder: Path, patterns: Sequence[str]) -> list[Found]:
+    if found:
+        return found
+    if patterns:
+        raise SetupError(
+            f"nothing in {folder} matches {' or '.join(map(repr, patterns))}: "
+            "correct --match, or move that folder out"
+        )
+    raise SetupError(
+        f"{folder} holds no scan (a report, plan or dose is not a scan): "
+        "check the path, or move that folder out"
+    )
 
 
 def _entries(folder: Path) -> list[Path]:
     with reading(folder):
-        return sorted(entry for entry in folder.iterdir() if not _COMPANION.fullmatch(entry.name))
+        entries = sorted(each for each in folder.iterdir() if not _COMPANION.fullmatch(each.name))
+    if headers := [each for each in entries if each.name.lower().endswith(_DETACHED)]:
+        from farpoint.importers.formats.itk import data_file
+
+        values = set(map(data_file, headers))
+        return [each for each in entries if each not in values]
+    return entries
 
 
 def _files(folder: Path) -> Iterator[Path]:

@@ -1,78 +1,109 @@
-"""One scan, and what scans need to become a field: a common orientation, then a common shape."""
+"""One scan as its header describes it, and the turn that gives scans a common orientation."""
 
 import dataclasses
 import functools
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any
 
 import numpy as np
-from nibabel import orientations
-from numpy.typing import NDArray
 
 from farpoint.errors import SetupError
+from farpoint.importers.grid import Array, Grid
 
-Array = NDArray[Any]
+COLOURS = ("red", "green", "blue")
+LPS_TO_RAS = np.diag([-1.0, -1.0, 1.0, 1.0])
 
-_SCAN_SUFFIX = re.compile(r"\.(nii|nii\.gz|dcm|ima)$", re.IGNORECASE)
+_SCAN_SUFFIX = re.compile(
+    r"\.(nii|nii\.gz|dcm|dicom|ima|(seg\.)?(nrrd|nhdr)|mha|mhd|png|jpe?g|tiff?|bmp)$", re.IGNORECASE
+)
 
 
 @dataclasses.dataclass(frozen=True)
+class Meaning:
+    """What a header says of the values. None is a format that cannot say, and fits with any."""
+
+    modality: str | None = None
+    units: str | None = None
+    """Empty if the header gives the values no unit."""
+    axes: str | None = None
+    is_colour: bool = False
+    class_names: Mapping[int, str] = dataclasses.field(default_factory=dict)
+    """A segmentation's own names for its numbers. They are compared, and never stored."""
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
 class Scan:
     """`read` gives an array of `shape`: channels first, then two or three spatial axes.
 
     It may be called in another process, so it is no closure.
     """
 
-    name: str
     path: Path
-    shape: tuple[int, ...]
+    channels: int
+    grid: Grid
     read: Callable[[], Array]
+    meaning: Meaning = Meaning()
+    frame_of_reference: str = ""
+    """Positions can be compared only within one."""
+    turn: Array | None = None
+    """For a DICOM picture that was set upright: how, in nibabel's notation."""
+    has_exif_turn: bool = False
+    read_classes: Callable[[], Array] | None = None
+    """For a picture with a palette: its numbers instead of its colours."""
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return (self.channels, *self.grid.shape)
+
+
+@dataclasses.dataclass(frozen=True)
+class Placed:
+    """A scan, and the grid on which it is wanted."""
+
+    scan: Scan
+    target: Grid
+    within: Grid | None = None
+    """If it came on another grid than its record's: the record's."""
 
 
 def scan_name(file_name: str) -> str:
     return _SCAN_SUFFIX.sub("", file_name)
 
 
-def towards_ras(scan: Scan, affine: Array) -> Scan:
-    """Swap and flip axes to run towards the patient's right, front and head, with no resampling.
-
-    `affine` takes the scan's three spatial indices to those directions.
-    """
-    turns = np.asarray(orientations.io_orientation(affine))  # type: ignore[no-untyped-call]
-    if np.isnan(turns).any():
-        raise SetupError(f"{scan.path} has a degenerate orientation: export it again")
-    order = [0, *(1 + int(axis) for axis in np.argsort(turns[:, 0]))]
-    flipped = tuple(1 + axis for axis in range(3) if turns[axis, 1] < 0)
-    shape = tuple(scan.shape[axis] for axis in order)
-    return Scan(scan.name, scan.path, shape, functools.partial(_turn, scan.read, flipped, order))
-
-
-def _turn(read: Callable[[], Array], flipped: tuple[int, ...], order: Sequence[int]) -> Array:
-    return np.flip(read(), flipped).transpose(order)
-
-
-def record_shape(scans: Sequence[Scan], size: tuple[int, ...] | None) -> tuple[int, ...]:
-    """One record a scan. With `size`, each is cropped or padded to it about its centre."""
-    first = scans[0]
-    for scan in scans:
-        if size is None and scan.shape[1:] != first.shape[1:]:
-            raise SetupError(
-                f"{scan.path} has shape {_text(scan.shape[1:])}, but {first.path} has "
-                f"{_text(first.shape[1:])}: give --shape to crop or pad every scan to one shape"
-            )
-        if size is not None and len(size) != len(scan.shape) - 1:
-            raise SetupError(
-                f"{scan.path} has shape {_text(scan.shape[1:])}: give --shape as many numbers"
-            )
-        if scan.shape[0] != first.shape[0]:
-            raise SetupError(
-                f"{scan.path} has {scan.shape[0]} channels or time points, but {first.path} has "
-                f"{first.shape[0]}: import them as separate datasets"
-            )
-    return (first.shape[0], *(size or first.shape[1:]))
-
-
-def _text(shape: Sequence[int]) -> str:
+def shape_text(shape: tuple[int, ...]) -> str:
     return ",".join(map(str, shape))
+
+
+def towards_ras(scan: Scan) -> Scan:
+    """Swap and flip axes to run towards the patient's right, front and head, with no resampling."""
+    from nibabel import orientations
+
+    affine = scan.grid.affine
+    if not (np.isfinite(affine).all() and np.linalg.det(affine)):
+        raise SetupError(f"{scan.path} has a degenerate orientation or spacing: export it again")
+    turn = np.asarray(orientations.io_orientation(affine))  # type: ignore[no-untyped-call]
+    return turned(
+        dataclasses.replace(scan, meaning=dataclasses.replace(scan.meaning, axes="RAS")), turn
+    )
+
+
+def turned(scan: Scan, turn: Array) -> Scan:
+    """Row n of `turn` has the place to which axis n goes, and -1 if it is reversed."""
+    from nibabel import orientations
+
+    grid, order = scan.grid, np.argsort(turn[:, 0])
+    shape = tuple(grid.shape[axis] for axis in order)
+    read = functools.partial(_read_turned, scan.read, turn)
+    if grid.is_volume:
+        affine = grid.affine @ orientations.inv_ornt_aff(turn, grid.shape)  # type: ignore[no-untyped-call]
+        return dataclasses.replace(scan, grid=Grid(shape, affine, grid.has_spacing), read=read)
+    flat = Grid.of_picture(shape, grid.spacing[order].tolist() if grid.has_spacing else None)
+    return dataclasses.replace(scan, grid=flat, read=read, turn=turn)
+
+
+def _read_turned(read: Callable[[], Array], turn: Array) -> Array:
+    from nibabel import orientations
+
+    with_channels = np.vstack([[0, 1], np.add(turn, [1, 0])])
+    return np.asarray(orientations.apply_orientation(read(), with_channels))  # type: ignore[no-untyped-call]

@@ -1,0 +1,46 @@
+"""What a file's name says: whose scan it is, and which part of that record."""
+
+import re
+
+from farpoint.importers.scan import scan_name
+
+MASK = "mask"
+_MASK_WORDS = "(?:masks?|segs?|segmentations?|labels?|labelmaps?|gt|truth|rois?|dseg|annotations?)"
+_PLAIN_WORDS = "(?:image|imaging|img|scan|volume)"
+_CHANNELS = {
+    **dict.fromkeys(("t1", "t1w", "t1n"), "T1"),
+    **dict.fromkeys(("t1c", "t1ce", "t1gd"), "T1c"),
+    **dict.fromkeys(("t2", "t2w"), "T2"),
+    **dict.fromkeys(("flair", "t2f"), "FLAIR"),
+    **dict.fromkeys(("pd", "pdw"), "PD"),
+    **dict.fromkeys(("pet", "pt"), "PET"),
+    **dict.fromkeys(("mr", "mri"), "MR"),
+    **{word: word.upper() for word in ("adc", "bold", "ct", "dwi", "swi")},
+}
+_WORDS = "|".join([_MASK_WORDS, _PLAIN_WORDS, *_CHANNELS])
+_ENDING = re.compile(rf"(?:^|[-_. ])({_WORDS})$", re.IGNORECASE)
+_BEGINNING = re.compile(rf"({_MASK_WORDS}|{_PLAIN_WORDS})[-_. ]?([0-9].*)", re.IGNORECASE)
+_MASK_NAME = re.compile(rf"(.*[-_. ])?{_MASK_WORDS}(Tr|Ts)?", re.IGNORECASE)
+
+
+def split_name(file_name: str) -> tuple[str, str | None]:
+    """`p1_t1.nii` is part "T1" of "p1". The part is empty for a word like "image", else None."""
+    rest, words = scan_name(file_name), []
+    while ending := _ENDING.search(rest):
+        rest = rest[: ending.start()]
+        words.append(ending[1].lower())
+    if not words and (beginning := _BEGINNING.fullmatch(rest)):
+        rest, words = beginning[2], [beginning[1]]
+    if any(map(names_a_mask, words)):
+        return rest, MASK
+    channels = [_CHANNELS[word] for word in reversed(words) if word in _CHANNELS]
+    return rest, " ".join(channels) if words else None
+
+
+def names_a_mask(name: str) -> bool:
+    return bool(_MASK_NAME.fullmatch(name))
+
+
+def channel_named(text: str) -> str:
+    """The one spelling of a usual channel, so that sites whose tools differ agree."""
+    return _CHANNELS.get(text.lower(), text)

@@ -1,0 +1,207 @@
+"""DICOM slices put together. They are ordered by position in the patient, never by name or number.
+
+ITK's series reader is not used: it spreads the slices evenly over a gap, ignores a tilt, and
+rounds every slice to the first one's type.
+"""
+
+import dataclasses
+import functools
+import itertools
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from farpoint.errors import SetupError
+from farpoint.importers.formats.dicom_headers import Slice, open_dicom
+from farpoint.importers.formats.dicom_values import real_values
+from farpoint.importers.grid import OFFSET_VOXELS_MAX, Array, Grid, same_spacing
+from farpoint.importers.reading import reading
+from farpoint.importers.scan import LPS_TO_RAS, Scan, towards_ras, turned
+
+POSITION_ROUNDING_MM = 0.11
+"""Some scanners write positions to a tenth of a millimetre."""
+GAP_TOLERANCE = 0.02
+COSINE_TOLERANCE = 0.002
+_SAME_POSITION_MM = 1e-3
+_VOLUME_MODALITIES = ("CT", "MR", "PT")
+_OPPOSITES = dict(zip("LRAPHF", "RLPAFH", strict=True))
+_UPRIGHT = ("FL", "FP", "PL")
+"""Where the rows and the columns lead in a frontal, a lateral and an axial picture."""
+_UPRIGHT_BREASTS = {"R": ("FP", "LP"), "L": ("FA", "RA")}
+
+
+def read_series(slices: Sequence[Slice]) -> list[Scan]:
+    """One volume, or if the images have no positions, a picture or a clip for each file."""
+    if slices[0].is_mosaic:
+        raise SetupError(f"{slices[0].path} is a mosaic of slices: convert it to NIfTI first")
+    placed = [len(each.position) == 3 and len(each.cosines) == 6 for each in slices]
+    if all(placed):
+        with reading(slices[0].path):
+            return [_volume(slices)]
+    if len(slices) > 1 and (any(placed) or slices[0].meaning.modality in _VOLUME_MODALITIES):
+        raise SetupError(
+            f"{slices[placed.index(False)].path} states no position, so the order of the slices "
+            "is unknown: export the series again, or convert it to NIfTI"
+        )
+    return [_picture(list(frames)) for _, frames in itertools.groupby(slices, lambda s: s.path)]
+
+
+def _picture(frames: Sequence[Slice]) -> Scan:
+    first = frames[0]
+    grid = Grid.of_picture(first.shape[1:], first.spacing)
+    read = functools.partial(_read_picture, _places([[each] for each in frames]), first.shape)
+    scan = Scan(first.path, len(frames) * first.shape[0], grid, read, first.meaning)
+    stated = _directions(first)
+    is_breast = first.meaning.modality == "MG"
+    for axes in _UPRIGHT_BREASTS.get(first.laterality, ()) if is_breast else _UPRIGHT:
+        places = {axes[0]: (0, 1), axes[1]: (1, 1)}
+        places |= {_OPPOSITES[letter]: (axis, -1) for letter, (axis, _) in places.items()}
+        turn = np.array([places[letter] for letter in stated if letter in places])
+        if len(turn) == 2 and turn[0, 0] != turn[1, 0]:
+            scan = dataclasses.replace(scan, meaning=dataclasses.replace(scan.meaning, axes=axes))
+            return scan if stated == axes else turned(scan, turn)
+    return scan
+
+
+def _directions(picture: Slice) -> str:
+    """Where the row number and the column number lead."""
+    if len(picture.orientation) == 2:
+        return "".join(each[:1] for each in reversed(picture.orientation))
+    vectors = np.reshape(picture.cosines, (2, 3))[::-1] if len(picture.cosines) == 6 else ()
+    axes = [int(np.abs(vector).argmax()) for vector in vectors]
+    return "".join(("LPH" if v[at] > 0 else "RAF")[at] for v, at in zip(vectors, axes, strict=True))
+
+
+def _volume(slices: Sequence[Slice]) -> Scan:
+    first = slices[0]
+    for each in slices:
+        if topic := _difference(each, first):
+            raise SetupError(
+                f"{each.path} and {first.path} differ in {topic}, so they are not slices of one "
+                "volume: move localisers, projections and other scans out"
+            )
+    along_row, along_column = np.array(first.cosines[:3]), np.array(first.cosines[3:])
+    normal = np.cross(along_row, along_column)
+    if abs(np.linalg.norm(normal) - 1) > 0.05:
+        raise SetupError(f"{first.path} has a degenerate orientation: export it again")
+    stacks = _stacks(slices, normal)
+    origin, step = _even_steps(stacks, normal)
+    spacing = first.spacing or (1.0, 1.0)
+    affine = np.eye(4)
+    affine[:3] = np.column_stack([step, along_column * spacing[0], along_row * spacing[1], origin])
+    grid = Grid((len(stacks[0]), *first.shape[1:]), LPS_TO_RAS @ affine, bool(first.spacing))
+    read = functools.partial(_read_volume, _places(stacks), first.shape)
+    channels = len(stacks) * first.shape[0]
+    scan = Scan(first.path, channels, grid, read, first.meaning, first.frame_of_reference)
+    return towards_ras(scan)
+
+
+def _difference(one: Slice, other: Slice) -> str | None:
+    if max(abs(a - b) for a, b in zip(one.cosines, other.cosines, strict=True)) > COSINE_TOLERANCE:
+        return "orientation"
+    if one.shape != other.shape:
+        return "size"
+    if one.spacing != other.spacing and not same_spacing(one.spacing, other.spacing):
+        return "pixel spacing"
+    return None if one.meaning == other.meaning else "modality or units"
+
+
+def _stacks(slices: Sequence[Slice], normal: Array) -> list[Sequence[Slice]]:
+    """The slices in order along the normal, once for each time point, echo or b-value."""
+    depths = np.array([each.position for each in slices]) @ normal
+    order = np.argsort(depths, kind="stable")
+    starts = np.flatnonzero(np.diff(depths[order]) >= _SAME_POSITION_MM) + 1
+    groups = [[slices[at] for at in group] for group in np.split(order, starts)]
+    fullest = max(groups, key=len)
+    if len(fullest) == 1:
+        return [[group[0] for group in groups]]
+    # A tag orders the repeats only if it has the same values at every position. The last two,
+    # times after a heartbeat, vary with the pulse.
+    tags = range(len(fullest[0].repeat))
+    usable = [
+        tag
+        for tag in tags
+        if tag in tags[-2:]
+        or len({tuple(sorted(each.repeat[tag] for each in group)) for group in groups}) == 1
+    ]
+    keyed = [
+        {tuple(each.repeat[tag] for tag in usable): each for each in group} for group in groups
+    ]
+    if any(len(each) != len(fullest) for each in keyed):
+        raise SetupError(
+            f"{fullest[0].path} and {fullest[1].path} hold slices at one position, but the series "
+            "is not whole time points, echoes or b-values: remove any duplicates, add any missing "
+            "slices, or convert it to NIfTI"
+        )
+    return list(zip(*([each[key] for key in sorted(each)] for each in keyed), strict=True))
+
+
+def _even_steps(stacks: Sequence[Sequence[Slice]], normal: Array) -> tuple[Array, Array]:
+    """The first slice's position and the step to the next, which every slice must keep to."""
+    ordered = stacks[0]
+    positions = np.array([[each.position for each in stack] for stack in stacks])
+    origin, count = positions[0, 0], len(ordered)
+    step = normal * abs((*ordered[0].thickness, 0)[0] or 1.0)
+    measured = (positions[0, -1] - origin) / (count - 1) if count > 1 else step
+    gap_mm = float(measured @ normal)
+    tolerance_mm = min(
+        max(POSITION_ROUNDING_MM, GAP_TOLERANCE * gap_mm), OFFSET_VOXELS_MAX * gap_mm
+    )
+    errors = positions - (origin + np.arange(count)[:, None] * measured)
+    if np.abs(errors @ normal).max() > tolerance_mm:
+        gaps_mm = np.diff(positions[0] @ normal)
+        at = int(gaps_mm.argmax())
+        raise SetupError(
+            f"{ordered[at].path} and {ordered[at + 1].path} are {gaps_mm[at]:.2f} mm apart, but "
+            f"other slices are {gaps_mm.min():.2f} mm: add the missing slices, or resample the "
+            "series to NIfTI"
+        )
+    aside_mm = np.abs(errors - (errors @ normal)[..., None] * normal).max(-1)
+    if aside_mm.max() > max(
+        POSITION_ROUNDING_MM, OFFSET_VOXELS_MAX * min(ordered[0].spacing or [0])
+    ):
+        stack, at = map(int, np.unravel_index(aside_mm.argmax(), aside_mm.shape))
+        raise SetupError(
+            f"{stacks[stack][at].path} has a position {aside_mm.max():.2f} mm to the side of the "
+            "other slices, so they are not one volume: export the series again"
+        )
+    # Rounded positions give a rough step, so the stated one is better wherever it fits them.
+    is_stated = ordered[0].thickness and np.abs(step - measured).max() * (count - 1) < tolerance_mm
+    return origin, step if is_stated else measured
+
+
+_Places = dict[Path, list[tuple[int, int, int]]]
+"""For each file: a frame's number, its stack's, and its place in that stack."""
+
+
+def _places(stacks: Sequence[Sequence[Slice]]) -> _Places:
+    places: _Places = {}
+    for number, stack in enumerate(stacks):
+        for index, each in enumerate(stack):
+            places.setdefault(each.path, []).append((each.frame, number, index))
+    return places
+
+
+def _read_picture(places: _Places, shape: tuple[int, int, int]) -> Array:
+    return _read_volume(places, shape)[:, 0]
+
+
+def _read_volume(places: _Places, shape: tuple[int, int, int]) -> Array:
+    """[channels, slices, rows, columns]. Each file is decoded once, however many frames it has."""
+    samples, rows, columns = shape
+    _, stacks, slices = np.max([each for file in places.values() for each in file], axis=0) + 1
+    volume: Array = np.empty((stacks, samples, slices, rows, columns), np.float32)
+    for path, frames_here in places.items():
+        with reading(path):
+            dataset = open_dicom(path)
+            frames = dataset.pixel_array.reshape(-1, rows, columns, dataset.SamplesPerPixel)
+            for frame, stack, index in frames_here:
+                values = np.moveaxis(real_values(dataset, frame, frames[frame]), -1, 0)
+                volume[stack, :, index] = values
+                # Most scans are whole numbers, for which half the memory will do.
+                is_narrow = volume.dtype == np.float32
+                if is_narrow and not np.array_equal(volume[stack, :, index], values):
+                    volume = volume.astype(np.float64)
+                    volume[stack, :, index] = values
+    return volume.reshape(-1, slices, rows, columns)

@@ -1,0 +1,166 @@
+"""From the numbers that a DICOM file stores to the values that they stand for."""
+
+import functools
+import math
+from typing import Any
+
+import numpy as np
+import pydicom
+from pydicom.pixels.processing import apply_color_lut, apply_modality_lut
+
+from farpoint.importers import units
+from farpoint.importers.grid import Array
+from farpoint.importers.scan import Meaning
+
+AIR_HU = -1024.0
+_TISSUE_HU = (-1000, 3071)
+_SUV_UNITS = {"LBM": "SUVlbm", "LBMJAMES128": "SUVlbm", "LBMJANMA": "SUVlbm", "IBW": "SUVibw"}
+_tag = functools.cache(pydicom.tag.Tag)
+
+
+def about(dataset: pydicom.Dataset, frame: int, macro: str) -> Any:
+    """Where a frame's attributes are: an enhanced file nests them, per frame or for all frames."""
+    items = _nested(dataset, frame, macro)
+    return items[0] if items else dataset
+
+
+def numbers(attributes: pydicom.Dataset, keyword: str) -> tuple[float, ...]:
+    value = _value(attributes, keyword)
+    if value is None or value == "":
+        return ()
+    found = (float(value),) if isinstance(value, int | float | str) else tuple(map(float, value))
+    if not all(map(math.isfinite, found)):
+        raise ValueError(f"its {keyword} is not a number")
+    return found
+
+
+def meaning_of(dataset: pydicom.Dataset, frame: int) -> Meaning:
+    modality = units.modality_named(str(_value(dataset, "Modality") or ""))
+    if dataset.PhotometricInterpretation == "PALETTE COLOR":
+        return Meaning(modality, units.EIGHT_BITS, is_colour=True)
+    if dataset.SamplesPerPixel == 3:
+        return Meaning(modality, f"0 to {(1 << dataset.BitsStored) - 1}", is_colour=True)
+    names = {
+        int(segment.SegmentNumber): str(segment.get("SegmentLabel", ""))
+        for segment in _value(dataset, "SegmentSequence") or ()
+    }
+    return Meaning(modality, _units(dataset, frame, modality), class_names=names)
+
+
+def real_values(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:
+    """One frame of [rows, columns, samples] in its units. With none, higher is always brighter."""
+    if dataset.PhotometricInterpretation == "PALETTE COLOR":
+        colours = apply_color_lut(stored[..., 0], dataset)[..., :3]
+        return colours >> 8 if dataset.RedPaletteColorLookupTableDescriptor[2] == 16 else colours
+    if dataset.SamplesPerPixel == 3:
+        return stored
+    values = _rescale(dataset, frame, stored)
+    is_inverted = dataset.PhotometricInterpretation == "MONOCHROME1"
+    padding = _padding(dataset)
+    if not (is_inverted or padding):
+        return values
+    unit = meaning_of(dataset, frame).units
+    if is_inverted and (unit == units.EIGHT_BITS or not units.is_listed(unit)):
+        least = -(1 << dataset.BitsStored - 1) if dataset.PixelRepresentation else 0
+        ends = _rescale(dataset, frame, np.array([least, least + (1 << dataset.BitsStored) - 1]))
+        values, black = ends.sum() - values, ends.min()
+    else:
+        black = AIR_HU if unit == "HU" else _rescale(dataset, frame, np.zeros(1, int))[0]
+    if padding:
+        outside = (stored >= min(padding)) & (stored <= max(padding))
+        if (
+            unit == "HU"
+            and _TISSUE_HU[0] < _rescale(dataset, frame, np.array(padding))[0] < _TISSUE_HU[1]
+        ):
+            # Tissue has this value too, so only the runs that reach the border are padding.
+            run = np.logical_and.accumulate
+            outside = run(outside, 1) | run(outside[:, ::-1], 1)[:, ::-1]
+        values[outside] = black
+    return values
+
+
+def _value(attributes: pydicom.Dataset, keyword: str) -> Any:
+    """Like `get`, but quick for the many tags that a header lacks."""
+    tag = _tag(keyword)
+    return attributes[tag].value if tag in attributes.keys() else None  # noqa: SIM118
+
+
+def _nested(dataset: pydicom.Dataset, frame: int, macro: str) -> Any:
+    places = {"PerFrameFunctionalGroupsSequence": frame, "SharedFunctionalGroupsSequence": 0}
+    for keyword, index in places.items():
+        if (groups := _value(dataset, keyword)) and (items := _value(groups[index], macro)):
+            return items
+    return None
+
+
+def _scale(dataset: pydicom.Dataset, frame: int) -> tuple[float, float]:
+    # pydicom's own function misses the scale of an enhanced file's frames.
+    attributes = about(dataset, frame, "PixelValueTransformationSequence")
+    (slope,) = numbers(attributes, "RescaleSlope") or (1.0,)
+    (intercept,) = numbers(attributes, "RescaleIntercept") or (0.0,)
+    if slope == 0:
+        raise ValueError("its rescale slope is zero")
+    return slope, intercept
+
+
+def _mapping(dataset: pydicom.Dataset, frame: int) -> pydicom.Dataset | None:
+    """The real-world value mapping, if nothing else scales the values. It takes stored values."""
+    keyword = "RealWorldValueMappingSequence"
+    items = _nested(dataset, frame, keyword) or _value(dataset, keyword)
+    if not items or _scale(dataset, frame) != (1, 0) or _value(dataset, "ModalityLUTSequence"):
+        return None
+    if any(item != items[0] for item in items):
+        raise ValueError("it has several real-world value mappings, so its units are in doubt")
+    first: pydicom.Dataset = items[0]
+    return first
+
+
+def _units(dataset: pydicom.Dataset, frame: int, modality: str | None) -> str:
+    if (mapping := _mapping(dataset, frame)) is not None:
+        codes = mapping.get("MeasurementUnitsCodeSequence")
+        return units.unit_named(str(codes[0].get("CodeValue", ""))) if codes else ""
+    if stated := _value(dataset, "Units"):
+        unit = units.unit_named(str(stated))
+        return _SUV_UNITS.get(str(dataset.get("SUVType")), unit) if unit == "SUVbw" else unit
+    attributes = about(dataset, frame, "PixelValueTransformationSequence")
+    unit = units.unit_named(str(_value(attributes, "RescaleType") or ""))
+    if modality == "CT":
+        # The standard lets only CT in Hounsfield units leave its type out.
+        return unit or "HU"
+    if units.is_listed(unit):
+        return unit
+    is_picture = _value(dataset, "BitsStored") == 8 and _scale(dataset, frame) == (1, 0)
+    return units.EIGHT_BITS if is_picture and not dataset.PixelRepresentation else ""
+
+
+def _rescale(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:
+    if _value(dataset, "ModalityLUTSequence"):
+        return apply_modality_lut(stored, dataset).astype(np.float64)
+    slope, intercept = _scale(dataset, frame)
+    if (mapping := _mapping(dataset, frame)) is not None:
+        if table := numbers(mapping, "RealWorldValueLUTData"):
+            places = stored.astype(np.int64) - mapping.RealWorldValueFirstValueMapped
+            if places.min() < 0 or places.max() >= len(table):
+                raise ValueError("it has values that its real-world value mapping leaves out")
+            return np.asarray(np.array(table)[places])
+        slope, intercept = mapping.RealWorldValueSlope, mapping.RealWorldValueIntercept
+    values = np.multiply(stored, slope, dtype=np.float64)
+    values += intercept
+    return values
+
+
+def _padding(dataset: pydicom.Dataset) -> list[float]:
+    """The ends of the range of stored values that mark where nothing was measured."""
+    if floats := numbers(dataset, "FloatPixelPaddingValue"):
+        return [*floats, *numbers(dataset, "FloatPixelPaddingRangeLimit")]
+    ends = [_value(dataset, "PixelPaddingValue"), _value(dataset, "PixelPaddingRangeLimit")]
+    if ends[0] is None:
+        return []
+    # Writers often get the sign of these two tags' type wrong, so only their 16 bits count.
+    bits = [
+        int.from_bytes(end, "little") if isinstance(end, bytes) else end & 0xFFFF
+        for end in ends
+        if end is not None
+    ]
+    is_signed = dataset.get("PixelRepresentation")
+    return [each - 0x10000 if is_signed and each >= 0x8000 else each for each in bits]
