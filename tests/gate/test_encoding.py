@@ -38,7 +38,7 @@ def test_version_1_is_read_and_written_back_unchanged():
     assert [label.form for label in again.values()] == [label.form for label in labels.values()]
 
 
-@pytest.mark.parametrize("data", [b"", b"\xc1", msgspec.msgpack.encode(VERSION_1 | {"version": 2})])
+@pytest.mark.parametrize("data", [b"", b"\xc1", msgspec.msgpack.encode(VERSION_1 | {"version": 3})])
 def test_labels_that_cannot_be_read_are_an_error_and_never_open(data):
     with pytest.raises(OperationFailed, match="damaged, or a newer version"):
         encoding.decode(data)

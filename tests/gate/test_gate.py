@@ -95,8 +95,8 @@ def test_one_record_never_leaves_even_if_the_grant_asks_for_only_one(own_cluster
         (lambda x: x[3], "the field 'x' of dataset .* for each record.*Reduce over at least 10"),
         (lambda x: x.tanh(), "tanh gives separate values for each record"),
         (lambda x: x[:3].mean(0) * 2, "mean reduced over too few records.* 3 of the 10"),
-        (lambda x: (torch.eye(96).to(x.device) @ x).sum(), "mm weighs records by values"),
-        (lambda x: torch.linalg.svd(x).S.sum(), "_linalg_svd has no rule"),
+        (lambda x: (x * (x[:, :1] > 1.5)).sum(0), "the mask in mul keeps too few records"),
+        (lambda x: x.amax(0), "amax makes a record out of single records' values"),
     ],
 )
 def test_a_refusal_names_the_operation_and_the_cure(x, make, words):

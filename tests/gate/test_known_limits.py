@@ -14,9 +14,9 @@ def test_a_difference_of_sums_gives_a_scan(ward):
     torch.testing.assert_close(scan, SCANS[0])
 
 
-def test_a_mask_computed_from_the_data_gives_a_scan(ward):
+def test_a_mask_with_a_value_for_each_element_gives_a_scan(ward):
     x = ward.data["x"]
-    top = x[:, :1] == x[:, 0].max()
+    top = (x[:, :1] == x[:, 0].max()).repeat(1, 16)
     scan = (x * top).sum(0).cpu()
     assert torch.equal(scan, SCANS[SCANS[:, 0].argmax()])
 
@@ -51,9 +51,3 @@ def test_two_layers_with_different_weights_give_a_scan(ward):
     x, eye = ward.data["x"], ward.put(torch.eye(16))
     scan = torch.cat([x[:1] @ eye, x[1:] @ (0 * eye)]).sum(0).cpu()
     assert torch.equal(scan, SCANS[0])
-
-
-def test_places_as_the_index_of_a_sum_give_a_whole_batch(ward):
-    x, eye = ward.data["x"], ward.put(torch.eye(16))
-    place = (x[:, 0] * 0 + 1).cumsum(0).long() - 1
-    assert torch.equal(x.new_zeros(96, 16).index_add(0, place, x @ eye).cpu(), SCANS)

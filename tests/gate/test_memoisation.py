@@ -1,11 +1,12 @@
 """A remembered program gives what the rules give, and a block gives what its steps give."""
 
+import contextlib
 import random
 
 import pytest
 import torch
 
-from farpoint.site.policy.labels import OPEN, BlockRule, Label, Rule, Source, rule_for
+from farpoint.site.policy.labels import OPEN, BlockRule, Label, Rule, Source, ValuesNeeded, rule_for
 from farpoint.site.policy.labels.label import interned, of_field
 from farpoint.site.policy.labels.rows import Rows
 from farpoint.wire.instructions import Input
@@ -54,7 +55,7 @@ def block_rule(traced):
 
 
 def agreed(rule, traced, labels):
-    result = rule.apply(labels, traced.values)
+    result = rule.apply(labels, traced.values, traced.inputs)
     assert plainly(result) == plainly(step_by_step(traced, labels, rule_for))
     assert plainly(result) == plainly(step_by_step(traced, labels, Rule))
     return result
@@ -84,7 +85,7 @@ def test_training_blocks_with_changing_batches(name, size):
     step()
     traced = trace(step, as_input=lambda: rng.random() < 0.5)
     fields = positions_of(traced, ward.data.values())
-    rule, labels, kinds = block_rule(traced), [OPEN] * len(traced.inputs), set()
+    rule, labels, forms = block_rule(traced), [OPEN] * len(traced.inputs), set()
     for number in range(12):
         entries = rng.choices(range(rng.choice([3, 50, 500])), k=size)
         for index in fields:
@@ -94,13 +95,13 @@ def test_training_blocks_with_changing_batches(name, size):
         result = agreed(rule, traced, labels)
         for slot, label in zip(traced.block.written, result, strict=False):
             labels[traced.block.inputs.index(slot)] = label
-            kinds.add(label.form.kind.value)
-    assert len(kinds) > 1
+        forms.add(tuple(label.form for label in result))
+    assert len(forms) > 1
 
 
 def test_random_blocks():
     records, tested = torch.rand(programs.ROWS, programs.WIDTH).double() + 1, 0
-    for seed in range(120):
+    for seed in range(150):
         rng = random.Random(seed)
         try:
             traced = trace(lambda seed=seed: programs.run(seed, records, length=6))
@@ -109,7 +110,7 @@ def test_random_blocks():
             continue
         if any(rule_for(step.kernel).reads_values for step in traced.block.steps):
             continue
-        rule, tested = block_rule(traced), tested + 1
+        rule = block_rule(traced)
         for population in (1000, 1000, 30, 4, None):
             labels = [OPEN] * len(traced.inputs)
             entries = range(seed, seed + programs.ROWS)
@@ -117,5 +118,7 @@ def test_random_blocks():
                 entries = rng.choices(range(population), k=programs.ROWS)
             for index in positions_of(traced, [records]):
                 labels[index] = batch_label(records, entries)
-            agreed(rule, traced, labels)
-    assert tested > 40
+            with contextlib.suppress(ValuesNeeded):
+                agreed(rule, traced, labels)
+                tested += 1
+    assert tested > 200

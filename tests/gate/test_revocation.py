@@ -1,5 +1,6 @@
 """A grant that ends while a kernel runs."""
 
+import time
 from types import SimpleNamespace
 
 import torch
@@ -9,6 +10,7 @@ from farpoint.site.executor.definitions import Runnable
 from farpoint.site.executor.heap import Heap
 from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.memory.ledger import Ledger
+from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.policy.labels import OPEN, Source, rule_for
 from farpoint.site.policy.labels.label import of_field
 from farpoint.wire import instructions as ins
@@ -19,7 +21,7 @@ from tests.operations.calls import Call
 
 def test_the_kernels_message_is_still_withheld():
     table, protected = torch.zeros(4), torch.tensor([4711, 4711])
-    heap = Heap("site", Ledger(memoryview(bytearray(8)).cast("q"), 0, 1 << 20), 1 << 20)
+    heap = Heap("site", RoomQueue(Ledger(1 << 20), 0, time.monotonic), 1 << 20)
     heap.put(heap.cells, 1, table, layout_of(table), OPEN)
     cell = heap.put_mapped(2, protected, of_field(Source("chest", 2), "ages", 2, 8))
 

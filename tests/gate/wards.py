@@ -4,16 +4,14 @@ The second labels plain CPU tensors with the same rules. It takes the kernels th
 for the CPU, such as its fused LSTM, and can compare a block's labels with its steps'.
 """
 
-import itertools
-
 import torch
-from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from farpoint.errors import ReleaseRefused
-from farpoint.site.policy.labels import OPEN, Kind, Source, of_upload, rule_for
+from farpoint.site.policy.labels import OPEN, Source, rule_for
 from farpoint.site.policy.labels.label import of_field
 from farpoint.wire.operations import lookup
-from farpoint.wire.tensors import flatten, layout_of, memory
+from farpoint.wire.tensors import flatten, layout_of
 from tests.operations.calls import Call
 
 DATASET, RECORDS, MIN_RECORDS = "ward", 96, 10
@@ -45,7 +43,7 @@ def fields():
 
 
 def is_releasable(label):
-    return label.is_open or label.form.kind is Kind.AGGREGATE or label.form.is_ripe
+    return label.is_open or label.form.records >= MIN_RECORDS
 
 
 class SiteWard:
@@ -77,11 +75,6 @@ class LocalWard(TorchDispatchMode):
         return self._labels.get(tensor.untyped_storage()._cdata, (None, OPEN))[1]
 
     def put(self, value):
-        is_module = isinstance(value, torch.nn.Module)
-        tensors = itertools.chain(value.parameters(), value.buffers()) if is_module else [value]
-        with _disable_current_modes():
-            for tensor in tensors:
-                self.relabel(tensor, of_upload(layout_of(tensor), memory(tensor)))
         return value
 
     def fetch(self, tensor):
@@ -123,8 +116,8 @@ class LocalWard(TorchDispatchMode):
         rule = rule_for(kernel)
         facts = (before, offsets, sizes, scalars, tensors)
         if measured:
-            self._release(rule.shape_label(*facts))
-            labels = [rule.measured_label(results, *facts)] * len(results)
+            self._release(rule.shape_label(before))
+            labels = rule.measured_labels(results, *facts)
         else:
             labels = rule.apply(*facts)
         for tensor, label in zip(

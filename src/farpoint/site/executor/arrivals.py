@@ -14,7 +14,7 @@ from farpoint import errors
 from farpoint.site.executor.heap import Cell, Heap
 from farpoint.site.executor.plans import Intake
 from farpoint.site.memory.reservations import RoomQueue
-from farpoint.site.policy.labels import UPLOADED
+from farpoint.site.policy.labels import OPEN
 from farpoint.wire import tensors
 from farpoint.wire.frames import NO_BYTES, Parcel
 from farpoint.wire.instructions import Cancel
@@ -139,7 +139,7 @@ class Arrivals:
                 cell.tensor = tensors.allocate(layout)
             tensors.memory(cell.tensor)[parcel.start : end] = data
             if is_whole:
-                cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, UPLOADED, end, None
+                cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, OPEN, end, None
 
     def _fail(self, ticket: int, failure: Failure) -> None:
         cell = self._awaited.pop(ticket).cell

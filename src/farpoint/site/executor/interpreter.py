@@ -18,11 +18,11 @@ from farpoint.site.executor.definitions import Defined, Refused, Runnable
 from farpoint.site.executor.generator import Generator
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
-from farpoint.site.executor.plans import Fused, Item, compile_for
+from farpoint.site.executor.plans import Fused, Item, compile_for, split
 from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.block import Block
 from farpoint.site.memory.reservations import NoRoomYet
-from farpoint.site.policy.labels import BlockRule, Label
+from farpoint.site.policy.labels import BlockRule, Label, ValuesNeeded
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
@@ -160,6 +160,8 @@ class Interpreter:
 
     def block(self, frame: Frame, fused: Fused, values: Sequence[int | float]) -> Sequence[Item]:
         """Run as much of a block as can run as one call. Gives what is left to do one by one."""
+        if fused.parts:
+            return fused.parts
         heap, workspace_bytes = self._heap, 0
         for workspace in fused.workspaces:
             if self._threads not in workspace.known_threads:
@@ -179,6 +181,10 @@ class Interpreter:
         except NoRoomYet:
             binding.let_go()
             raise
+        except ValuesNeeded as needed:
+            del heap.prepared[fused]
+            fused.parts = split(fused, needed.step)
+            return fused.parts
         except Exception:
             binding.let_go()
             return fused.one_by_one
@@ -231,7 +237,8 @@ class Interpreter:
         """Leaves the frame as the calls up to a failed one would have, and gives the rest."""
         block, live, call = fused.block, failed.live, fused.calls[failed.index]
         finished = Block(block.steps[: failed.index], block.inputs, block.written, tuple(live))
-        rule = BlockRule(finished, [tensors.layout_of(tensor).span_bytes for tensor in facts[2]])
+        sizes = [tensors.layout_of(tensor).span_bytes for tensor in facts[2]]
+        rule = BlockRule(finished, sizes, has_run=True)
         labels = iter(rule.apply(*facts))
         for slot in block.written:
             self._heap.relabel(frame[slot], next(labels))
@@ -284,9 +291,9 @@ class Interpreter:
         if layouts is None:
             assert release_shapes
             facts: Any = (labels, offsets, sizes, scalars, operands)
-            release_shapes(defined.rule.shape_label(*facts))
+            release_shapes(defined.rule.shape_label(labels))
             results: Any = self._run_large(defined, operands, scalars)
-            self._put_measured(frame, keys, results, defined.rule.measured_label(results, *facts))
+            self._put_measured(frame, keys, results, defined.rule.measured_labels(results, *facts))
         else:
             answer = defined.rule.apply(labels, offsets, sizes, scalars, operands)
             if defined.workspace:
@@ -319,7 +326,11 @@ class Interpreter:
         return defined.workspace.run(work, self._heap, self._threads, self._confine)
 
     def _put_measured(
-        self, frame: Frame, keys: list[int], results: Sequence[torch.Tensor | None], label: Label
+        self,
+        frame: Frame,
+        keys: list[int],
+        results: Sequence[torch.Tensor | None],
+        labels: list[Label],
     ) -> None:
         if len(keys) != len(results):
             raise errors.OperationFailed("the call does not match its signature")
@@ -329,7 +340,7 @@ class Interpreter:
             if tensor is not None
         ]
         self._heap.make_room(sum(layout.span_bytes for _, _, layout in made))
-        for key, tensor, layout in made:
+        for (key, tensor, layout), label in zip(made, labels, strict=True):
             self._heap.put(frame, key, tensor, layout, label)
 
     def _poison(self, frame: Frame, keys: Iterable[int], random: bool, failure: Failure) -> None:

@@ -54,6 +54,8 @@ class Fused:
     input_layouts: list[Layout | None] | None = None
     compiled: Compiled | None = None
     """For inputs with `input_layouts`."""
+    parts: list["Item"] | None = None
+    """What runs in its place, once its labels have needed a value that it computes."""
 
 
 @dataclass(slots=True)
@@ -397,6 +399,16 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
         random=any(step.kernel.operation.random for step in steps),
         workspaces=[each for each in workspaces if each],
     )
+
+
+def split(fused: Fused, step: int) -> list[Item]:
+    """The same work in two blocks, so that this step's operands are inputs of the second."""
+    at = next(at for at, item in enumerate(fused.one_by_one) if item is fused.calls[step])
+    parts: list[Item] = []
+    for items in (fused.one_by_one[:at], fused.one_by_one[at:]):
+        is_long = sum(isinstance(item, ins.Call) for item in items) >= _BLOCK_STEPS_MIN
+        parts += [_fuse(items, fused.definitions, fused.held_count)] if is_long else items
+    return parts
 
 
 def compile_for(block: Block, layouts: tuple[Layout, ...], threads: int) -> Compiled | None:

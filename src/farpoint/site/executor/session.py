@@ -25,7 +25,7 @@ from farpoint.site.executor.requests import Requests, StoreRequest, Wait, Waitin
 from farpoint.site.kernels.internals import trim_tensor_memory
 from farpoint.site.memory.reservations import NoRoomYet
 from farpoint.site.policy.gate import Gate
-from farpoint.site.policy.labels import UPLOADED, of_upload
+from farpoint.site.policy.labels import OPEN
 from farpoint.wire import frames, limits, tensors
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
@@ -373,7 +373,7 @@ class Session:
         memory[upload.start : end] = upload.data
         cell.size_bytes = end
         if end == layout.span_bytes:
-            cell.layout, cell.label = layout, of_upload(layout, memory)
+            cell.layout, cell.label = layout, OPEN
 
     def _use_generator(
         self, item: ins.Seed | ins.SaveGenerator | ins.LoadGenerator, frame: Frame
@@ -384,7 +384,7 @@ class Session:
                 self.heap.blank(frame, item.result).failure = generator.failure
             elif not self._allot(frame, item.result, _GENERATOR_LAYOUT, "a random state").failure:
                 state = generator.install().get_state()
-                self.heap.put(frame, item.result, state, _GENERATOR_LAYOUT, UPLOADED)
+                self.heap.put(frame, item.result, state, _GENERATOR_LAYOUT, OPEN)
             return
         try:
             if isinstance(item, ins.Seed):
@@ -435,7 +435,7 @@ class Session:
                 return False
         else:
             memory[:] = data
-            self.heap.put(frame, landing.slot, landing.tensor, layout, of_upload(layout, data))
+            self.heap.put(frame, landing.slot, landing.tensor, layout, OPEN)
         return True
 
     def _drop_replay_frame(self) -> None:

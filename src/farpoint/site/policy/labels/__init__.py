@@ -1,34 +1,29 @@
-"""Labels: what each storage owes to protected records. `site.gate` decides what may leave.
+"""Labels: what each storage owes to protected records. `policy.gate` decides what may leave.
 
-label, rows     what a label holds
-geometry, view  from a storage's rows to an operand's axes; `write` goes back
-flow, pooling   the general rule, for values with and without a record axis
-table           which rule each operation has, in arithmetic, layers, rearranging or indexing
-trace, rule     memoisation, for one call and for a block
+They guard against accidents, not against a researcher who tries. An operation keeps its records
+apart unless a rule says that it sums them, so a guess about where they lie refuses nothing.
+
+label, rows       what a label holds
+geometry, view    from a storage's rows to an operand's axes; `write` goes back
+flow, pooling     the general rule, for values with and without a record axis
+masks             which records a product or a `where` keeps
+table             the operations with rules of their own, in arithmetic, joining and indexing
+step, trace, rule memoisation, for one call and for a block
 """
 
-from farpoint.site.policy.labels.label import (
-    OPEN,
-    UPLOADED,
-    Kind,
-    Label,
-    Source,
-    holds_any,
-    of_aggregate,
-)
+from farpoint.site.policy.labels.call import ValuesNeeded
+from farpoint.site.policy.labels.label import OPEN, Kind, Label, Source, holds_any, of_aggregate
 from farpoint.site.policy.labels.rule import BlockRule, Rule, rule_for
-from farpoint.site.policy.labels.uploads import of_upload
 
 __all__ = [
     "OPEN",
-    "UPLOADED",
     "BlockRule",
     "Kind",
     "Label",
     "Rule",
     "Source",
+    "ValuesNeeded",
     "holds_any",
     "of_aggregate",
-    "of_upload",
     "rule_for",
 ]

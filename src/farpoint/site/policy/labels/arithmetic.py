@@ -1,213 +1,245 @@
-"""Rules for factories, elementwise operations, reductions, scans and products."""
+"""Rules for factories, elementwise operations, reductions, products, layers and losses."""
 
+import dataclasses
+import math
 from collections.abc import Callable, Sequence
 
-from farpoint.site.policy.labels.call import Call, NoRule
-from farpoint.site.policy.labels.flow import LAYER, PLAIN, Axes, Manner, Operands, broadcast, flow
-from farpoint.site.policy.labels.label import OPEN, ZEROS, Kind
-from farpoint.site.policy.labels.view import View, sealed, whole_axes
+from farpoint.site.policy.labels import pooling, rows
+from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.flow import Axes, broadcast, flow, guess, summed
+from farpoint.site.policy.labels.label import OPEN, Kind, Role
+from farpoint.site.policy.labels.masks import Operands
+from farpoint.site.policy.labels.view import View, scattered
+from farpoint.wire.operations import MEAN, STATISTICS, SUM
 
 Results = Sequence[View | None]
-RuleFunction = Callable[[Call], Results]
+RuleFunction = Callable[[RuleCall], Results]
 
-NORM_ORDER_MAX = 2
-"""Higher orders approach the largest element."""
-
-
-def each(call: Call, operands: Operands, axes: Sequence[Axes], manner: Manner = PLAIN) -> Results:
-    """The results, given the axes of each. The last axes stand for all that follow."""
-    return [
-        None if shape is None else flow(call, operands, axes[min(i, len(axes) - 1)], shape, manner)
-        for i, shape in enumerate(call.shapes)
-    ]
+RECORDS_PER_CLASS_MIN = 2
+"""With fewer for each distinct value, `unique` lists the records' values, not their classes."""
+CLASSES_MAX = 256
+_MOVES = frozenset({"flip", "roll", "rot90", "constant_pad_nd", "repeat"})
 
 
-def named(call: Call, **axes: Axes) -> Operands:
-    """Every tensor argument. Records are sealed if the rule did not expect one of them."""
-    tensors = call.tensors()
-    if not tensors.keys() <= axes.keys():
-        raise NoRule
-    return [(view, axes[name]) for name, view in tensors.items()]
+def each(call: RuleCall, operands: Operands, axes: Axes, role: Role | None = None) -> Results:
+    return [None if s is None else flow(call, operands, axes, s, role) for s in call.shapes]
 
 
-def without_rule(call: Call) -> Results:
-    """Any element may depend on any other."""
-    reason = "has no rule for records. Write it with other operations"
-    return each(call, [(view, ()) for view in call.tensors().values()], [()], Manner(reason=reason))
+def without_rule(call: RuleCall, role: Role | None = Role.DATA) -> Results:
+    """Keeps records apart, which is right for all that works within each record."""
+    views = call.tensors()
+    role = None if call.family in _MOVES else role
+    results = [None if s is None else guess(call, views, s, role) for s in call.shapes]
+    if call.arguments.keys() & {"dim", "dims"} and not _crosses_records(call):
+        return results
+    # It may have moved values from one row to another.
+    return [_blurred(call, view) if view and view.factors else view for view in results]
 
 
-def zeros(call: Call) -> Results:
-    """Sites fill new memory with zeros, so `empty` belongs here too."""
-    return [View(ZEROS, call.shape)]
+def _crosses_records(call: RuleCall) -> bool:
+    return any(f.axis in call.axes(len(v.shape)) for v in call.tensors() for f in v.factors)
 
 
-def constant(call: Call) -> Results:
-    return [View(OPEN.form, call.shape, even=whole_axes(call.shape))]
+def _blurred(call: RuleCall, view: View) -> View:
+    return view.but(rows=call.trace.compute(rows.holding, view.rows, view.rows))
 
 
-def noise(call: Call) -> Results:
+def layer(*summing: int) -> RuleFunction:
+    """Works on each record of a batch. These results, its weights' gradients, sum over them."""
+
+    def rule(call: RuleCall) -> Results:
+        views = call.tensors()
+        return [
+            None if s is None else (summed if at in summing else guess)(call, views, s, Role.DATA)
+            for at, s in enumerate(call.shapes)
+        ]
+
+    return rule
+
+
+def constant(call: RuleCall) -> Results:
+    """Autograd starts from `ones_like(loss)`, which is how a site knows gradients."""
+    if call.family == "ones_like" and call["memory_format"] and call["self"].elements == 1:
+        loss = pooling.ripened(call["self"])
+        if loss.form.sources:
+            return [loss.with_form(role=Role.GRADIENT)]
+    return [View(OPEN.form, call.shape)]
+
+
+def noise(call: RuleCall) -> Results:
     """Independent draws. Tensors other than the one that gives the shape are parameters."""
     drawn_from_self = call.family in ("poisson", "native_dropout") or (
         call.family == "bernoulli" and "p" not in call.arguments
     )
-    operands = call.tensors() if drawn_from_self else call.tensors("self")
-    source = View(OPEN.form.but(noisy=True), call.shape, even=whole_axes(call.shape))
-    return _pointwise(call, [*operands.values(), source])
+    views = call.tensors() if drawn_from_self else call.tensors("self")
+    return _pointwise(call, [*views, View(OPEN.form.but(role=Role.NOISE), ())])
 
 
-def _pointwise(call: Call, views: Sequence[View], manner: Manner = PLAIN) -> Results:
+def sample(call: RuleCall) -> Results:
+    """Row numbers that were drawn by weights on all the records, as a sampler reads them."""
+    weights: View = call["self"]
+    axes = [*range(len(weights.shape) - 1), "drawn"]
+    drawn = View(OPEN.form.but(role=Role.NOISE), ())
+    return each(call, [(weights, range(len(axes))), (drawn, ())], axes, Role.DATA)
+
+
+def _pointwise(call: RuleCall, views: Sequence[View]) -> Results:
     axes = range(len(call.shape))
-    return each(call, [broadcast(view, axes, call.shape) for view in views], [axes], manner)
+    return each(call, [broadcast(view, axes) for view in views], axes)
 
 
-def elementwise(call: Call) -> Results:
-    if isinstance(scalars := call.arguments.get("scalars"), View) and scalars.kind is not Kind.OPEN:
-        # It holds a number for each tensor of a `_foreach_` call, not for each element.
-        raise NoRule
-    return _pointwise(call, list(call.tensors().values()))
+def elementwise(call: RuleCall) -> Results:
+    return _pointwise(call, call.tensors())
 
 
-def overwrite(call: Call) -> Results:
+def overwrite(call: RuleCall) -> Results:
     """`copy_` and `fill_`, whose results owe nothing to `self`."""
-    return _pointwise(call, list(call.tensors("self").values()))
+    return _pointwise(call, call.tensors("self"))
 
 
-def lookup(name: str) -> RuleFunction:
-    """Elementwise in this argument, whose values are looked up in the other."""
-
-    def rule(call: Call) -> Results:
-        axes = range(len(call.shape))
-        return each(
-            call, [(v, axes if n == name else ()) for n, v in call.tensors().items()], [axes]
-        )
-
-    return rule
-
-
-def _reduce(call: Call, manner: Manner) -> Results:
-    shape, dim = call["self"].shape, call.arguments.get("dim")
-    dims = [dim] if isinstance(dim, int) else dim or range(len(shape))
-    gone = {call.axis(item, len(shape)) for item in dims}
-    axes = all_but(len(shape), list(gone))
+def reduction(call: RuleCall) -> Results:
+    source: View = call["self"]
+    every, gone = range(len(source.shape)), call.axes(len(source.shape))
+    axes = [None if axis in gone else axis for axis in every]
     if not call.arguments.get("keepdim"):
         axes = [axis for axis in axes if axis is not None]
-    # An empty `dim` means every axis to most kernels, but none to `any` and `all`.
-    if call.shape != tuple(shape[axis] if isinstance(axis, int) else 1 for axis in axes):
-        raise NoRule
-    return each(call, named(call, self=range(len(shape))), [axes], manner)
+    if call.shape != tuple(1 if axis is None else source.shape[axis] for axis in axes):
+        return without_rule(call)  # An empty `dim` means no axis to `any` and `all`.
+    return each(call, [(source, every)], axes, Role.SUMMARY)
 
 
-def reduction(call: Call) -> Results:
-    return _reduce(call, PLAIN)
-
-
-def selection(call: Call) -> Results:
-    return _reduce(call, Manner(picks=True))
-
-
-def norm(call: Call) -> Results:
-    order = call.arguments.get("ord", call.arguments.get("p"))
-    return _reduce(call, Manner(picks=not call.trace.ask(_is_low_order, order)))
-
-
-def _is_low_order(order: float | None) -> bool:
-    return order is None or 0 <= order <= NORM_ORDER_MAX
-
-
-def histogram(call: Call) -> Results:
-    return each(call, named(call, self=range(len(call["self"].shape))), [()])
-
-
-def scan(call: Call) -> Results:
-    """Softmax, cumulative sums and their gradients."""
-    axes = range(len(call.shape))
-    manner = Manner(scans=call.axis(call["dim"], len(axes)))
-    return each(call, [(view, axes) for view in call.tensors().values()], [axes], manner)
-
-
-def sort(call: Call) -> Results:
+def extreme(call: RuleCall) -> Results:
+    """The largest value of a batch may leave, but not a whole record's worth of them."""
     source: View = call["self"]
-    axis, factor = call.axis(call["dim"], len(source.shape)), source.factor
-    if factor is None or factor.axis != axis:
-        return along_dim(call)
-    if factor.length != source.shape[axis] or source.form.blanks:
-        return [sealed([source], call.shape, "sort mixes the elements of different records")] * 2
-    values = source.but(form=source.form.but(shuffled=True, positions=False, recipe=None))
-    return [values, values.but(form=values.form.but(positions=True))]
+    if call.arguments.get("other") is not None:
+        return elementwise(call)
+    results = reduction(call)
+    if not source.factors or (first := results[0]) is None or first.kind is not Kind.AGGREGATE:
+        return results
+    if not 1 < first.elements == source.elements // source.factors[0].length:
+        return results
+    picked = scattered(call.trace, source.but(shape=call.shape), (), call.name)
+    cause = f"{call.name} makes a record out of single records' values"
+    # Like weights, it may scale other records without making them its own.
+    return [picked.with_form(role=Role.WEIGHTS, cause=cause)] * len(results)
 
 
-def all_but(dimensions: int, mixed: Sequence[int]) -> Axes:
-    return [None if axis in mixed else axis for axis in range(dimensions)]
+def total(call: RuleCall) -> Results:
+    """Histograms and the like, in which every element is counted."""
+    return [
+        None if s is None else summed(call, call.tensors(), s, Role.SUMMARY) for s in call.shapes
+    ]
 
 
-def along_dim(call: Call) -> Results:
-    """Operations that mix along `dim` or `dims`, and keep the other axes."""
-    dimensions = len(call.shape)
-    dim = call["dim"] if "dim" in call.arguments else call["dims"]
-    dims = [dim] if isinstance(dim, int) else dim or range(dimensions)
-    axes = all_but(dimensions, [call.axis(item, dimensions) for item in dims])
-    return each(call, [(view, axes) for view in call.tensors().values()], [axes])
+def unique(call: RuleCall) -> Results:
+    """The classes and their counts are aggregates. The inverse has a value for each record."""
+    source: View = call["self"]
+    results = list(without_rule(call, Role.SUMMARY))
+    if math.prod(call.shape) <= min(CLASSES_MAX, source.form.support // RECORDS_PER_CLASS_MIN):
+        results[::2] = total(call)[::2]
+    return results
 
 
-def mixing_last(count: int) -> RuleFunction:
-    """Operations on the last axes, as pooling is, that keep all the axes before them."""
+def scan(call: RuleCall) -> Results:
+    """Softmax, cumulative sums and their gradients."""
+    if not _crosses_records(call):
+        return without_rule(call)
+    results = without_rule(call, Role.SUMMARY)
+    return [view.with_form(blended=True) if view and view.factors else view for view in results]
 
-    def rule(call: Call) -> Results:
-        axes = range(len(call.shape) - count)
-        return each(call, [(view, axes) for view in call.tensors().values()], [axes])
 
-    return rule
+def sort(call: RuleCall) -> Results:
+    values, positions = without_rule(call)
+    if values and values.factors and _crosses_records(call):
+        values = values.with_form(role=Role.SORTED)
+    return [values, positions]
 
 
 def product(result: str, **factors: str) -> RuleFunction:
     """A product written as for `einsum`. Any other operand is a bias."""
 
-    def rule(call: Call) -> Results:
-        operands = [(call[name], axes) for name, axes in factors.items()]
-        biases = [broadcast(v, result, call.shape) for v in call.tensors(*factors).values()]
-        if biases and any(v.factor and axes[v.factor.axis] not in result for v, axes in operands):
-            # The bias is added after the records are summed, so it must not count as weights.
-            total = flow(call, operands, result, call.shape, LAYER)
-            return each(call, [(total, result), *biases], [result])
-        return each(call, [*operands, *biases], [result], LAYER)
+    def rule(call: RuleCall) -> Results:
+        operands: list[tuple[View, str]] = [(call[name], axes) for name, axes in factors.items()]
+        found = flow(call, operands, result, call.shape, Role.DATA)
+        for view, names in operands:
+            free = [result.index(names[axis]) for axis in view.varying if names[axis] in result]
+            if view.kind is Kind.OPEN and free and found.role is Role.SUMMARY:
+                # Each row of a chosen matrix, such as a graph's, may pick a record of its own.
+                picked = guess(call, [view for view, _ in operands], call.shape, Role.DATA)
+                found = scattered(call.trace, picked, free, call.name)
+        if not (biases := call.tensors(*factors)):
+            return [found]
+        # A layer's bias is not a term of a running total, but the target of `addmm_` is.
+        adding = dataclasses.replace(call, family="add" if call.name.endswith("_") else "")
+        return _pointwise(adding, [found, *biases])
 
     return rule
 
 
-def trilinear(call: Call) -> Results:
+def trilinear(call: RuleCall) -> Results:
     """`nn.Bilinear` and its gradients: each factor lacks the axes that it is expanded along."""
     every = range(len(call["i1"].shape) + len(call["expand1"]))
 
     def without(argument: str) -> Axes:
-        gone = {call.axis(dim, len(every)) for dim in call[argument]}
+        gone = {dim % len(every) for dim in call[argument]}
         return [axis for axis in every if axis not in gone]
 
     operands = [(call[f"i{number}"], without(f"expand{number}")) for number in (1, 2, 3)]
-    return each(call, operands, [without("sumdim")], LAYER)
+    return each(call, operands, without("sumdim"), Role.DATA)
 
 
-def distances(call: Call) -> Results:
-    """From each point `p` to each point `r`."""
+def distances(call: RuleCall) -> Results:
+    """From each point `p` to each point `r`, or the gradient for the first points."""
     batch = list(range(len(call.shape) - 2))
-    if any(len(view.shape) != len(call.shape) for view in call.tensors().values()):
-        raise NoRule
-    pairs = [*batch, "p", "r"]
-    # PyTorch 2.14 renamed grad to grad_output.
-    by_pairs = dict.fromkeys(("grad", "grad_output", "cdist"), pairs)
-    operands = named(call, x1=[*batch, "p"], x2=[*batch, "r"], **by_pairs)
-    return each(call, operands, [[*batch, "p"] if "cdist" in call.arguments else pairs], LAYER)
+    operands = [
+        broadcast(call["x1"], [*batch, "p", None]),
+        broadcast(call["x2"], [*batch, "r", None]),
+    ]
+    operands += [(view, [*batch, "p", "r"]) for view in call.tensors("x1", "x2")]
+    axes = [*batch, "p"] if "cdist" in call.arguments else [*batch, "p", "r"]
+    return each(call, operands, axes, Role.DATA)
 
 
-def count_of(call: Call, views: Sequence[View]) -> View:
-    """The label of a number that all these views' elements decide, such as a result's size."""
-    counts = [flow(call, [(view, range(len(view.shape)))], (), ()) for view in views]
-    return flow(call, [(count, ()) for count in counts], (), ())
+def batch_norm(call: RuleCall) -> Results:
+    """Records on the channel axis stay apart, which is how InstanceNorm uses this."""
+    source: View = call["input"]
+    axes, channel = range(len(source.shape)), (1,)
+    operands = [(source, axes), *((view, channel) for view in call.tensors("input"))]
+    is_training = call.arguments.get("training", not call.family.endswith("no_training"))
+    if is_training and source.form.sources:
+        # Running statistics take in a batch as weights take in its gradient.
+        term = summed(call, [source], source.shape[1:2]).with_form(role=Role.GRADIENT)
+        for name in STATISTICS:
+            if (running := call.arguments.get(name)) is not None:
+                call.updates[name] = pooling.added(call, [running, term], term.shape, Role.WEIGHTS)
+    statistics = [
+        None if shape is None else flow(call, operands, channel[: len(shape)], shape, Role.DATA)
+        for shape in call.shapes[1:]
+    ]
+    return [flow(call, operands, axes, call.shape, Role.DATA), *statistics]
 
 
-def fused_update(call: Call) -> Results:
+def batch_norm_backward(call: RuleCall) -> Results:
+    axes, channel = range(len(call["input"].shape)), (1,)
+    operands: list[tuple[View, Axes]] = [(call["grad_out"], axes), (call["input"], axes)]
+    operands += [(view, channel) for view in call.tensors("grad_out", "input", "reserve")]
+    return [
+        None if shape is None else flow(call, operands, channel if at else axes, shape)
+        for at, shape in enumerate(call.shapes)
+    ]
+
+
+def loss(call: RuleCall) -> Results:
+    """A class loss's second result is the total weight of its targets."""
+    if call["reduction"] in (MEAN, SUM):
+        return total(call)
+    return [guess(call, call.tensors(), call.shape, Role.SUMMARY), *total(call)[1:]]
+
+
+def fused_update(call: RuleCall) -> Results:
     """One parameter's share of a fused optimizer step: any tensor may be folded into any other."""
-    operands = [(view, ()) for view in call.tensors().values()]
-    for name, view in call.tensors().items():
-        call.target = view
-        call.updates[name] = flow(call, operands, (), view.shape)
-    return [call.updates["self"]]
+    update = dataclasses.replace(call, family="add")
+    folded = flow(update, [(view, ()) for view in call.tensors()], (), call.shape)
+    gradient = call["grads"]
+    call.updates |= dict.fromkeys(call.arguments, folded) | {"grads": gradient}
+    return [folded]

@@ -1,23 +1,26 @@
 """Rules for indexing. Which records an index selects is read from its values, at every call."""
 
+import dataclasses
 import functools
-import math
-from collections import Counter, defaultdict
+from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import torch
 
-from farpoint.site.policy.labels import rows
-from farpoint.site.policy.labels.arithmetic import Results, all_but, each
-from farpoint.site.policy.labels.call import Call, NoRule
-from farpoint.site.policy.labels.flow import Axes, broadcast, flow
+from farpoint.site.policy.labels import pooling, rows
+from farpoint.site.policy.labels.arithmetic import Results, each, total, without_rule
+from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.flow import Axes, broadcast, flow, summed
 from farpoint.site.policy.labels.geometry import Factor
-from farpoint.site.policy.labels.label import Kind
-from farpoint.site.policy.labels.view import PICKS_PARTS, Shape, View, derived, sealed, selected
+from farpoint.site.policy.labels.joining import are_unlike, side_by_side
+from farpoint.site.policy.labels.label import Kind, Role
+from farpoint.site.policy.labels.view import View, scattered
 
 BATCHES_CACHED_MAX = 64
-BATCH_ROWS_MAX = 4096
-_MASK_TYPES = frozenset({torch.bool, torch.uint8})
+RECORDS_PER_QUANTILE_MIN = 3
+IMAGE_ELEMENTS_MIN = 64
+"""In anything smaller, such as a one-hot label, a position is as good as a value."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,116 +29,55 @@ class Indexing:
 
     indices: dict[int, View]
     """By the base's axis. A mask stands at the first axis that it covers."""
-    base_axes: Axes
+    covered: list[int]
     new_axes: Axes
-    new_shape: Shape
     axes: Axes
 
     @classmethod
-    def of(cls, call: Call, result_shape: Shape | None) -> "Indexing":
-        base_shape = call["self"].shape
+    def of(cls, call: RuleCall) -> "Indexing":
         covered: list[int] = []
         indices, axis = {}, 0
         for index in _index_list(call):
-            width = len(index.shape) if index is not None and is_mask(index) else 1
-            if width == 0:
-                raise NoRule
+            width = len(index.shape) if index is not None and index.is_mask else 1
             if index is not None:
                 indices[axis] = index
                 covered += range(axis, axis + width)
             axis += width
-        kept = [axis for axis in range(len(base_shape)) if axis not in covered]
-        count = max(1 if is_mask(index) else len(index.shape) for index in indices.values())
+        kept = [axis for axis in range(len(call["self"].shape)) if axis not in covered]
+        count = max(1 if index.is_mask else len(index.shape) for index in indices.values())
         start = covered[0] if covered[-1] - covered[0] < len(covered) else 0
         new_axes = [("new", position) for position in range(count)]
-        if result_shape is None:
-            shapes = [index.shape for index in indices.values() if not is_mask(index)]
-            new_shape = tuple(torch.broadcast_shapes(*shapes))
-        else:
-            new_shape = result_shape[start : start + count]
-        axes = [*kept[:start], *new_axes, *kept[start:]]
-        return cls(indices, all_but(len(base_shape), covered), new_axes, new_shape, axes)
-
-    def covering(self, axis: int) -> tuple[View, int]:
-        """The index for an axis of the base, and which of a mask's axes that is."""
-        start = max(start for start in self.indices if start <= axis)
-        return self.indices[start], axis - start
-
-    def others(self, without: View | None = None) -> list[tuple[View, Axes]]:
-        """The indices as operands along the new axes. A mask's positions are no axis of it."""
-        return [
-            (index, ()) if is_mask(index) else broadcast(index, self.new_axes, self.new_shape)
-            for index in self.indices.values()
-            if index is not without
-        ]
-
-    def beside(self, chooser: View | None) -> list[tuple[View, Axes]]:
-        """`others`, where records lie along the new axes. A mask would give each its own place."""
-        others = self.others(chooser)
-        if any(is_mask(index) for index, _ in others):
-            raise NoRule
-        return others
-
-    def axis_along(self, index: View) -> int:
-        """The one new axis along which an index varies."""
-        if is_mask(index):
-            return len(self.new_axes) - 1
-        long = [axis for axis, size in enumerate(index.shape) if size != 1]
-        if len(long) != 1 or index.shape[long[0]] > rows.ROWS_MAX:
-            raise NoRule
-        return len(self.new_axes) - len(index.shape) + long[0]
+        return cls(indices, covered, new_axes, [*kept[:start], *new_axes, *kept[start:]])
 
 
-def is_mask(index: View) -> bool:
-    return index.dtype in ("bool", "uint8")
-
-
-def _index_list(call: Call) -> list[View | None]:
+def _index_list(call: RuleCall) -> list[View | None]:
     if "indices" in call.arguments:
         return list(call["indices"])
     if call.family == "masked_select":
-        if call["mask"].shape != call["self"].shape:
-            raise NoRule
         return [call["mask"]]
     index: View = call["index"]
-    axis = call.axis(call["dim"], len(call["self"].shape))
-    return [None] * axis + [index.but(shape=(math.prod(index.shape),))]
+    [axis] = call.axes(len(call["self"].shape))
+    return [None] * axis + [index if index.shape else index.but(shape=(1,))]
 
 
-def _positions(index: torch.Tensor, mask_axis: int) -> list[int]:
-    if index.dtype in _MASK_TYPES:
-        return index.nonzero()[:, mask_axis].tolist()
-    return index.tolist() if index.dim() == 1 else index.flatten().tolist()
+def _taken(source: rows.Rows, index: torch.Tensor, factor: Factor, size: int) -> rows.Rows:
+    """`factor.axis` is a mask's axis. An index out of range makes the kernel fail afterwards."""
+    is_mask = index.dtype in (torch.bool, torch.uint8)
+    positions = index.nonzero()[:, factor.axis] if is_mask else index.flatten()
+    places = positions % size // factor.inner % factor.length
+    if size > factor.length or (is_mask and index.dim() > 1) or len(places) > rows.ROWS_MAX:
+        # These are parts of records, so each record that gives any counts once.
+        found = rows.taken(source, factor.length, places.unique().tolist())
+        return rows.holding(found, found)
+    return rows.taken(source, factor.length, places.tolist())
 
 
-def _taken(source: rows.Rows, index: torch.Tensor, mask_axis: int, inner: int) -> rows.Rows:
-    """An index out of range makes the kernel fail, so the label that it gets here is never used."""
-    entries, positions = source.entries, _positions(index, mask_axis)
-    count = len(entries)
-    return rows.Rows(tuple([entries[position // inner % count] for position in positions]))
-
-
-def _parts_taken(index: torch.Tensor, mask_axis: int, size: int, factor: Factor) -> int | None:
-    """Of a merged axis: 1 part of each record, 2 for more, or None if records give other parts."""
-    parts: defaultdict[int, Counter[tuple[int, int]]] = defaultdict(Counter)
-    for position in _positions(index, mask_axis):
-        rest, inner = divmod(position % size, factor.inner)
-        outer, row = divmod(rest, factor.length)
-        parts[row][outer, inner] += 1
-    first = next(iter(parts.values()), Counter())
-    return min(len(first), 2) if all(taken == first for taken in parts.values()) else None
-
-
-def _flat(index: torch.Tensor) -> tuple[int, ...]:
-    return tuple(index.tolist())
-
-
-def _batch(source: rows.Rows, positions: tuple[int, ...]) -> rows.Rows:
+def _batch(source: rows.Rows, index: torch.Tensor, size: int) -> rows.Rows:
     """`_taken` for a short, flat index, which is on every training step's path."""
-    entries = source.entries
-    if type(entries) is not range:
-        return rows.Rows(tuple([entries[position % len(entries)] for position in positions]))
-    return _batch_of(entries, positions)
+    entries, positions = source.entries, tuple(index.tolist())
+    if type(entries) is range and not source.also and len(entries) == size:
+        return _batch_of(entries, positions)
+    return rows.taken(source, size, positions)
 
 
 @functools.lru_cache(maxsize=BATCHES_CACHED_MAX)
@@ -146,247 +88,172 @@ def _batch_of(records: range, positions: tuple[int, ...]) -> rows.Rows:
     return rows.Rows(positions, distinct=len(set(positions)) == len(positions))
 
 
-def _placed(
-    source: rows.Rows, index: torch.Tensor, mask_axis: int, factor: Factor, accumulate: bool
-) -> rows.Rows | None:
-    count = factor.length
-    positions = [position // factor.inner % count for position in _positions(index, mask_axis)]
-    if len(positions) != len(source.entries):
-        return None
-    if index.dtype in _MASK_TYPES:
-        # Each true element has an address of its own, so a row's records are never added up.
-        accumulate = False
-        pairs = dict.fromkeys(zip(positions, source.entries, strict=True))
-        positions, source = [at for at, _ in pairs], rows.Rows(tuple(entry for _, entry in pairs))
-    if not accumulate and len(set(positions)) < len(positions):
-        return None
-    return rows.placed(source, positions, count)
+def _selected(call: RuleCall, base: View, factor: Factor, index: View, mask_axis: int) -> View:
+    """The base, with the rows that an index selects along this factor."""
+    trace, size = call.trace, base.shape[factor.axis]
+    if base.form.blended and index.form.sources:
+        return base
+    tensor = call.values(index.operand)
+    is_batch = "indices" in call.arguments and len(index.shape) == 1 and not index.is_mask
+    if is_batch and size == factor.length and index.elements <= rows.ROWS_MAX:
+        return base.holding(trace.rows(base.form, _batch, base.rows, tensor, size))
+    along = factor._replace(axis=mask_axis)
+    return base.holding(trace.rows(base.form, _taken, base.rows, tensor, along, size))
 
 
-def _has_small_group(source: rows.Rows, index: torch.Tensor, min_records: int) -> bool:
-    """Whether an accumulating index adds up too few records in some place."""
-    if index.numel() != len(source.entries):
-        return True
-    groups = defaultdict(list)
-    for position, entry in zip(index.flatten().tolist(), source.entries, strict=True):
-        groups[position].append(entry)
-    return any(rows.Rows(tuple(group)).support < min_records for group in groups.values())
+def _riding(view: View) -> View:
+    """An index whose values have been read, or that has no axis in the result."""
+    return view.without_axis(view.form.cause).with_form(role=Role.DATA) if view.factors else view
 
 
-def _as_selector(call: Call, index: View, chosen_from: View) -> View:
-    """What an index along the records adds to the label, once its values have been read."""
-    if index.kind is Kind.RECORDS:
-        enough = index.form.support >= index.form.min_records and not index.form.uneven
-        if enough or call.trace.holds(rows.same_records, index.rows, chosen_from.rows):
-            return View(derived(Kind.AGGREGATE, [index]), ())
-        return sealed([index], (), f"{call.name} selects records by the values of a few others")
-    return View(index.form.but(noisy=False), (), index.rows)
-
-
-def index(call: Call) -> Results:
+def index(call: RuleCall) -> Results:
     base: View = call["self"]
-    plan = Indexing.of(call, call.shape)
-    if len(plan.axes) != len(call.shape):
-        raise NoRule
-    base = _under_masks(call, base, plan)
-    if base.factor is None or plan.base_axes[base.factor.axis] is not None:
-        masked = any(map(is_mask, plan.indices.values()))
-        if masked and any(view.factor and not is_mask(view) for view in plan.indices.values()):
-            raise NoRule  # Without their axis in the result, these records would pass for summed.
-        kept = [None if masked and name in plan.new_axes else name for name in plan.axes]
-        return each(call, [(base, plan.base_axes), *plan.others()], [kept])
-    chooser, mask_axis = plan.covering(base.factor.axis)
-    if math.prod(chooser.shape) == 1 and not is_mask(chooser):
-        name, length = None, 1
-    else:
-        along = plan.axis_along(chooser)
-        name, length = plan.new_axes[along], plan.new_shape[along]
-    rows.check_count(length)
-    arguments = (base.rows, chooser.tensor, mask_axis, base.factor.inner)
-    is_flat = "indices" in call.arguments and chooser.shape == (length,)
-    is_batch = is_flat and chooser.dtype == "int64" and 0 < length <= BATCH_ROWS_MAX
-    if is_batch and base.factor.inner == 1:
-        positions = call.trace.compute(_flat, chooser.tensor)
-        value = call.trace.rows(base.form, _batch, base.rows, positions)
-    else:
-        value = call.trace.rows(base.form, _taken, *arguments)
-    shape, axes = list(base.shape), list(plan.base_axes)
-    shape[base.factor.axis], axes[base.factor.axis] = length, name
-    taken = base.but(shape=tuple(shape), factor=Factor(base.factor.axis, 1, length))
-    # Neither the data nor a mask that is equally random for every record favours a chosen one.
-    by_data = chooser.kind is Kind.RECORDS or (
-        is_mask(chooser) and chooser.is_even_along(base.factor._replace(axis=mask_axis))
+    plan = Indexing.of(call)
+    if not base.elements or 0 in call.shape or len(plan.axes) != len(call.shape):
+        return without_rule(call)
+    sizes = dict(zip(plan.axes, call.shape, strict=True))
+    names: list[object] = [None if a in plan.covered else a for a in range(len(base.shape))]
+    shape, factors = list(base.shape), []
+    operands: list[tuple[View, Axes]] = []
+    for start, chooser in plan.indices.items():
+        width = len(chooser.shape) if chooser.is_mask else 1
+        own = [plan.new_axes[-1]] if chooser.is_mask else broadcast(chooser, plan.new_axes)[1]
+        if chosen := [f for f in base.factors if start <= f.axis < start + width]:
+            axis = chosen[0].axis
+            if len(base.factors) == 1:
+                base = _selected(call, base, chosen[0], chooser, axis - start)
+            long = own if chooser.is_mask else [own[a] for a in chooser.varying]
+            if long:
+                names[axis], shape[axis] = long[0], sizes[long[0]]
+                factors.append(Factor(axis, 1, shape[axis]))
+            operands.append((_riding(chooser), ()))
+        elif chooser.is_mask and chooser.factors:
+            line = chooser.but(shape=(sizes[own[0]],))
+            operands.append((scattered(call.trace, line, [0], call.name), own))
+        else:
+            operands.append((chooser, () if chooser.is_mask else own))
+    if base.factors:
+        factors += [factor for factor in base.factors if factor.axis not in plan.covered]
+        is_blended, base = base.form.blended, base.but(shape=tuple(shape)).along(factors, call.name)
+        if not base.factors and not (is_blended and chooser.is_mask):
+            base = scattered(call.trace, base, (), call.name)
+    role = base.role if base.form.sources and base.role is not Role.SORTED else None
+    return each(
+        call, [(base, names), *operands], plan.axes, None if pooling.rides([base]) else role
     )
-    taken = selected(taken, value, base.factor.length, call.name, by_data)
-    size = base.shape[base.factor.axis]
-    if taken.rows and (base.factor.length < size or (is_mask(chooser) and len(chooser.shape) > 1)):
-        parts = None
-        if not by_data:
-            parts = call.trace.ask(_parts_taken, chooser.tensor, mask_axis, size, base.factor)
-            if parts is None:
-                return [sealed(call.tensors().values(), call.shape, f"{call.name} {PICKS_PARTS}")]
-        split = base.form.split or parts != 1 or len(chooser.shape) > 1
-        taken = taken.but(form=taken.form.but(recipe=None, split=split))
-    if length <= 1 and taken.factor:
-        taken = taken.without_axis(f"{call.name} selected one record")
-    operands = [(taken, axes), *plan.beside(chooser)]
-    if chooser.kind is not Kind.OPEN:
-        operands.append((_as_selector(call, chooser, base), ()))
-    return each(call, operands, [plan.axes])
 
 
-def _under_masks(call: Call, base: View, plan: Indexing) -> View:
-    """Lines the base up with a mask that does more than choose whole records of it."""
-    axes = range(len(base.shape))
-    for start, mask in plan.indices.items():
-        if is_mask(mask) and (len(mask.shape) > 1 or (mask.factor and not base.factor)):
-            operands = [(base, axes), (mask, axes[start : start + len(mask.shape)])]
-            base = flow(call, operands, axes, base.shape)
-    return base
+def gather(call: RuleCall) -> Results:
+    base, positions = call["self"], call["index"]
+    [axis] = call.axes(len(base.shape))
+    every = range(len(base.shape))
+    factor = next((factor for factor in base.factors if factor.axis == axis), None)
+    if factor is None:
+        return each(call, [(base, every), (positions, every)], every)
+    if base.role is Role.SORTED and call.shape[axis] * RECORDS_PER_QUANTILE_MIN <= factor.length:
+        return total(call)  # This is how `quantile` reads its values.
+    if not positions.factors:
+        base = _selected(call, base, factor, positions, 0)
+    return [side_by_side(call, [base, _riding(positions)], axis)]
 
 
-def nonzero(call: Call) -> Results:
-    """Each row of the result belongs to the record in which it found an element."""
+def nonzero(call: RuleCall) -> Results:
     source: View = call["self"]
-    if source.factor is None:
-        return each(call, [(source, ())], [()])
-    rows.check_count(call.shape[0])
-    found = call.trace.compute(torch.Tensor.bool, source.tensor)
-    split = source.form.split or source.elements_per_row > 1
-    form = source.form.but(recipe=None, positions=not source.form.shuffled, split=split)
-    value = call.trace.rows(form, _taken, source.rows, found, *source.factor[:2])
-    result = View(form, call.shape, factor=Factor(0, 1, call.shape[0]))
-    result = selected(result, value, source.factor.length, call.name, by_data=True)
-    if call.shape[0] <= 1 and result.factor:
-        result = result.without_axis("nonzero found one record")
-    return [result]
+    if source.factors:
+        return [side_by_side(call, [source], 0)]
+    is_image = source.kind is Kind.PARTIAL and source.elements >= IMAGE_ELEMENTS_MIN
+    return without_rule(call, Role.POSITIONS if is_image else Role.DATA)
 
 
-def index_put(call: Call) -> Results:
+def index_put(call: RuleCall) -> Results:
     """Also `index_add`, `index_copy` and `index_fill`."""
     base: View = call["self"]
-    plan = Indexing.of(call, None)
-    given = call.tensors("self", "indices", "index").values()
-    values = [(view, _value_axes(view, plan)) for view in given]
-    masks = [(start, view) for start, view in plan.indices.items() if is_mask(view)]
-    if len(plan.indices) == 1 and masks and all(_is_level(*value, plan) for value in values):
-        start, mask = masks[0]
-        axes = range(len(base.shape))
-        levels = [
-            (view, [None if n in plan.new_axes else n for n in names]) for view, names in values
-        ]
-        operands = [(base, axes), (mask, axes[start : start + len(mask.shape)]), *levels]
-        return each(call, operands, [axes])
-    accumulate = call.family == "index_add" or bool(call.arguments.get("accumulate"))
-    spread = [*values, *((v, n) for v, n in plan.others() if not is_mask(v))]
-    along = [v for v, names in spread if v.factor and names[v.factor.axis] in plan.new_axes]
-    if not along:
-        return each(call, [(base, plan.base_axes), *values, *plan.others()], [plan.base_axes])
-    placers = [
-        (axis, view)
-        for axis, view in plan.indices.items()
-        if is_mask(view) or view.form.positions or (not view.factor and math.prod(view.shape) > 1)
-    ]
-    if placers and base.form.zero:
-        return [_place(call, plan, values, placers[0], accumulate)]
-    if not accumulate:
-        raise NoRule
-    if (
-        scans := next((v for v, _ in values if v.factor and not v.form.modelled), None)
-    ) is not None:
-        [chooser] = plan.indices.values()
-        if call.trace.ask(_has_small_group, scans.rows, chooser.tensor, scans.form.min_records):
-            cause = f"{call.name} adds up a group that has too few records"
-            return [sealed(call.tensors().values(), base.shape, cause)]
-    total = flow(call, [*values, *plan.beside(None)], plan.base_axes, base.shape)
-    return each(call, [(base, plan.base_axes), (total, plan.base_axes)], [plan.base_axes])
-
-
-def _value_axes(view: View, plan: Indexing) -> Axes:
-    names = plan.axes[len(plan.axes) - len(view.shape) :]
-    return [None if size == 1 else name for name, size in zip(names, view.shape, strict=True)]
-
-
-def _is_level(view: View, names: Axes, plan: Indexing) -> bool:
-    """Whether the same value is written wherever a mask is true."""
-    return all(
-        not view.factor and view.is_even_along(Factor(axis, 1, view.shape[axis]))
-        for axis, name in enumerate(names)
-        if name in plan.new_axes
+    plan, every = Indexing.of(call), range(len(base.shape))
+    values = [broadcast(view, plan.axes) for view in call.tensors("self", "indices", "index")]
+    (start, first), *others = plan.indices.items()
+    if first.is_mask and not others and all(view.elements == 1 for view, _ in values):
+        filling = dataclasses.replace(call, family="masked_fill", arguments={"mask": first})
+        return each(filling, [(base, every), (first, every[start:]), *values], every)
+    indices = list(plan.indices.values())
+    is_along = any(index.factors for index in indices) or any(
+        names[factor.axis] in plan.new_axes for view, names in values for factor in view.factors
     )
+    adds = call.family == "index_add" or bool(call.arguments.get("accumulate"))
+    if is_along or not any(view.factors for view in call.tensors()):
+        placing = [axis for axis, view in plan.indices.items() if not view.factors and view.varying]
+        axis = (placing or plan.covered)[0] + (
+            first.factors[0].axis if first.is_mask and first.factors else 0
+        )
+        return [_placed(call, [view for view, _ in values], indices, axis, adds)]
+    return each(call, [(base, every), *values, *((index, ()) for index in indices)], every)
 
 
-def _place(
-    call: Call,
-    plan: Indexing,
-    values: list[tuple[View, Axes]],
-    placer: tuple[int, View],
-    accumulate: bool,
+def scatter(call: RuleCall) -> Results:
+    base, positions, values = call["self"], call["index"], call.tensors("self", "index")
+    [axis] = call.axes(len(base.shape))
+    factors = [factor for view in (positions, *values) for factor in view.factors]
+    if any(factor.axis == axis for factor in factors) or not (factors or base.factors):
+        adds = call.family == "scatter_add" or call.arguments.get("reduce") is not None
+        return [_placed(call, values, [positions], axis, adds)]
+    every = range(len(base.shape))
+    return each(call, [(view, every) for view in call.tensors()], every)
+
+
+def bincount(call: RuleCall) -> Results:
+    values, indices = call.tensors("self"), [call["self"]]
+    if not any(view.factors for view in values) or _has_large_groups(call, values, indices):
+        return total(call)
+    return [side_by_side(call, call.tensors(), 0)]
+
+
+def _placed(
+    call: RuleCall, values: Sequence[View], indices: Sequence[View], axis: int, adds: bool
 ) -> View:
-    """Rows of records written among zeros, as the gradient of `index` is."""
-    start, chooser = placer
-    mask_axis = chooser.factor.axis if is_mask(chooser) and chooser.factor else 0
-    axis, name = start + mask_axis, plan.new_axes[plan.axis_along(chooser)]
-    operands = [*values, *plan.beside(chooser)]
-    length = next(v.shape[list(n).index(name)] for v, n in operands if name in n)
-    axes, shape = list(plan.base_axes), list(call.shape)
-    axes[axis], shape[axis] = name, length
-    source = flow(call, operands, axes, tuple(shape))
-    if source.factor != Factor(axis, 1, length):
-        raise NoRule
-    factor = Factor(axis, 1, call.shape[axis])
-    if is_mask(chooser) and chooser.factor:
-        factor = chooser.factor._replace(axis=axis)
-    arguments = (source.rows, chooser.tensor, mask_axis, factor, accumulate)
-    value = call.trace.rows(source.form.but(recipe=None), _placed, *arguments)
-    if value.rows is None or (source.form.shuffled and value.form.blanks):
-        raise NoRule
-    result = View(value.form, call.shape, value.rows, factor)
-    if chooser.kind is Kind.OPEN:
-        return result
-    every = range(len(call.shape))
-    return flow(
-        call, [(result, every), (_as_selector(call, chooser, source), ())], every, call.shape
+    """Records that indices write along an axis of the base, or add up there."""
+    base: View = pooling.ripened(call["self"])
+    views, written = [base, *values, *indices], [*values, *indices]
+    is_gradient = any(view.role is Role.GRADIENT for view in values)
+    if any(view.kind is Kind.SEALED for view in views) or (
+        is_gradient and any(view.kind is Kind.PARTIAL for view in values)
+    ):
+        return summed(call, views, call.shape)
+    if adds and not base.factors and not any(_keeps_apart(index) for index in indices):
+        is_count = not any(view.rows for view in values)
+        if is_gradient or is_count or _has_large_groups(call, values, indices):
+            term = summed(call, written, call.shape, Role.SUMMARY)
+            return pooling.added(call, [base, term], call.shape, term.role)
+    if base.factors:
+        every = range(len(base.shape))
+        kept = flow(
+            call, [(base, every), *((_riding(view), ()) for view in written)], every, base.shape
+        )
+        new = [view.rows for view in written if view.rows]
+        if all(call.trace.holds(rows.includes, base.rows, other) for other in new):
+            return kept
+    if any(view.factors for view in views) or are_unlike(call, views):
+        return side_by_side(call, views, axis)
+    return pooling.combine(call, views, call.shape)
+
+
+def _keeps_apart(index: View) -> bool:
+    """Whether it gives each record a place of its own, as a mask or `arange` does."""
+    return index.is_mask or (
+        index.kind is Kind.OPEN and index.role is Role.DATA and bool(index.varying)
     )
 
 
-def gather(call: Call) -> Results:
-    base, positions = call["self"], call["index"]
-    axis = call.axis(call["dim"], len(base.shape))
-    if base.factor and base.factor.axis == axis:
-        return [_permuted(call, base, positions, axis)]
-    shared = _shared_axes([base, positions], axis)
-    axes = [*shared[:axis], axis, *shared[axis + 1 :]][: len(base.shape)]
-    return each(call, [(base, shared), (positions, axes)], [axes])
+def _has_large_groups(call: RuleCall, values: Sequence[View], indices: Sequence[View]) -> bool:
+    source = next((view for view in values if view.factors), None)
+    if source is None or len(indices) > 1 or len(indices[0].varying) != 1:
+        return False
+    index, needed = indices[0], source.form.min_records
+    arguments = (source.rows, call.values(index.operand), index.varying[0], needed)
+    return call.trace.ask(_are_groups_large, *arguments)
 
 
-def scatter(call: Call) -> Results:
-    base, positions, source = call["self"], call["index"], call.arguments.get("src")
-    axis = call.axis(call["dim"], len(base.shape))
-    written = [positions] if source is None else [positions, source]
-    shared = _shared_axes([base, *written], axis)
-    if not any(view.factor and view.factor.axis == axis for view in written):
-        return each(call, [(view, shared) for view in (base, *written)], [shared])
-    if source is not None and positions.form.positions and base.form.zero:
-        return [_permuted(call, source, positions, axis)]
-    if call.family != "scatter_add" or (source and source.factor and not source.form.modelled):
-        raise NoRule
-    axes = [*shared[:axis], axis, *shared[axis + 1 :]]
-    total = flow(call, [(view, axes) for view in written], shared, base.shape)
-    return each(call, [(base, shared), (total, shared)], [shared])
-
-
-def _shared_axes(views: list[View], dim: int) -> Axes:
-    """An index that is shorter than its base along an axis leaves some positions out."""
-    sizes = zip(*(view.shape for view in views), strict=True)
-    return [axis if axis != dim and len(set(s)) == 1 else None for axis, s in enumerate(sizes)]
-
-
-def _permuted(call: Call, source: View, positions: View, axis: int) -> View:
-    """Records in the order that `sort` found for them, or back again."""
-    whole = Factor(axis, 1, call.shape[axis])
-    is_permutation = positions.form.positions and positions.form.shuffled
-    if not is_permutation or positions.factor != whole or source.shape != call.shape:
-        raise NoRule
-    axes = range(len(call.shape))
-    return flow(call, [(source, axes), (positions, axes)], axes, call.shape)
+def _are_groups_large(source: rows.Rows, index: torch.Tensor, axis: int, needed: int) -> bool:
+    places = index.as_strided((index.shape[axis],), (index.stride(axis),)).tolist()
+    groups = defaultdict(list)
+    for place, entry in zip(places, rows.exactly(source, len(places)).entries, strict=True):
+        groups[place].append(entry)
+    return all(rows.Rows(tuple(group)).support >= needed for group in groups.values())

@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from farpoint.site.policy.labels.rows import Rows, records_in
+from farpoint.site.policy.labels.rows import Rows
 
 FORMS_CACHED_MAX = 1 << 16
 MIN_RECORDS_FLOOR = 2
@@ -26,6 +26,25 @@ class Kind(enum.Enum):
     """Too few records, with no record axis. One record on its own is a partial too."""
     AGGREGATE = "aggregate"
     SEALED = "sealed"
+    """Only in saves of version 0.1, which did not keep track of such a value's records."""
+
+
+class Role(enum.Enum):
+    """What a value is for, which decides what happens when it meets another."""
+
+    DATA = "data"
+    RAW = "raw"
+    """Straight from a dataset, or from a comparison, so it may be a mask."""
+    NOISE = "noise"
+    """Open, and drawn at the site. Dropout's zeros single nobody out."""
+    SUMMARY = "summary"
+    """The result of a reduction, such as a loss. Summaries add up to an aggregate."""
+    SORTED = "sorted"
+    POSITIONS = "positions"
+    """Places within one record, as `nonzero` gives them."""
+    GRADIENT = "gradient"
+    WEIGHTS = "weights"
+    """State that gradients have updated. It takes in further gradients, and never activations."""
 
 
 class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -56,46 +75,17 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     """That of the label's rows."""
     cause: str = ""
     """For a refusal: what made the value what it is."""
-
+    role: Role = Role.DATA
+    datasets: frozenset[str] = frozenset()
+    """Those whose records the rows name. Other sources came in through aggregates."""
     tiling: Tiling | None = None
-    """Where the records lie."""
+    """Where the records lie. A buffer that they were written into one by one is a single row."""
     peers: Tiling | None = None
-    """Where they lie a second time, if each element belongs to a pair of records."""
-    even: tuple[Tiling, ...] = ()
-    """Tilings whose rows are equal, or equally random, so they favour no record."""
-    zero: bool = False
-    noisy: bool = False
-    """It holds noise drawn at the site."""
-
-    modelled: bool = False
-    """The records have been through a layer with weights."""
-    recipe: tuple[str, ...] | None = None
-    """The steps from the dataset to here, while none of them has a number that the researcher
-    chose. Values with equal recipes weigh their records equally."""
-    recipe_dtype: str = ""
-    """The type that the recipe's last step wrote. Reading it as another is a step too."""
-    uneven: bool = False
-    """The rows were prepared in different ways, so only a model may reduce them."""
-    rescaled: bool = False
-    """Something that the researcher chose has been applied since the last layer."""
-    blanks: bool = False
-    shuffled: bool = False
-    """The rows hold these records in an order that depends on their values."""
-    split: bool = False
-    """A record has several rows, with different parts of it: to choose rows is to choose parts."""
-    positions: bool = False
-    """The values are distinct positions along a record axis, as `sort` gives them."""
-
-    weights: bool = False
-    """State that training updates: a parameter, an optimizer's moment, a running total."""
-    pooled: bool = False
-    """What partials have added up to, and to which more may be added."""
-    owing: bool = False
-    """Records, or their aggregate, computed with weights that a short batch left partial. Such an
-    aggregate makes those weights an aggregate again when it updates them."""
-    lap: int = 0
-    """0 or 1. A short batch takes the other lap than the debt that its weights last repaid, so
-    that the aggregate which repaid that debt cannot repay this one too."""
+    """Where they lie a second time, as in a matrix of distances."""
+    blended: bool = False
+    """Each row depends on the other rows too, as a risk set does, so no mask singles one out."""
+    steers: bool = False
+    """A yes or no about a summary of few records, or one position, which code may branch on."""
 
     @property
     def min_records(self) -> int:
@@ -103,8 +93,16 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
 
     @property
     def is_ripe(self) -> bool:
-        """A running sum of raw records that has reached enough of them counts as an aggregate."""
-        return self.kind is Kind.PARTIAL and bool(self.recipe) and self.support >= self.min_records
+        """A running total that has reached enough records counts as an aggregate."""
+        is_total = self.kind is Kind.PARTIAL and self.role is Role.SUMMARY
+        return is_total and self.support >= self.min_records
+
+    @property
+    def records(self) -> int:
+        """The largest `min_records` under which the value may leave."""
+        if self.kind is Kind.AGGREGATE or self.steers:
+            return self.least
+        return min(self.least, self.support) if self.is_ripe else 0
 
     def but(self, **changes: Any) -> "Form":
         return msgspec.structs.replace(self, **changes)
@@ -136,9 +134,7 @@ def bare(form: Form) -> Label:
 
 
 OPEN = bare(Form(Kind.OPEN))
-"""Owes nothing to protected values, and is whatever the researcher chose."""
-UPLOADED = OPEN
-ZEROS = interned(Form(Kind.OPEN, zero=True))
+"""Owes nothing to protected values."""
 
 
 def of_field(
@@ -151,22 +147,23 @@ def of_field(
         frozenset([source]),
         support=len(ids),
         cause=f"the field {field!r} of dataset {source.dataset!r}",
+        role=Role.RAW,
+        datasets=frozenset([source.dataset]),
         tiling=Tiling(max(record_bytes, 1), max(len(ids), 1)),
-        recipe=(f"{source.dataset}/{field}",),
     )
     return Label(interned(form), Rows(ids, distinct=True))
 
 
 def of_aggregate(sources: Iterable[Source], records: int) -> Label:
     """The label of a sum that the site itself took over this many distinct records."""
-    return bare(Form(Kind.AGGREGATE, frozenset(sources), records))
+    found = frozenset(sources)
+    return bare(Form(Kind.AGGREGATE, found, records, role=Role.SUMMARY)) if found else OPEN
 
 
-def holds_any(label: Label, dataset: str, records: Collection[int]) -> bool:
-    """Whether the value may hold one of these records individually. An aggregate holds none."""
-    form = label.form
-    if form.kind is Kind.AGGREGATE or form.is_ripe:
+def holds_any(label: Label, dataset: str, records: Collection[int] | None) -> bool:
+    """Whether the value may hold one of these records individually. None stands for them all.
+
+    An aggregate holds none."""
+    if dataset not in label.form.datasets or label.form.is_ripe:
         return False
-    if all(source.dataset != dataset for source in form.sources):
-        return False
-    return label.rows is None or not set(records).isdisjoint(records_in(label.rows.entries))
+    return label.rows is None or records is None or not label.rows.held.isdisjoint(records)

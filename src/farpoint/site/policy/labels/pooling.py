@@ -1,188 +1,115 @@
 """Combines values that have no record axis: open values, aggregates and partials.
 
-Partials add up in two cases only, because `a + 0 * b` hides nothing. Values straight from the
-data add up if their recipes are equal. Values that have been through a model add up whatever
-their weights, since a learning rate is such a weight.
+To a site, `scan + mean` and `weights + gradient` are the same operation, but only the second may
+leave. Roles tell them apart: gradients add up with weights, and summaries with summaries.
+Anything else stays as individual as its most individual operand.
 """
 
 import math
 from collections.abc import Sequence
 
-from farpoint.site.policy.labels import rows
-from farpoint.site.policy.labels.call import Call
-from farpoint.site.policy.labels.label import Kind
-from farpoint.site.policy.labels.view import Shape, View, derived, sealed
+from farpoint.site.policy.labels import masks, rows
+from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.label import Kind, Role
+from farpoint.site.policy.labels.trace import Value
+from farpoint.site.policy.labels.view import Shape, View, derived
 
-SUM_ROWS_MAX = 4096
-"""A running sum of raw records is followed row by row up to this length."""
-
-UPDATES = frozenset(
-    {"add", "sub", "lerp", "addcmul", "addcdiv", "maximum", "minimum"}
-    | {"_fused_adam", "_fused_adamw", "_fused_adagrad", "_fused_sgd", "running_statistics"}
-)
-"""The operations with which accumulation and optimizers fold a batch into their state."""
+UPDATES = frozenset({"add", "sub", "lerp", "addcmul", "addcdiv", "maximum", "minimum"})
+"""The operations with which optimizers fold a batch into their state."""
+_TRAINING = (Role.GRADIENT, Role.WEIGHTS)
 
 
 def ripened(view: View) -> View:
-    form = view.form
-    if form.is_ripe:
-        return view.but(form=derived(Kind.AGGREGATE, [view], least=form.support), rows=None)
-    return view
+    if not view.form.is_ripe:
+        return view
+    form = derived(Kind.AGGREGATE, [view], least=view.form.support, role=view.role)
+    return view.but(form=form, rows=None)
 
 
-def rescales(call: Call, views: Sequence[View], layer: bool) -> bool:
-    return not layer and (
-        call.settings() is None or any(view.rows is None or view.form.rescaled for view in views)
-    )
+def rides(views: Sequence[View]) -> bool:
+    """Weights that have seen too few records make nothing that is computed with them individual."""
+    return any(view.role is Role.WEIGHTS for view in views)
 
 
-def raw_sum(call: Call, views: Sequence[View], shape: Shape) -> View | None:
-    """The plain sum of partials with one recipe, if that is what the call computes."""
-    terms = [view for view in views if not view.form.zero]
-    if call.family != "add" or not terms or not _has_recipe_of(terms[0], terms, shape):
-        return None
-    number = call["other"] if len(views) == 1 else 0
-    if not call.trace.ask(_adds_plainly, call.arguments.get("alpha", 1), number):
-        return None
-    form = derived(Kind.PARTIAL, views, recipe=terms[0].form.recipe, cause=terms[0].form.cause)
-    value = call.trace.rows(form, _short_join, *(term.rows for term in terms))
-    return View(value.form, shape, value.rows) if value.rows else None
+def role_of(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | None = None) -> Role:
+    """The result's role. For data it is `role`, or else what the most individual operands share."""
+    protected = [view for view in views if view.form.sources]
+    if not protected:
+        return Role.NOISE if any(view.role is Role.NOISE for view in views) else Role.DATA
+    data = [view for view in protected if view.role not in _TRAINING]
+    if "_backward" in call.family or any(view.role is Role.GRADIENT for view in protected):
+        if call.family not in UPDATES:
+            return Role.GRADIENT
+        if not any(view.rows or view.role is Role.SUMMARY for view in data):
+            bases = [view for view in views if view.role is not Role.GRADIENT]
+            is_state = any(view.elements == math.prod(shape) for view in bases)
+            return Role.WEIGHTS if is_state else Role.GRADIENT
+    if not data:
+        return Role.WEIGHTS
+    leading = [v for v in data if v.kind is Kind.RECORDS] or [v for v in data if v.rows] or data
+    roles = {view.role for view in leading}
+    if role is None or (role is Role.SUMMARY and roles == {Role.POSITIONS}):
+        return roles.pop() if len(roles) == 1 and Role.SORTED not in roles else Role.DATA
+    return role
 
 
-def _has_recipe_of(first: View, terms: Sequence[View], shape: Shape) -> bool:
-    return first.form.recipe is not None and all(
-        term.kind is Kind.PARTIAL
-        and (term.form.recipe, term.dtype) == (first.form.recipe, first.dtype)
-        and _spans(term, shape)
-        for term in terms
-    )
-
-
-def _adds_plainly(alpha: object, number: object) -> bool:
-    return alpha == 1 and number == 0
-
-
-def _short_join(*pieces: rows.Rows) -> rows.Rows | None:
-    return rows.joined(*pieces) if sum(len(p.entries) for p in pieces) <= SUM_ROWS_MAX else None
-
-
-def _spans(view: View, shape: Shape) -> bool:
-    return math.prod(view.shape) == math.prod(shape)
-
-
-def combine(call: Call, views: Sequence[View], shape: Shape, layer: bool) -> View:
-    """The label of a result of these views. `layer` says that the call applies weights."""
-    partials = [view for view in views if view.kind is Kind.PARTIAL]
-    aggregates = [view for view in views if view.kind is Kind.AGGREGATE]
-    # Weights that were drawn at the site do not make a layer's output vary from row to row.
-    noisy = any(view.form.noisy for view in (views[:1] if layer else views))
-    if not partials and not aggregates:
-        return View(derived(Kind.OPEN, views, noisy=noisy), shape)
-    updates = call.family in UPDATES and all(_spans(view, shape) for view in partials)
-    weights = any(view.form.weights for view in views) or (
-        updates and _updates_state(call, views, shape)
-    )
+def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | None = None) -> View:
+    """The label of a result of these views."""
+    role = role_of(call, views, shape, role)
+    if sealed := [view for view in views if view.kind is Kind.SEALED]:
+        return View(derived(Kind.SEALED, views, cause=sealed[0].form.cause), shape)
+    if call.family in UPDATES and role in _TRAINING:
+        return added(call, views, shape, role)
+    if call.family in ("add", "lerp") or call.name == "sub_":
+        terms = [v for v in views if v.form.sources and v.role is not Role.WEIGHTS]
+        are_summaries = all(term.role is Role.SUMMARY for term in terms) and call.name != "sub_"
+        if len(terms) > 1 and all(
+            term.elements == math.prod(shape) and (are_summaries or term.rows) for term in terms
+        ):
+            return added(call, views, shape, role, terms)
+    views = [ripened(view) for view in views]
+    partials = [view for view in views if view.rows]
     if not partials:
-        agree = all if updates else any
-        form = derived(
-            Kind.AGGREGATE,
-            views,
-            pooled=agree(view.form.pooled for view in aggregates),
-            owing=agree(view.form.owing for view in aggregates),
-            weights=weights,
-            noisy=noisy,
-        )
-        return View(form, shape)
-    if not layer and any(_repays(call, aggregate, partials) for aggregate in aggregates):
-        return View(derived(Kind.AGGREGATE, views, owing=True, weights=True), shape)
-    modelled = all(view.form.modelled for view in partials)
-    if updates and modelled and not _is_forward(call, views, shape):
-        return _pool(call, views, shape, weights)
-    return _narrowest(call, views, shape, layer)
-
-
-def _updates_state(call: Call, views: Sequence[View], shape: Shape) -> bool:
-    """Whether an update folds a batch into something that came from elsewhere."""
-    bases = [
-        view
-        for view in views
-        if view.kind is not Kind.PARTIAL and _spans(view, shape)
-        if not (view.form.pooled or view.form.owing)
-    ]
-    batch = [
-        view.form for view in views if view.form.pooled or view.form.owing or view.form.modelled
-    ]
-    if call.target is not None:
-        return call.target in bases and bool(batch)
-    reduced = any(form.kind is Kind.AGGREGATE or form.support > 1 for form in batch)
-    return reduced and any(not view.form.zero for view in bases)
-
-
-def _repays(call: Call, aggregate: View, partials: Sequence[View]) -> bool:
-    """Whether a full batch's update covers what an earlier short batch left in these partials."""
-    form = aggregate.form
-    return form.owing and all(
-        view.form.modelled
-        and view.form.lap == form.lap
-        and (
-            view.form.weights or not form.weights or (call.target is view and view.form.support > 1)
-        )
-        for view in partials
-    )
-
-
-def _is_forward(call: Call, views: Sequence[View], shape: Shape) -> bool:
-    """Whether weights are added to a record's activations or a loss, not a gradient to weights."""
-    accumulates = call.family == "add" or call.target is not None
-    return (not accumulates or any(view.form.weights for view in views)) and any(
-        view.kind is Kind.PARTIAL
-        and (view.form.support <= 1 or not shape)
-        and not view.form.weights
-        and (call.target is None or call.target is view)
-        for view in views
-    )
-
-
-def _pool(call: Call, views: Sequence[View], shape: Shape, weights: bool) -> View:
-    partials = [view for view in views if view.kind is Kind.PARTIAL]
-    form = derived(Kind.AGGREGATE, views, pooled=True, weights=weights)
-    if any(view.form.pooled and _spans(view, shape) for view in views):
-        return View(form, shape)
-    partial = derived(
-        Kind.PARTIAL, views, modelled=True, weights=weights, cause=partials[0].form.cause
-    )
-    distinct = list(dict.fromkeys(view.rows for view in partials))
-    if len(distinct) == 1:
-        return View(partial.but(support=partials[0].form.support), shape, distinct[0])
-    value = call.trace.rows(partial, rows.united, *distinct)
-    if value.form.support >= form.min_records:
-        return View(form.but(least=min(form.least, value.form.support)), shape)
+        kind = Kind.AGGREGATE if any(view.form.sources for view in views) else Kind.OPEN
+        return View(derived(kind, views, role=role), shape)
+    data = [view for view in partials if view.role is not Role.WEIGHTS] or partials
+    # A masked loss counts no record, but its gradient is still that of its batch.
+    counted = [view for view in data if view.form.support or role is not Role.GRADIENT] or data
+    lead = min(counted, key=lambda view: view.form.support)
+    form = derived(Kind.PARTIAL, views, support=lead.form.support, cause=lead.form.cause, role=role)
+    value = carrying(call, Value(form, lead.rows), data)
+    if lead.form.support == 1 and role not in _TRAINING:
+        value = masks.applied(call, value, [(view, ()) for view in views], None, 1)
     return View(value.form, shape, value.rows)
 
 
-def _narrowest(call: Call, views: Sequence[View], shape: Shape, layer: bool) -> View:
-    """Anything but adding up leaves a partial as partial as it was. Weights only ride along."""
-    partials = [view for view in views if view.kind is Kind.PARTIAL]
-    data = [view for view in partials if not view.form.weights] or partials
-    lead = min(data, key=lambda view: view.form.support)
-    weighted = layer and len(views) > 1
-    if not (weighted or all(view.form.modelled for view in data)) and not all(
-        call.trace.holds(rows.same_records, lead.rows, view.rows) for view in data
-    ):
-        cause = (
-            f"{call.name} combines values of a few records each, which were not made in the same "
-            "way or are not simply added. Put the records in one batch and reduce that"
-        )
-        return sealed(views, shape, cause)
-    modelled = weighted or any(view.form.modelled for view in data)
-    scales_state = call.family == "mul" and call.target is not None and call.target not in data
-    form = derived(
-        Kind.PARTIAL,
-        views,
-        support=lead.form.support,
-        cause=lead.form.cause,
-        modelled=modelled,
-        rescaled=rescales(call, views, layer),
-        weights=lead.form.weights or (modelled and scales_state),
+def carrying(call: RuleCall, value: Value, others: Sequence[View]) -> Value:
+    """The value, with these partials' records somewhere in it."""
+    trace = call.trace
+    foreign = [view.rows for view in others if not trace.holds(rows.covers, value.rows, view.rows)]
+    return (
+        Value(value.form, trace.compute(rows.holding, value.rows, *foreign)) if foreign else value
     )
-    return View(form, shape, lead.rows)
+
+
+def added(
+    call: RuleCall, views: Sequence[View], shape: Shape, role: Role, terms: Sequence[View] = ()
+) -> View:
+    """A sum, which rests on all the records of its terms: by default, of all the views."""
+    terms = terms or [view for view in views if view.form.sources]
+    if not terms:
+        return View(derived(Kind.OPEN, views, role=role), shape)
+    if any(term.kind is Kind.AGGREGATE for term in terms):
+        return View(derived(Kind.AGGREGATE, views, role=role), shape)
+    widest = max(terms, key=lambda term: term.form.support)
+    form = derived(Kind.PARTIAL, views, support=widest.form.support, cause=widest.form.cause)
+    if widest.form.is_ripe:
+        return View(form.but(role=Role.SUMMARY), shape, widest.rows)
+    value = Value(form.but(role=role), widest.rows)
+    if not all(call.trace.holds(rows.covers, widest.rows, term.rows) for term in terms):
+        value = call.trace.rows(value.form, rows.united, *dict.fromkeys(t.rows for t in terms))
+    if role in _TRAINING and value.form.support >= form.min_records:
+        return View(derived(Kind.AGGREGATE, views, least=value.form.support, role=role), shape)
+    if role not in _TRAINING and value.form.support > max(form.support, 1):
+        return View(value.form.but(role=Role.SUMMARY), shape, value.rows)
+    return View(value.form, shape, value.rows)

@@ -1,7 +1,7 @@
 """Which records a value holds, row by row, and how many of them count.
 
-A record is its row number in its dataset. Equal numbers in two datasets count as one record,
-which can only undercount, and lets scans in one dataset meet labels in another.
+A record is its number in its dataset. Equal numbers in two datasets count as one record, which
+can only undercount, and lets scans in one dataset meet labels in another.
 """
 
 import functools
@@ -12,54 +12,45 @@ Entry = int | tuple[int, ...]
 """One record, or the group of records that were added up in the row."""
 
 BLANK: Entry = ()
-"""A row of zeros that no record has been written to."""
-
-REPEATS_FORGIVEN = 2
-"""A record may weigh less than this many times its fair share of the records that count."""
-
-ROWS_MAX = 1 << 22
-"""Only a dataset's own rows may be more. A result that would need more is sealed."""
+"""A row that holds no record, such as one that a mask has set to zero."""
+ROWS_MAX = 1 << 16
+"""Where a record has many rows, up to this many are followed one by one."""
+RESULTS_CACHED_MAX = 64
+"""A model's tensors meet the same rows one after another, and share the result."""
 
 
 class Rows:
-    """Immutable. `support` is the number of records that a sum of all the rows hides among."""
+    """Immutable. The entries are in the rows' order, or spread evenly if their number differs."""
 
-    __slots__ = ("_counted", "entries", "has_blanks", "support")
+    __slots__ = ("also", "entries", "support")
 
-    def __init__(self, entries: range | tuple[Entry, ...], distinct: bool = False) -> None:
+    def __init__(
+        self,
+        entries: range | tuple[Entry, ...],
+        also: frozenset[int] = frozenset(),
+        distinct: bool = False,
+    ) -> None:
         """`distinct` promises that the entries are different single records."""
         self.entries = entries
+        self.also = also
+        """Records that any row may hold too. They never count, but a withdrawal must find them."""
         self.support = len(entries)
-        self.has_blanks = False
-        self._counted: frozenset[int] | None = None
-        if distinct or isinstance(entries, range):
-            return
-        if tuple in set(map(type, entries)):
-            self.has_blanks = BLANK in entries
-        elif len(set(entries)) == len(entries):
-            return
-        weights = Counter(records_in(entries))
-        if weights:
-            fair = (REPEATS_FORGIVEN * weights.total() - 1) // max(weights.values())
-            self.support = min(len(weights), fair)
-        else:
-            self.support = 0
-        self._counted = frozenset(record for record, _ in weights.most_common(self.support))
+        """The number of records that a sum of all the rows hides among."""
+        if not (distinct or isinstance(entries, range)):
+            weights = Counter(records_in(entries))
+            is_dominated = 2 * max(weights.values(), default=0) > weights.total()
+            self.support = 1 if is_dominated else len(weights)
 
     def __repr__(self) -> str:
         return f"Rows({self.entries!r})"
 
     @property
     def counted(self) -> frozenset[int]:
-        """The `support` heaviest records."""
-        if self._counted is None:
-            self._counted = frozenset(records_in(self.entries))
-        return self._counted
+        return frozenset(records_in(self.entries))
 
-
-def check_count(count: int) -> None:
-    if count > ROWS_MAX:
-        raise ValueError("too many rows to follow")
+    @property
+    def held(self) -> frozenset[int]:
+        return self.also.union(records_in(self.entries))
 
 
 def records_in(entries: Iterable[Entry]) -> Iterator[int]:
@@ -70,99 +61,112 @@ def records_in(entries: Iterable[Entry]) -> Iterator[int]:
             yield from entry
 
 
-def summary(rows: Rows | None) -> tuple[int, bool] | None:
-    """All that a rule may know about rows without asking."""
-    return None if rows is None else (rows.support, rows.has_blanks)
+def support(rows: Rows) -> int:
+    return rows.support
 
 
-def same_order(a: Rows, b: Rows) -> bool:
-    if a is b or a.entries == b.entries:
+def covers(a: Rows, b: Rows) -> bool:
+    """Whether `a` has the rows of `b` in the same order, and holds all that `b` may hold."""
+    if a is b:
         return True
-    return len(a.entries) == len(b.entries) and tuple(a.entries) == tuple(b.entries)
+    one, other = a.entries, b.entries
+    is_same = one == other or (len(one) == len(other) and tuple(one) == tuple(other))
+    return is_same and (a.also is b.also or a.also >= b.also)
 
 
 def same_records(a: Rows, b: Rows) -> bool:
-    return a is b or (a.support == b.support and a.counted == b.counted)
+    return a is b or a.counted == b.counted
 
 
-def same_but_for_order(a: Rows, b: Rows) -> bool:
-    return a is b or Counter(a.entries) == Counter(b.entries)
+def includes(a: Rows, b: Rows) -> bool:
+    return a is b or a.counted >= b.counted
 
 
-def sliced(rows: Rows, start: int, count: int, step: int) -> Rows:
-    return Rows(rows.entries[start : start + (count - 1) * step + 1 : step])
+@functools.lru_cache(maxsize=RESULTS_CACHED_MAX)
+def holding(rows: Rows, *others: Rows) -> Rows:
+    """The same rows, any of which may now hold any of the others' records."""
+    also = rows.also.union(*(other.held for other in others))
+    return rows if also == rows.also else Rows(rows.entries, also)
 
 
-def reversed_order(rows: Rows) -> Rows:
-    return Rows(rows.entries[::-1])
+def exactly(rows: Rows, count: int) -> Rows:
+    """One entry for each of `count` rows."""
+    entries, known = rows.entries, len(rows.entries)
+    if known == count:
+        return rows
+    picked = [entries[row * known // count] if known else BLANK for row in range(count)]
+    return Rows(tuple(picked), rows.held)
 
 
-def stretched(rows: Rows, each: int, whole: int) -> Rows:
-    """Every row `each` times over, and all of that `whole` times."""
-    check_count(len(rows.entries) * each * whole)
-    return Rows(tuple([entry for entry in rows.entries for _ in range(each)]) * whole)
+def scattered(rows: Rows, count: int) -> Rows:
+    """Records that lie in `count` rows in an order that is not known."""
+    return exactly(rows, count) if count < len(rows.entries) else holding(rows, rows)
+
+
+def sliced(rows: Rows, total: int, start: int, count: int, step: int) -> Rows:
+    """Some of the `total` rows."""
+    stop = start + (count - 1) * step + 1
+    if len(rows.entries) == total:
+        return Rows(rows.entries[start:stop:step], rows.also)
+    return taken(rows, total, range(start, stop, step))
+
+
+def taken(rows: Rows, total: int, positions: Sequence[int]) -> Rows:
+    entries, known = rows.entries, len(rows.entries)
+    if known != total:
+        places = sorted({position % total * known // total for position in positions})
+        return Rows(tuple([entries[place] for place in places if known]), rows.held)
+    return Rows(tuple([entries[position % total] for position in positions]), rows.also)
+
+
+def kept(rows: Rows, keeps: Sequence[object]) -> Rows:
+    """The rows of a product with these numbers. Its zeros still have the records' signs."""
+    if all(keeps):
+        return rows
+    pairs = zip(exactly(rows, len(keeps)).entries, keeps, strict=True)
+    return Rows(tuple([entry if keep else BLANK for entry, keep in pairs]), rows.held)
 
 
 def as_one_row(rows: Rows) -> Rows:
-    group = tuple(records_in(rows.entries))
-    return Rows((group[0] if len(group) == 1 else group,))
+    group = tuple(sorted(rows.counted))
+    return Rows((group[0] if len(group) == 1 else group,), rows.also)
 
 
-def blank(count: int) -> Rows:
-    check_count(count)
-    return Rows((BLANK,) * count)
+def anonymous(count: int) -> Rows:
+    """A row for an aggregate of `count` records, which no longer says which they were."""
+    return Rows((tuple(range(-min(count, ROWS_MAX), 0)),))
 
 
-def joined(*pieces: Rows) -> Rows:
-    check_count(sum(len(piece.entries) for piece in pieces))
-    return Rows(tuple([entry for piece in pieces for entry in piece.entries]))
+def joined(counts: tuple[int, ...], *pieces: Rows | None) -> Rows:
+    """Pieces side by side, with this many rows each. None stands for blank ones."""
+    entries: list[Entry] = []
+    for count, piece in zip(counts, pieces, strict=True):
+        entries += exactly(piece, count).entries if piece else [BLANK] * count
+    also = [
+        piece.also if len(piece.entries) in (1, count) else piece.held
+        for count, piece in zip(counts, pieces, strict=True)
+        if piece
+    ]
+    return Rows(tuple(entries), frozenset().union(*also))
 
 
-@functools.lru_cache(maxsize=256)
-def _of_records(records: frozenset[int]) -> Rows:
-    return Rows(tuple(sorted(records)))
-
-
+@functools.lru_cache(maxsize=RESULTS_CACHED_MAX)
 def united(*pieces: Rows) -> Rows:
-    """Each record that counts in any piece, once. A model's tensors share the result."""
-    return _of_records(frozenset().union(*[piece.counted for piece in pieces]))
+    """Each record that counts in any piece, once, in the order in which they come."""
+    records = tuple(dict.fromkeys(r for piece in pieces for r in records_in(piece.entries)))
+    return Rows(records, frozenset(records).union(*(piece.also for piece in pieces)), True)
 
 
-def replaced(rows: Rows, new: Rows, start: int, step: int) -> Rows:
-    entries = list(rows.entries)
-    entries[start : start + (len(new.entries) - 1) * step + 1 : step] = new.entries
-    return Rows(tuple(entries))
-
-
-def placed(rows: Rows, positions: Sequence[int], count: int) -> Rows:
-    """Rows added to `count` blank ones."""
-    check_count(count)
-    groups: list[list[int]] = [[] for _ in range(count)]
-    for position, entry in zip(positions, rows.entries, strict=True):
-        groups[position].extend(records_in((entry,)))
-    return Rows(tuple(_entry(group) for group in groups))
-
-
-def _entry(records: Sequence[int]) -> Entry:
-    return records[0] if len(records) == 1 else tuple(records)
-
-
-def _row_sets(rows: Rows) -> Iterator[set[int]]:
-    return (set(records_in((entry,))) for entry in rows.entries)
-
-
-def overlap(a: Rows, b: Rows) -> Rows | None:
-    """The rows of a product, in which a blank wins. None if some row mixes unrelated records."""
-    entries = []
-    for pair in zip(a.entries, b.entries, strict=True):
-        left, right = (list(records_in((entry,))) for entry in pair)
-        if not (set(left) <= set(right) or set(right) <= set(left)):
-            return None
-        entries.append(_entry(min(left, right, key=lambda group: (len(set(group)), -len(group)))))
-    return Rows(tuple(entries))
-
-
-def overlay(a: Rows, b: Rows) -> Rows:
-    """The rows of a sum, in which a blank gives way."""
-    pairs = zip(_row_sets(a), _row_sets(b), strict=True)
-    return Rows(tuple(_entry(sorted(left | right)) for left, right in pairs))
+@functools.lru_cache(maxsize=RESULTS_CACHED_MAX)
+def combined(a: Rows, b: Rows, is_product: bool) -> Rows:
+    """Unlike rows that meet element by element. A blank wins in a product, and else gives way."""
+    held, mine, theirs = a.held | b.held, a.counted, b.counted
+    if len(a.entries) == len(b.entries) and (BLANK in a.entries or BLANK in b.entries):
+        pairs = zip(a.entries, b.entries, strict=True)
+        if is_product:
+            return Rows(tuple([BLANK if y == BLANK else x for x, y in pairs]), held)
+        return Rows(tuple([y if x == BLANK else x for x, y in pairs]), held)
+    if mine >= theirs or theirs >= mine:
+        narrow, wide = (b, a) if mine > theirs else (a, b)
+        return Rows((narrow if is_product else wide).entries, held)
+    return united(a, b)

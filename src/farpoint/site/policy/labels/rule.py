@@ -8,12 +8,18 @@ from torch import Tensor
 
 from farpoint.site.kernels.block import Block
 from farpoint.site.kernels.kernels import Kernel
-from farpoint.site.policy.labels import arithmetic, indexing, rows, table
-from farpoint.site.policy.labels.flow import flow
-from farpoint.site.policy.labels.label import Form, Label, Tiling, interned
-from farpoint.site.policy.labels.step import Step, Storage
-from farpoint.site.policy.labels.trace import Program, Trace, Value
-from farpoint.site.policy.labels.view import View
+from farpoint.site.policy.labels import rows, table
+from farpoint.site.policy.labels.call import ValuesNeeded
+from farpoint.site.policy.labels.label import (
+    UNLIMITED,
+    Form,
+    Label,
+    Tiling,
+    interned,
+    of_aggregate,
+)
+from farpoint.site.policy.labels.step import LabelledStorage, TracedStep
+from farpoint.site.policy.labels.trace import Program, Ref, Trace
 from farpoint.wire.instructions import Input
 from farpoint.wire.tensors import flatten, layout_of
 
@@ -42,16 +48,12 @@ class Rule:
     def __init__(self, kernel: Kernel) -> None:
         self._kernel = kernel
         self._family = table.family_of(kernel.operation.packet)
-        self._may_alias = len(kernel.written) > 1 or (
-            # PyTorch itself refuses dense operands of an elementwise kernel that partly overlap.
-            bool(kernel.written)
-            and not (kernel.operation.elementwise and all(o.is_dense for o in kernel.operands))
-        )
+        self._may_alias = len(kernel.written) > 1
         self._memo = _Memo()
         self._sliced: frozenset[tuple[int, int]] = frozenset()
         self.reads_values = self._family in table.READS_VALUES
         self.indices = _indices(kernel) if self.reads_values else ()
-        """The operands whose values `apply` may read."""
+        """The operands that are indices. `apply` may read their values."""
 
     def apply(
         self,
@@ -63,8 +65,8 @@ class Rule:
     ) -> Sequence[Label]:
         """Call this just before the kernel runs. The caller must not change the answer.
 
-        Of the tensors it reads the values only if `reads_values`, and the addresses only if the
-        kernel writes an operand that may share a storage with another."""
+        Of the tensors it reads only the values of indices, and of masks with one value a record.
+        It reads their addresses if the kernel writes several."""
         if self._sliced:
             labels, offsets, sizes = list(labels), list(offsets), list(sizes)
             for at, span_bytes in self._sliced:
@@ -85,24 +87,14 @@ class Rule:
         self._memo.add(key, step.trace.compile(outputs))
         return [value.label() for value in outputs]
 
-    def shape_label(
-        self,
-        labels: Sequence[Label],
-        offsets: Sequence[int],
-        sizes: Sequence[int],
-        scalars: Scalars,
-        tensors: Sequence[Tensor],
-    ) -> Label:
-        """What must be released for the client to learn shapes that depend on values."""
-        call = self._step(labels, offsets, sizes, scalars, tensors).call()
-        views = list(call.tensors().values())
-        if table.RULES.get(self._family) is indexing.index:
-            views = [view for view in call.tensors("self").values() if indexing.is_mask(view)]
-        elif self._family not in ("nonzero", "bincount") and "unique" not in self._family:
-            return _whole(flow(call, [(view, ()) for view in views], (), ()))
-        return _whole(arithmetic.count_of(call, views))
+    def shape_label(self, labels: Sequence[Label]) -> Label:
+        """What must be released for the client to learn shapes that depend on values.
 
-    def measured_label(
+        A size may leave however few records it rests on, or `scan[mask]` would need a batch."""
+        deciding = [labels[at] for at in self.indices] or labels
+        return of_aggregate([source for label in deciding for source in label.sources], UNLIMITED)
+
+    def measured_labels(
         self,
         results: Sequence[Tensor | None],
         labels: Sequence[Label],
@@ -110,21 +102,13 @@ class Rule:
         sizes: Sequence[int],
         scalars: Scalars,
         tensors: Sequence[Tensor],
-    ) -> Label:
-        """In place of `apply`, for all the results of a kernel whose shapes depend on values.
+    ) -> list[Label]:
+        """In place of `apply`, for the defined results of a kernel whose shapes depend on values.
 
         Call it afterwards: where the records lie depends on strides that only the kernel knows."""
         step = self._step(labels, offsets, sizes, scalars, tensors)
-        if self.reads_values and any(label.form.tiling for label in labels):
-            [value] = step.run([None if item is None else layout_of(item) for item in results])
-            return value.label()
-        if self._family == "bincount" and len(labels) == 1:
-            return self.shape_label(labels, offsets, sizes, scalars, tensors)
-        call = step.call()
-        call.shapes = [()]
-        [view] = arithmetic.without_rule(call)
-        assert view is not None
-        return _whole(view)
+        values = step.run([None if item is None else layout_of(item) for item in results])
+        return [value.label() for value in values]
 
     def _step(
         self,
@@ -133,18 +117,20 @@ class Rule:
         sizes: Sequence[int],
         scalars: Scalars,
         tensors: Sequence[Tensor],
-    ) -> Step:
+    ) -> TracedStep:
         trace = Trace()
-        storages = [Storage(trace.label(i, label), sizes[i]) for i, label in enumerate(labels)]
+        storages = [
+            LabelledStorage(trace.label(i, label), sizes[i]) for i, label in enumerate(labels)
+        ]
         if self._may_alias:
             storages = [storages[first] for first in _aliases(tensors)]
-        return Step(
+        return TracedStep(
             trace,
             self._kernel,
             storages,
             offsets,
             [trace.scalar(index, value) for index, value in enumerate(scalars)],
-            [trace.tensor(*item) for item in enumerate(tensors)] if self.reads_values else (),
+            lambda operand: trace.tensor(operand, tensors[operand]),
         )
 
     def _learns_of_slices(
@@ -186,7 +172,7 @@ def _slice(label: Label, offset: int, span_bytes: int, size_bytes: int) -> tuple
     count = -(-(within + span_bytes) // period)
     if period * total != size_bytes or not 0 < count < total or first + count > total:
         return label, offset, size_bytes
-    held = rows.Rows(label.rows.entries[first : first + count])
+    held = rows.Rows(label.rows.entries[first : first + count], label.rows.also)
     return Label(_with_count(label.form, period, count), held), within, count * period
 
 
@@ -209,15 +195,13 @@ def _aliases(tensors: Sequence[Tensor]) -> tuple[int, ...]:
     )
 
 
-def _whole(view: View) -> Label:
-    return Value(view.form, view.rows).label()
-
-
 class BlockRule:
     """Gives the labels of a block's written inputs, then of its outputs, as its rules would."""
 
-    def __init__(self, block: Block, sizes: Sequence[int]) -> None:
+    def __init__(self, block: Block, sizes: Sequence[int], has_run: bool = False) -> None:
         self._block = block
+        self._has_run = has_run
+        """Then it is too late to split it, and a rule that needs a value does without."""
         self._sizes = tuple(sizes)
         self._memo = _Memo()
         self._last: tuple[list[Label], tuple[Program, ...]] = ([], ())
@@ -228,7 +212,7 @@ class BlockRule:
     ) -> Sequence[Label]:
         """The caller must not change the answer.
 
-        A step whose rule reads values must have only inputs for operands, unwritten until then.
+        It raises `ValuesNeeded` if a rule reads what the block creates or writes.
         The tensors must have the same layouts at every call."""
         if labels != self._last[0]:
             self._last = list(labels), self._memo.get(tuple(map(_form, labels)), ())
@@ -239,29 +223,34 @@ class BlockRule:
         key = tuple(map(_form, labels))
         block, trace = self._block, Trace()
         slots = {
-            slot: Storage(trace.label(index, labels[index]), self._sizes[index])
+            slot: LabelledStorage(trace.label(index, labels[index]), self._sizes[index])
             for index, slot in enumerate(block.inputs)
         }
         inputs = [trace.scalar(index, value) for index, value in enumerate(values)]
-        for step in block.steps:
+        for number, step in enumerate(block.steps):
             kernel = step.kernel
             storages = [slots[slot] for slot in step.operands]
             scalars = [
                 inputs[item.index] if isinstance(item, Input) else trace.fixed(item)
                 for item in step.scalars
             ]
-            operands = zip(step.operands, kernel.operands, step.offsets, strict=True)
-            read = [
-                trace.view(tensors, block.inputs.index(slot), layout, offset)
-                for slot, layout, offset in (operands if rule_for(kernel).reads_values else ())
-            ]
-            traced = Step(trace, kernel, storages, step.offsets, scalars, read)
+            read = functools.partial(self._values, trace, tensors, number)
+            traced = TracedStep(trace, kernel, storages, step.offsets, scalars, read)
             created = traced.run(kernel.signature.results or ())
             for slot, layout, value in zip(
                 step.results, kernel.results or (), created, strict=True
             ):
-                slots[slot] = Storage(value, layout.span_bytes)
+                slots[slot] = LabelledStorage(value, layout.span_bytes)
         outputs = [slots[slot].value for slot in (*block.written, *block.outputs)]
         self._memo.add(key, trace.compile(outputs))
         self._last = list(labels), self._memo[key]
         return [value.label() for value in outputs]
+
+    def _values(self, trace: Trace, tensors: Sequence[Tensor], number: int, operand: int) -> Ref:
+        block, step = self._block, self._block.steps[number]
+        slot = step.operands[operand]
+        earlier = (s.operands[at] for s in block.steps[:number] for at in s.kernel.written)
+        if slot not in block.inputs or (slot in block.written and slot in earlier):
+            raise LookupError if self._has_run else ValuesNeeded(number)
+        layout, offset = step.kernel.operands[operand], step.offsets[operand]
+        return trace.view(tensors, block.inputs.index(slot), layout, offset)

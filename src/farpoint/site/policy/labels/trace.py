@@ -61,7 +61,7 @@ class Trace:
         return Ref(self._constant(value), value)
 
     def tensor(self, index: int, value: object) -> Ref:
-        return Ref(f"tensors[{index}]", value)
+        return self._known.setdefault(index, Ref(f"tensors[{index}]", value))
 
     def view(self, tensors: Sequence[Any], index: int, layout: Layout, offset: int) -> Ref:
         """A view of a block's input, which a program makes only where a rule reads it."""
@@ -99,15 +99,10 @@ class Trace:
         """Asks about a reflexive relation between rows."""
         return a is b or self.ask(relation, a, b)
 
-    def rows(
-        self, form: Form, function: Callable[..., rows.Rows | None], *arguments: Hashable
-    ) -> Value:
-        """New rows, and `form` updated to match. The rows are None if the function gives none."""
+    def rows(self, form: Form, function: Callable[..., rows.Rows], *arguments: Hashable) -> Value:
+        """New rows, and `form` updated to match."""
         ref = self.compute(function, *arguments)
-        summary = self.ask(rows.summary, ref)
-        if summary is None:
-            return Value(form)
-        return Value(form.but(support=summary[0], blanks=summary[1]), ref)
+        return Value(form.but(support=self.ask(rows.support, ref)), ref)
 
     def compile(self, outputs: Sequence[Value]) -> Program:
         """The source holds only names and numbers made here, never a client's text."""

@@ -2,18 +2,15 @@
 
 import dataclasses
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from farpoint.site.policy.labels import geometry, rows
 from farpoint.site.policy.labels.geometry import Factor
-from farpoint.site.policy.labels.label import UNLIMITED, ZEROS, Form, Kind, Tiling
+from farpoint.site.policy.labels.label import OPEN, UNLIMITED, Form, Kind, Role, Tiling
 from farpoint.site.policy.labels.trace import Ref, Trace, Value
 from farpoint.wire.layout import Layout
-
-RECIPE_STEPS_MAX = 12
-PICKS_PARTS = "picks different parts of different records. Give the records an axis of their own"
 
 Shape = tuple[int, ...]
 
@@ -21,58 +18,51 @@ Shape = tuple[int, ...]
 @dataclass(frozen=True, slots=True, eq=False)
 class View:
     form: Form
-    """Without `tiling`, `peers` and `even`, for which the fields below stand."""
+    """Without `tiling` and `peers`, for which `factors` stands."""
     shape: Shape
     rows: Ref | None = None
-    factor: Factor | None = None
-    """Where the records lie, if the kind is records."""
-    peers: Factor | None = None
-    even: tuple[Factor, ...] = ()
+    factors: tuple[Factor, ...] = ()
+    """Where the records lie: one or two if the kind is records."""
     dtype: str = ""
-    tensor: Ref | None = None
-    """For rules that read values."""
+    operand: int = -1
+    varying: tuple[int, ...] = ()
+    """An operand's axes along which it neither has size 1 nor is expanded."""
 
     @property
     def kind(self) -> Kind:
         return self.form.kind
 
     @property
-    def elements_per_row(self) -> int:
-        return math.prod(self.shape) // (self.factor.length if self.factor else 1)
+    def role(self) -> Role:
+        return self.form.role
 
     @property
-    def factors(self) -> list[Factor]:
-        return [factor for factor in (self.factor, self.peers) if factor]
+    def elements(self) -> int:
+        return math.prod(self.shape)
 
-    def is_even_along(self, factor: Factor) -> bool:
-        return self.form.zero or any(factor.within(even) for even in self.even)
+    @property
+    def is_mask(self) -> bool:
+        """As an index."""
+        return self.dtype in ("bool", "uint8")
 
     def but(self, **changes: Any) -> "View":
         return dataclasses.replace(self, **changes)
 
+    def with_form(self, **changes: Any) -> "View":
+        return self.but(form=self.form.but(**changes))
+
     def holding(self, value: Value) -> "View":
         return self.but(form=value.form, rows=value.rows)
 
+    def along(self, factors: Sequence[Factor], name: str) -> "View":
+        """Its rows along these factors. With none it is one row, which `name` was left with."""
+        if found := tuple(factor for factor in factors if factor.length > 1):
+            return self.with_form(kind=Kind.RECORDS).but(factors=found)
+        return self.without_axis(f"{name} was given one record")
+
     def without_axis(self, cause: str) -> "View":
         """Records as the partial that holds them, wherever they lie."""
-        form = self.form.but(
-            kind=Kind.PARTIAL,
-            cause=cause,
-            blanks=False,
-            shuffled=False,
-            split=False,
-            positions=False,
-            pooled=False,
-        )
-        return self.but(form=form, factor=None, peers=None)
-
-
-def whole_axes(shape: Shape) -> tuple[Factor, ...]:
-    return tuple(Factor(axis, 1, size) for axis, size in enumerate(shape) if size > 1)
-
-
-def axisless(form: Form) -> Form:
-    return form.but(tiling=None, peers=None, even=())
+        return self.with_form(kind=Kind.PARTIAL, cause=cause, blended=False).but(factors=())
 
 
 def derived(kind: Kind, views: Iterable[View], **fields: Any) -> Form:
@@ -80,114 +70,86 @@ def derived(kind: Kind, views: Iterable[View], **fields: Any) -> Form:
     forms = [view.form for view in views]
     sources = frozenset().union(*(form.sources for form in forms))
     least = min([fields.pop("least", UNLIMITED), *(form.least for form in forms)])
-    lap = 0
-    if kind in (Kind.RECORDS, Kind.PARTIAL):
-        lap = max((_next_lap(form) for form in forms), default=0)
-    elif fields.get("owing"):
-        lap = max(form.lap for form in forms if form.owing)
-    return Form(kind, sources, least, lap=lap, **fields)
+    if kind not in (Kind.OPEN, Kind.AGGREGATE):
+        fields["datasets"] = frozenset().union(*(form.datasets for form in forms))
+    return Form(kind, sources, least, **fields)
 
 
-def _next_lap(form: Form) -> int:
-    has_repaid = form.kind is Kind.AGGREGATE and form.owing and form.weights
-    return 1 - form.lap if has_repaid else form.lap
+def scattered(trace: Trace, view: View, axes: Sequence[int], name: str) -> View:
+    """Records in an unknown order along the first of these axes, and the second if they need it.
 
-
-def sealed(views: Iterable[View], shape: Shape, cause: str) -> View:
-    """The first cause is kept, since it is the one that the researcher must remove."""
-    views = list(views)
-    cause = next((view.form.cause for view in views if view.kind is Kind.SEALED), cause)
-    return View(derived(Kind.SEALED, views, cause=cause), shape)
-
-
-def extended(recipe: tuple[str, ...] | None, *steps: str) -> tuple[str, ...] | None:
-    if recipe is None or len(recipe) + len(steps) > RECIPE_STEPS_MAX:
-        return None
-    return recipe + steps
-
-
-def selected(view: View, value: Value, length_before: int, name: str, by_data: bool) -> View:
-    """The view with some of its rows. Sorted rows can be told apart only if all are distinct."""
-    if view.form.shuffled and view.form.support < length_before:
-        return sealed([view], view.shape, f"{name} picks among sorted records that repeat")
-    if view.form.split and not by_data:
-        return sealed([view], view.shape, f"{name} {PICKS_PARTS}")
-    if drops_repeats(view.form, value.form):
-        cause = f"{name} picks among rows that were mostly copies of a few records"
-        return sealed([view], view.shape, cause)
-    return view.holding(value)
-
-
-def drops_repeats(before: Form, after: Form) -> bool:
-    """The repeats may have been spread over the rows that stay, by a mean or a running sum."""
-    return before.support < min(before.min_records, after.support)
+    No more records count than there are places for them."""
+    factors = [Factor(axis, 1, view.shape[axis]) for axis in axes if view.shape[axis] > 1][:2]
+    if factors and factors[0].length >= view.form.support:
+        del factors[1:]
+    places = math.prod(factor.length for factor in factors)
+    return view.holding(trace.rows(view.form, rows.scattered, view.rows, places)).along(
+        factors, name
+    )
 
 
 def read(
     trace: Trace, value: Value, size_bytes: int, offset_bytes: int, layout: Layout, name: str
 ) -> View:
     """The view that the operation `name` has of a storage."""
-    form = value.form
-    if form.positions and layout.dtype != "int64":
-        form = form.but(positions=False)
-    view = View(axisless(form), layout.shape, value.rows, dtype=layout.dtype)
-    if form.kind is Kind.SEALED:
+    form = value.form if layout.elements else OPEN.form
+    steps = enumerate(zip(layout.shape, layout.stride, strict=True))
+    view = View(
+        form.but(tiling=None, peers=None, steers=False),
+        layout.shape,
+        value.rows if layout.elements else None,
+        dtype=layout.dtype,
+        varying=tuple(axis for axis, (size, stride) in steps if size > 1 and stride),
+    )
+    if form.tiling is None:
         return view
-    if layout.elements == 0:
-        return View(ZEROS, layout.shape, dtype=layout.dtype)
-    even = [factor for factor in whole_axes(layout.shape) if layout.stride[factor.axis] == 0]
-    for tiling in form.even:
-        place = geometry.locate(layout, offset_bytes, tiling)
-        even.extend(place.factors if place else ())
-    view = view.but(even=tuple(even))
-    if form.tiling and form.peers:
-        first, second = (geometry.span(layout, offset_bytes, t) for t in (form.tiling, form.peers))
-        if first is None or second is None or first == second:
-            return sealed([view], view.shape, f"{name} was given a part of all pairs of records")
-        return view.but(factor=first, peers=second)
-    if form.tiling:
-        place = geometry.locate(layout, offset_bytes, form.tiling)
-        view = _read_records(trace, view, place, form.tiling.count, name)
-    if view.form.recipe:
-        steps = _viewing_steps(
-            view, form.tiling or Tiling(size_bytes, 1), size_bytes, offset_bytes, layout
-        )
-        view = view.but(form=view.form.but(recipe=extended(view.form.recipe, *steps)))
-    return view
+    places = [geometry.locate(layout, offset_bytes, t) for t in (form.tiling, form.peers) if t]
+    found = [place for place in places if place]
+    if form.tiling.count == 1 or len(found) < len(places):
+        return _guess(trace, view, form.tiling, size_bytes, offset_bytes, layout, name)
+    factors = sorted({f for place in found for f in place.factors}, key=lambda f: -f.length)
+    lengths, total = [factor.length for factor in factors] or [1], form.tiling.count
+    if form.peers:
+        count = max(lengths) if form.blended else math.prod(lengths)
+        if form.blended and (fixed := [place.first for place in found if not place.factors]):
+            # One record's distances to the others are that record's.
+            row = trace.rows(view.form, rows.sliced, view.rows, total, fixed[0] % total, 1, 1)
+            return view.holding(row).along((), name)
+        if count < form.support:
+            view = view.holding(trace.rows(view.form, rows.scattered, view.rows, count))
+    elif len(factors) > 1:
+        positions = geometry.rows_crossed(found[0])
+        view = view.holding(trace.rows(view.form, rows.taken, view.rows, total, positions))
+        view = view.but(rows=trace.compute(rows.holding, view.rows, view.rows))
+    elif lengths != [total]:
+        span = found[0].first, lengths[0], found[0].steps[0] if factors else 1
+        view = view.holding(trace.rows(view.form, rows.sliced, view.rows, total, *span))
+    return view.along(factors[:2], name)
 
 
-def _viewing_steps(
-    view: View, tiling: Tiling, size_bytes: int, offset_bytes: int, layout: Layout
-) -> list[str]:
-    """No step, if the view takes each record whole, in order and as the type that it has."""
-    axes, written_as = geometry.within_records(layout, view.factor), view.form.recipe_dtype
-    if (
-        view.elements_per_row * layout.item_bytes * tiling.count == size_bytes
-        and written_as in ("", layout.dtype)
-        and geometry.is_in_order(axes)
-        and not geometry.overlaps_itself(layout)
-    ):
-        return []
-    period = tiling.period_bytes
-    start = (offset_bytes // (period * tiling.count), offset_bytes % period)
-    return [f"view {start} {axes} {written_as or layout.dtype} {layout.dtype}"]
-
-
-def _read_records(
-    trace: Trace, view: View, place: geometry.Placement | None, count: int, name: str
+def _guess(
+    trace: Trace,
+    view: View,
+    tiling: Tiling,
+    size_bytes: int,
+    offset_bytes: int,
+    layout: Layout,
+    name: str,
 ) -> View:
-    one_record = f"{name} was given one record"
-    if place is not None and len(place.factors) == 1 and place.factors[0].length == count:
-        return view.but(factor=place.factors[0])
-    if view.form.support <= 1:
-        return view.without_axis(one_record)
-    if place is None or len(place.factors) > 1:
-        cause = f"{name} was given a view that cuts across records or spreads them over two axes"
-        return sealed([view], view.shape, cause)
-    factor = place.factors[0] if place.factors else None
-    length, step = (factor.length, place.steps[0]) if factor else (1, 1)
-    value = trace.rows(view.form, rows.sliced, view.rows, place.first, length, step)
-    view = selected(view, value, count, name, by_data=False)
-    if view.kind is Kind.SEALED:
-        return view
-    return view.but(factor=factor) if factor else view.without_axis(one_record)
+    """A view that cuts across rows, or whose storage has none, gets its share of the records."""
+    total = tiling.count if tiling.count > 1 else max(view.form.support, 1)
+    first, stop = 0, total
+    if tiling.period_bytes * tiling.count >= size_bytes:
+        first = offset_bytes * total // size_bytes
+        stop = min(total, -(-(offset_bytes + layout.span_bytes) * total // size_bytes))
+    count = stop - first
+    axes = sorted(view.varying, key=lambda axis: -layout.stride[axis])
+    if fitting := [axis for axis in axes if layout.shape[axis] == count]:
+        axes = fitting
+    else:
+        viewed_bytes = math.prod(layout.shape[axis] for axis in axes) * layout.item_bytes
+        count = min(count, -(-viewed_bytes * total // size_bytes))
+    if count < total:
+        blurred = trace.compute(rows.holding, view.rows, view.rows)
+        view = view.holding(trace.rows(view.form, rows.sliced, blurred, total, first, count, 1))
+    return scattered(trace, view, axes if count > 1 else (), name)

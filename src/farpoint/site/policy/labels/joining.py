@@ -1,0 +1,121 @@
+"""Rules for operations that put records side by side."""
+
+import math
+from collections.abc import Sequence
+
+from farpoint.site.policy.labels import pooling, rows
+from farpoint.site.policy.labels.arithmetic import Results, each, without_rule
+from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.flow import guess
+from farpoint.site.policy.labels.geometry import Factor
+from farpoint.site.policy.labels.label import Kind, Role
+from farpoint.site.policy.labels.trace import Ref
+from farpoint.site.policy.labels.view import View, derived, scattered
+
+
+def cat(call: RuleCall) -> Results:
+    shape = call.shape
+    [axis] = call.axes(len(shape))
+    pieces = [pooling.ripened(piece) for piece in call["tensors"] if piece.elements]
+    if call.family == "stack":
+        pieces = [_with_new_axis(piece, axis) for piece in pieces]
+    factors = [piece.factors[0] for piece in pieces if piece.factors]
+    if any(piece.kind is Kind.SEALED for piece in pieces):
+        return without_rule(call)
+    if factors and all(factor.axis != axis for factor in factors):
+        [result] = each(call, _beside(pieces, axis), range(len(shape)))
+        assert result is not None
+        if call.family == "stack" and len(result.factors) == 1 and are_unlike(call, pieces):
+            result = result.but(factors=(*result.factors, Factor(axis, 1, shape[axis])))
+        return [result]
+    partials = [piece for piece in pieces if piece.rows]
+    # The losses of full batches and of a short one make an epoch's mean.
+    are_losses = any(piece.kind is Kind.AGGREGATE for piece in pieces) and all(
+        piece.role is Role.SUMMARY for piece in pieces if piece.form.sources
+    )
+    if factors or (partials and are_losses) or are_unlike(call, partials):
+        return [_joined(call, pieces, axis, are_losses)]
+    return [pooling.combine(call, pieces, shape)]
+
+
+def _beside(pieces: Sequence[View], axis: int) -> list[tuple[View, list[int | None]]]:
+    return [(p, [None if a == axis else a for a in range(len(p.shape))]) for p in pieces]
+
+
+def are_unlike(call: RuleCall, views: Sequence[View]) -> bool:
+    """Whether they hold different records, which need a row each."""
+    held = [view.rows for view in views if view.rows and not pooling.rides([view])]
+    return not all(call.trace.holds(rows.same_records, held[0], other) for other in held)
+
+
+def side_by_side(call: RuleCall, views: Sequence[View], axis: int) -> View:
+    """All the views' records along an axis of the result, in an order that is not known."""
+    role = pooling.role_of(call, views, call.shape)
+    blended = any(view.form.blended for view in views)
+    form = derived(Kind.RECORDS, views, cause=call.name, role=role, blended=blended)
+    value = call.trace.rows(form, rows.united, *(view.rows for view in views if view.rows))
+    return scattered(call.trace, View(value.form, call.shape, value.rows), [axis], call.name)
+
+
+def _with_new_axis(view: View, axis: int) -> View:
+    return view.but(
+        shape=(*view.shape[:axis], 1, *view.shape[axis:]),
+        factors=tuple(f._replace(axis=f.axis + (f.axis >= axis)) for f in view.factors),
+    )
+
+
+def _joined(call: RuleCall, pieces: list[View], axis: int, are_losses: bool) -> View:
+    trace, first = call.trace, pieces[0]
+    if first.factors and all(
+        piece.factors == first.factors and trace.holds(rows.covers, first.rows, piece.rows)
+        for piece in pieces
+    ):
+        # Two views of one batch: its rows simply repeat.
+        return guess(call, pieces, first.shape).but(shape=call.shape)
+    widths = {p.factors[0].inner if p.factors else p.shape[axis] for p in pieces if p.rows}
+    inner = math.gcd(*widths, *(piece.shape[axis] for piece in pieces))
+    counts = tuple(piece.shape[axis] // inner for piece in pieces)
+    is_regular = all(
+        [(f.axis, f.inner, f.length) for f in piece.factors] == [(axis, inner, count)]
+        or (not piece.factors and (count == 1 or not piece.rows))
+        for piece, count in zip(pieces, counts, strict=True)
+    )
+    if not is_regular or sum(counts) > rows.ROWS_MAX:
+        return side_by_side(call, pieces, axis)
+    form = derived(
+        Kind.RECORDS,
+        pieces,
+        cause=call.name,
+        role=pooling.role_of(call, pieces, call.shape),
+        blended=any(piece.form.blended for piece in pieces),
+    )
+    value = trace.rows(form, rows.joined, counts, *(_rows(call, p, are_losses) for p in pieces))
+    return View(value.form, call.shape, value.rows, (Factor(axis, inner, sum(counts)),))
+
+
+def _rows(call: RuleCall, piece: View, are_losses: bool) -> Ref | None:
+    if piece.kind is Kind.AGGREGATE and are_losses:
+        return call.trace.compute(rows.anonymous, piece.form.least)
+    if piece.kind is Kind.PARTIAL:
+        return call.trace.compute(rows.as_one_row, piece.rows)
+    return piece.rows
+
+
+def repeat(call: RuleCall) -> Results:
+    source: View = call["self"]
+    while len(source.shape) < len(call.shape):
+        source = _with_new_axis(source, 0)
+    return [source.but(shape=call.shape)]
+
+
+def into_zeros(call: RuleCall) -> Results:
+    """`slice_backward` and `select_backward`: a gradient among zeros."""
+    gradient: View = call["grad_output"]
+    [axis] = call.axes(len(call.shape))
+    if call.family == "select_backward":
+        gradient = _with_new_axis(gradient, axis)
+    is_part = axis == 0 and call.shape[0] > gradient.shape[0] == gradient.form.support
+    if gradient.kind is Kind.PARTIAL and is_part:
+        # Some records of a batch, whose gradients must not add up with the others' to a total.
+        return [side_by_side(call, [gradient], axis)]
+    return [guess(call, [gradient], call.shape)]
