@@ -20,6 +20,8 @@ PORT_MAX = 65535
 UNIX_PATH_BYTES_MAX = 107
 MIN_RECORDS_DEFAULT = 10
 """The fewest records behind an aggregate, unless its grant says otherwise."""
+MIN_RECORDS_FLOOR = 2
+"""One record is never an aggregate."""
 
 # A site's name is checked as a host name, and those ignore case: so lower case only.
 _NAME_RULES: dict[Role, tuple[str, str]] = {

@@ -12,7 +12,9 @@ import pytest
 from farpoint.errors import OperationFailed, SetupError
 from farpoint.site.catalogue import Embedded
 from farpoint.site.catalogue import mirror as mirror_module
+from tests.catalogue.helpers import fail_in
 from tests.simulation.disk import Disk
+from tests.steward.helpers import back_up, restore
 from tests.store.helpers import exit_code, flip_byte, start_process
 
 
@@ -27,28 +29,6 @@ def put(catalogue, key, value, **options):
 
 def file_in(folder):
     return folder / "catalogue" / mirror_module.FILE_NAME
-
-
-def back_up(folders, name):
-    for folder in folders:
-        shutil.copytree(folder, folder.with_suffix(f".{name}"))
-
-
-def restore(folder, name):
-    shutil.rmtree(folder)
-    if name != "empty":
-        shutil.copytree(folder.with_suffix(f".{name}"), folder)
-
-
-def fail_in(patch, call, folders, number=errno.EIO):
-    real = getattr(os, call)
-
-    def failing(descriptor, *rest):
-        if os.readlink(f"/proc/self/fd/{descriptor}").startswith(tuple(f"{f}/" for f in folders)):
-            raise OSError(number, os.strerror(number))
-        return real(descriptor, *rest)
-
-    patch.setattr(os, call, failing)
 
 
 def test_a_transaction_sees_its_own_changes_and_is_all_or_nothing(folders):
@@ -83,8 +63,7 @@ def test_one_current_folder_brings_back_the_others(folders, ages):
     Embedded(folders).update(lambda transaction: transaction.delete("grant"))
     put(Embedded(folders), "stopped", b"yes")
     back_up(folders, "current")
-    for folder, age in zip(folders, ages, strict=True):
-        restore(folder, age)
+    restore(folders, ages)
     catalogue = Embedded(folders)
     assert (catalogue.get("grant"), catalogue.get("stopped")) == (None, b"yes")
     catalogue.settle()
@@ -98,13 +77,12 @@ def test_copies_that_were_changed_apart_are_refused_with_the_cure(folders, later
     back_up(folders, "old")
     put(Embedded(folders), "stopped", b"yes")
     back_up(folders, "current")
-    for folder in folders:
-        restore(folder, "old")
+    restore(folders, ["old"] * 3)
     catalogue = Embedded(folders)
     catalogue.settle()
     for _ in range(later_changes):
         put(catalogue, "other", b"")
-    restore(folders[1], "current")
+    restore(folders[1:2], ["current"])
     for reader in (catalogue, catalogue, Embedded(folders)):
         with pytest.raises(SetupError, match=r"changed apart.*move the `catalogue` folder"):
             reader.get("stopped")

@@ -23,8 +23,8 @@ import torch
 import farpoint as fp
 from farpoint.cli import main
 from farpoint.cli.cluster import spread
+from farpoint.cli.shared import steward_of
 from farpoint.config import load_site_config
-from farpoint.site.policy.audit import Audit
 from farpoint.trust.authority import Authority, make_request
 from farpoint.trust.tls import Identity
 from farpoint.wire import caller
@@ -130,7 +130,7 @@ def test_a_site_set_up_by_hand_serves_what_its_steward_allows(farpoint, north):
             assert "ada" in farpoint("site top --interval 0.1")
 
             farpoint("site import later scans.npy")
-            farpoint("site grant later ada")
+            farpoint("site grant later ada --release aggregates")
             assert session.sites["north"].dataset("later")["scans"].shape == (24, 4)
 
             farpoint("site stop-releases")
@@ -246,7 +246,7 @@ def test_a_stopped_site_is_reported(farpoint, north):
 def test_datasets_and_grants_on_a_stopped_site(farpoint, north):
     assert "scans float32[24, 4], labels int64[24]" in farpoint("site datasets")
     assert "exists already" in farpoint("site import chest scans.npy", 1)
-    assert "May leave: nothing" in farpoint("site grant chest ada --expires 2d")
+    assert "private sums within epsilon 8" in farpoint("site grant chest ada --expires 2d")
     [grant] = json.loads(farpoint("site grants --json"))["grants"]
     assert grant["expires"] == pytest.approx(time.time() + 2 * 86_400, abs=600)
     assert "Granted to: ada" in farpoint("site import chest x=scans.npy --overwrite")
@@ -257,7 +257,7 @@ def test_datasets_and_grants_on_a_stopped_site(farpoint, north):
 
 
 def test_the_audit_command_shows_text_safely_and_finds_a_cut(farpoint, north):
-    Audit(Path("north/state")).record("refusal", "ada", ["\x1b[2J\nfake"])
+    steward_of(Path("north/site.toml")).audit.record("refusal", "ada", ["\x1b[2J\nfake"])
     assert "\\x1b[2J\\nfake" in farpoint("site audit")
     head = json.loads(farpoint("site audit --verify --json"))["head"]
     assert "Verified 2 entries" in farpoint(f"site audit --verify --head {head}")

@@ -4,7 +4,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.steward import Steward
 from farpoint.wire.limits import VALUE_PIECE_BYTES
 
 
@@ -42,6 +42,6 @@ def test_each_destination_is_gated_and_logged(cluster, session, devices):
         with pytest.raises(fp.ReleaseRefused):
             each.cpu()
     assert step.replays == replays + 1
-    entries = Audit(cluster.config(here).state).entries()
+    entries = Steward(cluster.config(here)).audit.entries()
     logged = {(each.event, each.destination) for each in entries if each.datasets == ("spread",)}
     assert logged >= {(event, site) for event in ("release", "refusal") for site in others}

@@ -10,6 +10,7 @@ import torch
 
 from farpoint.config import Address, Credentials, SiteConfig
 from farpoint.site import orders
+from farpoint.site.catalogue import Embedded
 from farpoint.site.door.door import Door
 from farpoint.site.executor.executor import Executor
 from farpoint.site.executor.host import Host
@@ -77,7 +78,9 @@ class ExecutorProcess(Process):
                 lock=self,
                 room=RoomQueue(site.ledger, worker.slot, self.clock.now),
                 confine=contextlib.nullcontext,
+                catalogue=_Lazy(lambda: site.catalogue),
                 grants=_NoSteward(),
+                budgets=_NoSteward(),
                 audit=_NoSteward(),
                 store=_Lazy(lambda: site.store),
                 shares=_Lazy(lambda: Shares(site.share_folder)),
@@ -230,6 +233,11 @@ class Site:
         return sum(self.ledger.reserved)
 
     @functools.cached_property
+    def catalogue(self):
+        self.disk = self.disk or Disk(self.world.folder / self.name / "disk")
+        return Embedded(self.disk.root / name for name in ("state", "a", "b"))
+
+    @functools.cached_property
     def store(self):
         root = self.world.folder / self.name
         self.disk = self.disk or Disk(root / "disk")
@@ -269,6 +277,7 @@ class Site:
             shutil.rmtree(self.world.folder / self.name / "run", ignore_errors=True)
         self._share_folder = None
         vars(self).pop("store", None)
+        vars(self).pop("catalogue", None)
         self.process = Process(self.world.clock, self.name)
         self.executors = []
         self.ledger = Ledger(self.config.memory_bytes)
@@ -285,6 +294,7 @@ class Site:
         if self.disk:
             self.disk.lose_power()
             vars(self).pop("store", None)
+        vars(self).pop("catalogue", None)
 
     def finish_disk_work(self):
         if self.disk and self.disk.syncs_left < 0:

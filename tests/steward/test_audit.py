@@ -1,5 +1,7 @@
 import contextlib
 import os
+import random
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -10,22 +12,22 @@ import pytest
 
 from farpoint.errors import OperationFailed
 from farpoint.site.policy import audit as audit_module
-from farpoint.site.policy.audit import Audit
+from tests.steward.helpers import FOLDERS, audit_in, back_up, released, restore
 from tests.store.helpers import exit_code, start_process
 
 
-def edit(state, script):
-    with contextlib.closing(sqlite3.connect(state / "audit.sqlite")) as connection:
+def edit(folder, script):
+    with contextlib.closing(sqlite3.connect(folder / "state" / "audit.sqlite")) as connection:
         connection.executescript(script)
 
 
-def sums(state):
-    return [(entry.count, entry.size_bytes) for entry in Audit(state).entries()]
+def sums(folder):
+    return [(entry.count, entry.size_bytes) for entry in audit_in(folder).entries()]
 
 
 @pytest.fixture
 def log(tmp_path):
-    log = Audit(tmp_path)
+    log = audit_in(tmp_path)
     for size_bytes in range(5):
         log.record("release", "ada", ["chest"], size_bytes=size_bytes, destination="south")
     return log
@@ -57,57 +59,141 @@ def test_tampering_shows_and_later_entries_do_not_hide_it(log, tmp_path, script,
     assert problem in log.verify().problem
 
 
-def test_a_head_kept_elsewhere_exposes_a_cut_that_took_the_anchor_too(log, tmp_path):
+def test_a_head_kept_elsewhere_exposes_a_cut_that_took_every_catalogue_too(log, tmp_path):
     head = log.verify().head
     log.record("open", "ada", [])
     assert log.verify(head).problem is None
     edit(tmp_path, "DELETE FROM entries WHERE number > 3")
-    (tmp_path / "audit.anchor").unlink()
-    assert "cut or rewritten" in log.verify(head).problem
+    for name in FOLDERS:
+        shutil.rmtree(tmp_path / name / "catalogue")
+    assert "cut or rewritten" in audit_in(tmp_path).verify(head).problem
 
 
-def test_an_anchor_left_behind_by_a_crash_is_no_alarm(log, tmp_path):
-    anchor = (tmp_path / "audit.anchor").read_bytes()
-    log.record("open", "ada", [])
-    (tmp_path / "audit.anchor").write_bytes(anchor)
+def test_a_head_left_behind_by_a_crash_is_no_alarm_and_the_totals_catch_up(log, tmp_path):
+    catalogues = [tmp_path / name / "catalogue" for name in FOLDERS]
+    back_up(catalogues, "old")
+    log.record("release", "ada", ["chest"], size_bytes=100)
+    restore(catalogues, ["old"] * 3)
+    log = audit_in(tmp_path)
     log.record("open", "ada", [])
     assert (log.verify().entries, log.verify().problem) == (7, None)
+    restore([tmp_path / "state"], ["empty"])
+    assert released(audit_in(tmp_path)) == (6, 110)
+
+
+@pytest.mark.parametrize("age", ["old", "empty"])
+def test_a_log_that_comes_back_old_fails_until_accepted_and_shows_all_that_left(log, tmp_path, age):
+    back_up([tmp_path / "state"], "old")
+    log.record("release", "bob", ["head"], size_bytes=7, count=3)
+    restore([tmp_path / "state"], [age])
+    log = audit_in(tmp_path)
+    assert "to 6 were removed" in log.verify().problem
+    for _ in range(2):
+        assert released(log) == (8, 17)
+        log.record("open", "ada", [])
+    bobs = [(each.datasets, each.count) for each in log.entries() if each.researcher == "bob"]
+    assert bobs == [(("head",), 3)]
+    assert "to 6 were removed" in log.verify().problem
+    log.accept_losses()
+    assert (log.verify().problem, log.verify().accepted_losses) == (None, 1)
+    edit(tmp_path, "UPDATE entries SET entry = replace(entry, 'bob', 'ada')")
+    assert "was changed" in log.verify().problem
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_at_every_moment_the_disk_shows_at_least_what_has_left(tmp_path, seed):
+    rng, log, reader = random.Random(seed), audit_in(tmp_path), audit_in(tmp_path)
+    count = size_bytes = 0
+    for _ in range(300):
+        size = rng.choice([0, 4, 4, 4, 1000])
+        place, stream = rng.choice(["researcher", "south"]), rng.choice("st")
+        log.tally("release", "ada", ["chest"], size_bytes=size, destination=place, stream=stream)
+        count, size_bytes = count + 1, size_bytes + size
+        match rng.randrange(60):
+            case 0:
+                log.flush()
+            case 1:
+                log.end_stream("s")
+            case 2:
+                log = audit_in(tmp_path)
+                log.recover()
+        shown = released(reader)
+        assert shown[0] >= count and shown[1] >= size_bytes
+    assert reader.verify().problem is None
+
+
+def test_releases_during_a_slow_flush_are_covered_before_and_after_it(tmp_path, monkeypatch):
+    log, reader, fsync = audit_in(tmp_path), audit_in(tmp_path), os.fsync
+    kind = audit_module.EventKind("release", ("ada", (), ""))
+    for _ in range(20):
+        log.tally("release", "ada", [], size_bytes=1)
+    left = [20]
+    assert released(reader)[0] >= 20
+
+    def release_meanwhile(descriptor):
+        while log.try_tally(kind, 1):
+            left[0] += 1
+        assert released(reader)[0] >= left[0]
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", release_meanwhile)
+    for _ in range(3):
+        log.flush()
+    log.flush(closing=True)
+    assert left[0] > 20
+    log.flush(closing=True)
+    assert released(reader) == (left[0], left[0])
+
+
+def test_a_steady_stream_of_releases_stops_needing_the_disk(tmp_path):
+    log, kind = audit_in(tmp_path), audit_module.EventKind("release", ("ada", (), ""))
+    for _ in range(1000):
+        log.tally("release", "ada", [], size_bytes=4)
+    assert log.verify().entries < 20
+    for _ in range(2):
+        for _ in range(1000):
+            log.tally("release", "ada", [], size_bytes=4)
+        log.flush()
+    for _ in range(3):
+        assert all(log.try_tally(kind, 4) for _ in range(1500))
+        log.flush()
 
 
 def test_the_first_of_a_tally_survives_a_kill(tmp_path):
     def release_and_die():
-        Audit(tmp_path).tally("release", "ada", ["chest"], size_bytes=4, stream="s")
+        audit_in(tmp_path).tally("release", "ada", ["chest"], size_bytes=4, stream="s")
         os.kill(os.getpid(), signal.SIGKILL)
 
     assert exit_code(start_process(release_and_die)) == -signal.SIGKILL
     assert sums(tmp_path) == [(1, 4)]
 
 
-def test_repeats_are_summed_until_flushed(tmp_path):
-    log = Audit(tmp_path)
-    for stream in "sssst":
+def test_repeats_are_summed_until_flushed_and_an_idle_allowance_closes(tmp_path, monkeypatch):
+    log = audit_in(tmp_path)
+    for stream in "ssssst":
         log.tally("release", "ada", ["chest"], size_bytes=4, stream=stream)
-    assert sums(tmp_path) == [(1, 4), (1, 4)]
+    assert sums(tmp_path) == [(1, 4), (1, 4), (1, 4), (4, 16)]
+    monkeypatch.setattr(audit_module, "IDLE_S", 0)
     log.flush()
     log.flush()
-    assert sums(tmp_path) == [(1, 4), (1, 4), (3, 12)]
+    assert sums(tmp_path) == [(1, 4), (1, 4), (1, 4), (3, 12)]
 
 
 def test_past_the_limit_tallies_are_written_and_not_kept(tmp_path, monkeypatch):
     monkeypatch.setattr(audit_module, "TALLIES_MAX", 2)
-    log = Audit(tmp_path)
+    log = audit_in(tmp_path)
     for stream in "abcc":
-        log.tally("release", "ada", [], stream=stream)
+        log.tally("refusal", "ada", [], stream=stream)
     assert len(sums(tmp_path)) == 4
     log.flush()
     for stream in "cc":
-        log.tally("release", "ada", [], stream=stream)
+        log.tally("refusal", "ada", [], stream=stream)
     assert len(sums(tmp_path)) == 5
 
 
 def test_a_failed_flush_loses_nothing_and_stops_further_releases(tmp_path):
-    log = Audit(tmp_path)
-    for _ in range(3):
+    log = audit_in(tmp_path)
+    for _ in range(4):
         log.tally("release", "ada", [], size_bytes=4)
     edit(tmp_path, "CREATE TRIGGER no BEFORE INSERT ON entries BEGIN SELECT RAISE(FAIL, 'x'); END")
     with pytest.raises(OperationFailed):
@@ -116,12 +202,12 @@ def test_a_failed_flush_loses_nothing_and_stops_further_releases(tmp_path):
         log.tally("release", "ada", [], size_bytes=4)
     edit(tmp_path, "DROP TRIGGER no")
     log.flush()
-    assert sums(tmp_path) == [(1, 4), (2, 8)]
+    assert sums(tmp_path) == [(1, 4), (1, 4), (2, 8)]
 
 
 def test_30_processes_with_threads_make_one_chain(tmp_path):
     def executor(stream):
-        log = Audit(tmp_path)
+        log = audit_in(tmp_path)
 
         def work(step):
             log.tally("release", "ada", [], size_bytes=3, stream=stream)
@@ -130,12 +216,12 @@ def test_30_processes_with_threads_make_one_chain(tmp_path):
 
         with ThreadPoolExecutor(3) as threads:
             list(threads.map(work, range(200)))
-        log.flush()
+        log.flush(closing=True)
 
     processes = [start_process(executor, str(index)) for index in range(30)]
     assert {exit_code(process) for process in processes} == {0}
     assert [sum(column) for column in zip(*sums(tmp_path), strict=True)] == [6000, 18_000]
-    assert Audit(tmp_path).verify().problem is None
+    assert audit_in(tmp_path).verify().problem is None
 
 
 def test_the_log_the_grants_and_the_command_line_load_no_pytorch():

@@ -1,12 +1,21 @@
+import math
+import time
+
 import pytest
 import torch
 
 from farpoint.errors import OperationFailed, SetupError
+from farpoint.site.catalogue import Embedded
 from farpoint.site.policy import grants as grants_module
 from farpoint.site.policy.grants import Grant, Grants
+from tests.catalogue.helpers import fail_in
 from tests.steward.helpers import steward_in
 
 FIELDS = {"x": torch.ones(3)}
+
+
+def grants_in(folder):
+    return Grants(Embedded([folder]))
 
 
 class Clock:
@@ -32,7 +41,7 @@ def steward(tmp_path):
 
 
 def test_a_grant_counts_at_once_and_a_revocation_within_a_second(tmp_path, clock):
-    writer, reader = Grants(tmp_path), Grants(tmp_path)
+    writer, reader = grants_in(tmp_path), grants_in(tmp_path)
     assert reader.find("d", "ada") is None
     writer.put(Grant("d", "ada"))
     assert reader.find("d", "ada") == Grant("d", "ada")
@@ -45,7 +54,7 @@ def test_a_grant_counts_at_once_and_a_revocation_within_a_second(tmp_path, clock
 
 
 def test_a_cached_grant_expires_on_time(tmp_path, clock):
-    grants = Grants(tmp_path)
+    grants = grants_in(tmp_path)
     grants.put(Grant("d", "ada", expires=clock.now + 0.5))
     assert grants.find("d", "ada")
     clock.now += 0.5
@@ -53,17 +62,17 @@ def test_a_cached_grant_expires_on_time(tmp_path, clock):
 
 
 def test_the_switch_stops_within_a_second_and_resumes_at_once(tmp_path, clock):
-    writer, reader = Grants(tmp_path), Grants(tmp_path)
+    writer, reader = grants_in(tmp_path), grants_in(tmp_path)
     assert not reader.releases_stopped()
     writer.stop_releases(True)
     clock.now += 1
-    assert reader.releases_stopped() and Grants(tmp_path).releases_stopped()
+    assert reader.releases_stopped() and grants_in(tmp_path).releases_stopped()
     writer.stop_releases(False)
     assert not reader.releases_stopped()
 
 
 def test_names_stay_text(tmp_path):
-    grants = Grants(tmp_path)
+    grants = grants_in(tmp_path)
     grants.put(Grant("d", "ada"))
     assert grants.find("' OR 1 --", "ada") is grants.find("%", "ada") is None
 
@@ -99,8 +108,14 @@ def test_a_researcher_s_save_can_be_deleted_but_not_granted(steward):
         {"dataset": "chets"},
         {"researcher": "Ada Lovelace"},
         {"release": "all"},
-        {"min_records": 0},
-        {"min_records": 2.5},
+        {"min_records": 0, "release": "aggregates"},
+        {"min_records": 1, "release": "aggregates"},
+        {"min_records": 2.5, "release": "aggregates"},
+        {"min_records": 20},
+        {"epsilon": -1},
+        {"epsilon": float("nan")},
+        {"epsilon": float("inf")},
+        {"epsilon": 2, "release": "aggregates"},
         {"expires": 1.0},
         {"expires": float("nan")},
         {"expires": 1.8e12},
@@ -126,3 +141,54 @@ def test_without_a_log_access_can_narrow_but_not_widen(steward, tmp_path):
             act()
     assert steward.grants.list() == []
     assert steward.grants.releases_stopped()
+
+
+def test_with_a_mirror_that_cannot_be_written_access_can_narrow_but_not_widen(
+    steward, tmp_path, monkeypatch
+):
+    steward.grant("chest", "ada")
+    steward.grant("chest", "bob")
+    fail_in(monkeypatch, "pwrite", [tmp_path / "state", tmp_path / "disk-a"])
+    steward.revoke("chest", "ada")
+    steward.block("bob")
+    steward.stop_releases(True)
+    for act in (
+        lambda: steward.grant("chest", "ada"),
+        lambda: steward.unblock("bob"),
+        lambda: steward.stop_releases(False),
+    ):
+        with pytest.raises(OperationFailed, match="catalogue"):
+            act()
+    grants = steward_in(tmp_path).grants
+    assert grants.find("chest", "ada") is grants.find("chest", "bob") is None
+    assert grants.releases_stopped()
+
+
+def test_the_default_grant_is_private(steward):
+    grant = steward.grant("chest", "ada")
+    assert (grant.release, grant.epsilon, grant.delta) == ("private", 8, 1e-5)
+    assert steward.grants.find("chest", "ada") == grant
+
+
+def test_changing_a_grant_keeps_its_other_limits(steward):
+    def terms(**changes):
+        grant = steward.grant("chest", "ada", **changes)
+        return grant.release, grant.min_records, grant.expires, grant.epsilon
+
+    soon, later = time.time() + 100, time.time() + 200
+    assert terms(release="aggregates", min_records=25, expires=soon) == ("aggregates", 25, soon, 8)
+    assert terms(expires=later) == ("aggregates", 25, later, 8)
+    assert terms(release="aggregates", expires=soon) == ("aggregates", 25, soon, 8)
+    assert terms(min_records=30) == ("aggregates", 30, soon, 8)
+    assert terms(epsilon=2) == ("private", 30, soon, 2)
+    assert terms(expires=math.inf) == ("private", 30, None, 2)
+    assert terms(release="aggregates") == ("aggregates", 30, None, 2)
+    assert terms() == ("private", 30, None, 2)
+    steward.revoke("chest", "ada")
+    assert terms() == ("private", 10, None, 8)
+
+
+def test_granting_again_after_the_expiry_gives_a_grant_in_force(steward):
+    steward.grants.put(Grant("chest", "ada", "aggregates", 25, expires=1.0))
+    steward.grant("chest", "ada", "aggregates")
+    assert steward.grants.find("chest", "ada").min_records == 25

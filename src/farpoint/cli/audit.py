@@ -10,7 +10,7 @@ from farpoint.cli.shared import SITE_FILE, ConfigPath, steward_of
 from farpoint.errors import OperationFailed
 
 if TYPE_CHECKING:
-    from farpoint.site.policy.audit import Entry
+    from farpoint.site.policy.audit_chain import Entry
 
 commands = shared.group()
 
@@ -26,10 +26,17 @@ def audit(
     as_json: Annotated[
         bool, typer.Option("--json", help="One JSON entry a line, or the verdict with --verify.")
     ] = False,
+    accept_loss: Annotated[
+        bool,
+        typer.Option("--accept-loss", help="Let a log that came back old or empty verify again."),
+    ] = False,
     config: ConfigPath = SITE_FILE,
 ) -> None:
     """List the audit log, oldest first, and verify all of it. Exits with 1 if it was altered."""
-    log = steward_of(config).audit
+    steward = steward_of(config)
+    if accept_loss:
+        steward.accept_audit_losses()
+    log = steward.audit
     for entry in () if verify else log.entries():
         if researcher in (None, entry.researcher) and dataset in (None, *entry.datasets):
             typer.echo(msgspec.json.encode(entry) if as_json else _line(entry))
@@ -38,15 +45,18 @@ def audit(
         shared.print_json(verdict)
     if verdict.problem:
         raise OperationFailed(
-            f"the audit log fails verification: {verdict.problem}; compare it with a backup"
+            f"the audit log fails verification: {verdict.problem}; compare it with a backup. If "
+            "`state` came back old or empty and no better copy exists, add --accept-loss once"
         )
+    if verdict.accepted_losses and not as_json:
+        typer.echo(f"A steward accepted {verdict.accepted_losses} gaps, each marked `loss`.")
     if not as_json:
         typer.echo(f"Verified {verdict.entries} entries. Keep this head elsewhere: {verdict.head}")
 
 
 def _line(entry: "Entry") -> str:
     parts = [
-        f"{entry.number:>6}",
+        f"{entry.number or '-':>6}",
         shared.time_text(entry.time),
         entry.event if entry.count == 1 else f"{entry.event} x{entry.count}",
         entry.researcher,

@@ -1,16 +1,23 @@
-"""Granting, revoking, and the switch that stops all release."""
+"""Granting, revoking, blocking, privacy budgets, and the switch that stops all release."""
 
 import datetime
+import math
 import re
 import time
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
+import msgspec
 import typer
 
+from farpoint.accounting import EPSILON, cost_of, epsilon_of
 from farpoint.cli import shared
 from farpoint.cli.shared import SITE_FILE, AsJson, ConfigPath, steward_of
 from farpoint.config import MIN_RECORDS_DEFAULT
 from farpoint.errors import SetupError
+
+if TYPE_CHECKING:
+    from farpoint.site.policy.grants import Grant
+    from farpoint.site.policy.steward import Steward
 
 commands = shared.group()
 
@@ -22,43 +29,67 @@ AGGREGATES_WARNING = (
     "gradients and weights can also reveal who is in the data. Give it only to someone you would "
     "trust with the scans."
 )
-SIDE_CHANNEL_WARNING = (
-    "Under any grant, a determined researcher can read the data a few bits at a time, from which "
-    "operations fail or are refused and from how long they take."
-)
 _UNIT_SECONDS = {"m": 60, "h": 3600, "d": 86_400}
 
 
-@commands.command(epilog=f"{AGGREGATES_WARNING}\n\n{SIDE_CHANNEL_WARNING}")
+@commands.command(epilog=AGGREGATES_WARNING)
 def grant(
     dataset: str,
     researcher: str,
+    epsilon: Annotated[
+        float | None,
+        typer.Option(help="The privacy budget, for all time.", show_default=f"{EPSILON:g}"),
+    ] = None,
     release: Annotated[
-        Literal["aggregates"] | None,
-        typer.Option(help="Let losses, gradients and weights leave. Without it, nothing does."),
+        Literal["private", "aggregates"] | None,
+        typer.Option(
+            help="Let noised sums leave, or exact losses, gradients and weights.",
+            show_default="private",
+        ),
     ] = None,
     min_records: Annotated[
-        int, typer.Option(help="The fewest records that an aggregate may cover.")
-    ] = MIN_RECORDS_DEFAULT,
+        int | None,
+        typer.Option(
+            help="The fewest records that an aggregate may cover.",
+            show_default=str(MIN_RECORDS_DEFAULT),
+        ),
+    ] = None,
     expires: Annotated[
-        str | None, typer.Option(help="A span such as 90d or 12h, or the start of 2030-06-30.")
+        str | None,
+        typer.Option(help="A span such as 90d or 12h, the start of 2030-06-30, or never."),
     ] = None,
     config: ConfigPath = SITE_FILE,
 ) -> None:
-    """Let a researcher compute on a dataset. This replaces any earlier grant of theirs on it."""
+    """Let a researcher train on a dataset, or change their grant. Limits left out are kept."""
     until = None if expires is None else _moment(expires)
-    steward_of(config).grant(dataset, researcher, release, min_records, until)
+    steward = steward_of(config)
+    cap = steward.budgets.cap(dataset)
+    given = steward.grant(dataset, researcher, release, min_records, until, epsilon)
     typer.echo(
-        f"{researcher} may compute on {dataset}. "
-        f"May leave: {shared.release_text(release, min_records)}. "
-        f"Expires: {shared.time_text(until)}."
+        f"{researcher} may compute on {dataset}. May leave: {_terms(given)}. "
+        f"Expires: {shared.time_text(given.expires)}."
     )
-    if release:
+    if given.release == "aggregates":
         typer.echo(AGGREGATES_WARNING)
-    typer.echo(SIDE_CHANNEL_WARNING)
+    if spent := _epsilon_spent(steward, given):
+        typer.echo(f"They have spent epsilon {spent:.4g} already, and that still counts.")
+    if (raised := steward.budgets.cap(dataset)) != cap:
+        typer.echo(f"To fit this, the cap on {dataset} rose to {raised:g} default budgets.")
+    if researcher in steward.grants.blocked():
+        typer.echo(f"{researcher} is blocked, until `farpoint site unblock {researcher}`.")
+
+
+def _terms(grant: "Grant") -> str:
+    return shared.release_text(grant.release, grant.min_records, grant.epsilon)
+
+
+def _epsilon_spent(steward: "Steward", grant: "Grant") -> float:
+    return epsilon_of(steward.budgets.balance(grant.dataset, grant.researcher).spent, grant.delta)
 
 
 def _moment(text: str) -> float:
+    if text == "never":
+        return math.inf
     if span := re.fullmatch(r"([0-9]{1,9})([mhd])", text):
         return time.time() + int(span[1]) * _UNIT_SECONDS[span[2]]
     try:
@@ -71,36 +102,92 @@ def _moment(text: str) -> float:
 
 @commands.command()
 def revoke(dataset: str, researcher: str, config: ConfigPath = SITE_FILE) -> None:
-    """End a grant. Live sessions feel it within 5 seconds."""
+    """End a grant at once, in live sessions too."""
     steward_of(config).revoke(dataset, researcher)
     typer.echo(f"Revoked {researcher}'s grant on {dataset}.")
 
 
 @commands.command()
 def grants(as_json: AsJson = False, config: ConfigPath = SITE_FILE) -> None:
-    """List the grants, and say if releases are stopped."""
-    table = steward_of(config).grants
-    found, stopped = table.list(), table.releases_stopped()
+    """List the grants, what each has spent, the datasets' caps, blocks and the stop switch."""
+    steward = steward_of(config)
+    found, stopped = steward.grants.list(), steward.grants.releases_stopped()
+    spent = {each: _epsilon_spent(steward, each) for each in found}
+    private = {each.dataset: None for each in found if each.release == "private" or spent[each]}
+    caps = [_cap_of(steward, dataset) for dataset in private]
+    blocks = steward.grants.blocked()
     if as_json:
-        shared.print_json({"releases_stopped": stopped, "grants": found})
+        listed = [msgspec.structs.asdict(each) | {"epsilon_spent": spent[each]} for each in found]
+        shared.print_json(
+            {"releases_stopped": stopped, "grants": listed, "caps": caps, "blocked": blocks}
+        )
         return
     rows = (
         [
             each.dataset,
             each.researcher,
-            shared.release_text(each.release, each.min_records),
+            _terms(each),
+            f"{spent[each]:.4g}" if spent[each] or each.release == "private" else "",
             shared.time_text(each.expires) + (" (expired)" if each.expired else ""),
         ]
         for each in found
     )
-    shared.print_table(["dataset", "researcher", "may leave", "expires"], rows)
+    shared.print_table(["dataset", "researcher", "may leave", "epsilon spent", "expires"], rows)
+    for each in caps:
+        typer.echo(str(each))
+    for name in blocks:
+        typer.echo(f"{name} is blocked.")
     if stopped:
         typer.echo("All releases are stopped. `farpoint site resume-releases` allows them again.")
 
 
+class _Cap(msgspec.Struct):
+    dataset: str
+    budgets: float
+    budgets_spent: float
+    epsilon_spent: float
+
+    def __str__(self) -> str:
+        return (
+            f"All researchers together have spent {self.budgets_spent:.3g} of {self.budgets:g} "
+            f"default budgets on {self.dataset}, which is epsilon {self.epsilon_spent:.4g}."
+        )
+
+
+def _cap_of(steward: "Steward", dataset: str) -> _Cap:
+    spent = steward.budgets.dataset_balance(dataset).spent
+    return _Cap(dataset, steward.budgets.cap(dataset), spent / cost_of(EPSILON), epsilon_of(spent))
+
+
+@commands.command()
+def cap(
+    dataset: str,
+    budgets: Annotated[float, typer.Argument(help="In default budgets. It starts at 10.")],
+    config: ConfigPath = SITE_FILE,
+) -> None:
+    """Set how much privacy budget all of a dataset's researchers may spend together."""
+    steward = steward_of(config)
+    steward.set_cap(dataset, budgets)
+    typer.echo(str(_cap_of(steward, dataset)))
+
+
+@commands.command()
+def block(name: str, config: ConfigPath = SITE_FILE) -> None:
+    """Shut a researcher or a peer site out at once, whatever their certificate."""
+    steward_of(config).block(name)
+    typer.echo(f"{name} is blocked, across restarts too, until `farpoint site unblock {name}`.")
+
+
+@commands.command()
+def unblock(name: str, config: ConfigPath = SITE_FILE) -> None:
+    """Let a blocked researcher or site in again. Their grants and budgets are as they were."""
+    steward_of(config).unblock(name)
+    typer.echo(f"{name} is no longer blocked.")
+
+
 @commands.command()
 def stop_releases(config: ConfigPath = SITE_FILE) -> None:
-    """Stop all release from this site within 5 seconds, whatever the grants say."""
+    """Stop all release from this site at once, whatever the grants say."""
     steward_of(config).stop_releases(True)
     typer.echo("Releases are stopped, across restarts too, until `farpoint site resume-releases`.")
 

@@ -100,8 +100,10 @@ def time_text(seconds: float | None) -> str:
     return datetime.datetime.fromtimestamp(seconds).astimezone().isoformat(" ", "seconds")
 
 
-def release_text(release: str | None, min_records: int | None) -> str:
-    return f"aggregates over {min_records} or more records" if release else "nothing"
+def release_text(release: str | None, min_records: int | None, epsilon: float | None = None) -> str:
+    if release == "aggregates":
+        return f"aggregates over {min_records} or more records"
+    return "private sums" + ("" if epsilon is None else f" within epsilon {epsilon:g}")
 
 
 def fields_text(fields: Mapping[str, Layout]) -> str:

@@ -21,7 +21,6 @@ from farpoint.cluster.folder import Folder
 from farpoint.cluster.ports import HOST, reserve_port
 from farpoint.cluster.processes import Lifeline, ProcessGroup
 from farpoint.config import (
-    MIN_RECORDS_DEFAULT,
     Address,
     Credentials,
     Profile,
@@ -117,14 +116,16 @@ class LocalCluster:
         site: str,
         dataset: str,
         researcher: str = "researcher",
-        release: Literal["aggregates"] | None = None,
-        min_records: int = MIN_RECORDS_DEFAULT,
+        release: Literal["private", "aggregates"] | None = None,
+        min_records: int | None = None,
         expires: float | None = None,
+        epsilon: float | None = None,
     ) -> None:
-        """Let a researcher compute on a dataset, until `expires` (seconds since 1970)."""
-        self._steward(site).grant(
-            dataset, researcher, release=release, min_records=min_records, expires=expires
-        )
+        """Give a grant, by default a private one at ε = 8, or change one and keep its other limits.
+
+        `expires` is in seconds since 1970, or `math.inf` for never.
+        """
+        self._steward(site).grant(dataset, researcher, release, min_records, expires, epsilon)
 
     def revoke(self, site: str, dataset: str, researcher: str = "researcher") -> None:
         self._steward(site).revoke(dataset, researcher)

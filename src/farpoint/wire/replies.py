@@ -39,7 +39,7 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     fields: dict[str, Layout]
     owner: str | None
     """The researcher who saved it, or None for a steward's import."""
-    release: Literal["aggregates"] | None = None
+    release: Literal["private", "aggregates"] | None = None
     min_records: int | None = None
     expires: float | None = None
     """When the grant ends, in seconds since 1970."""

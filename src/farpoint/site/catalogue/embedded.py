@@ -59,20 +59,22 @@ class Embedded:
         with self._current() as state:
             return state.scan(prefix)
 
-    def update(self, change: Callable[[Transaction], T], *, urgent: bool = False) -> T:
+    def update(
+        self, change: Callable[[Transaction], T], *, any_copy: bool = False, urgent: bool = False
+    ) -> T:
         with self._writers_turn() as failures:
             with self._current() as state:
                 transaction = Transaction(state)
             # Only the writer moves the state on, so it needs no lock to read it.
             result = change(transaction)
             if transaction.changes:
-                self._commit(transaction.changes, failures, urgent)
+                self._commit(transaction.changes, failures, any_copy or urgent, urgent)
             return result
 
     def settle(self) -> None:
         # A commit of its own, so that a copy which is away now cannot later pass for an ancestor.
         with self._writers_turn() as failures:
-            self._commit({}, failures, urgent=False)
+            self._commit({}, failures, any_copy=False, urgent=True)
 
     @contextlib.contextmanager
     def _current(self) -> Iterator[State]:
@@ -140,18 +142,18 @@ class Embedded:
                     stack.callback(fcntl.flock, directory, fcntl.LOCK_UN)
             yield failures
 
-    def _commit(self, changes: Changes, failures: _Failures, urgent: bool) -> None:
+    def _commit(self, changes: Changes, failures: _Failures, any_copy: bool, urgent: bool) -> None:
         has_caught_up = self._catch_up(failures)
         undo = {key: self._state.get(key) for key in changes}
         size_bytes = len(msgspec.msgpack.encode(changes))
         for mirror in self._working(failures):
             with _noting({} if urgent else failures, mirror):
                 mirror.reserve(size_bytes)
-        self._require(failures, urgent)
+        self._require(failures, any_copy)
         self._append(changes, failures, has_caught_up or not changes)
-        if failures and not urgent:
+        if failures and not any_copy:
             self._append(undo, failures, starts_epoch=True)
-        self._require(failures, urgent)
+        self._require(failures, any_copy)
         for mirror, error in failures.items():
             _log.error("the catalogue in %s is out of date: %s", mirror.folder, error.strerror)
         self._compact(failures)
@@ -202,13 +204,13 @@ class Embedded:
     def _working(self, failures: _Failures) -> list[Mirror]:
         return [mirror for mirror in self._mirrors if mirror not in failures]
 
-    def _require(self, failures: _Failures, urgent: bool) -> None:
-        if failures and not (urgent and self._working(failures)):
+    def _require(self, failures: _Failures, any_copy: bool) -> None:
+        if failures and not (any_copy and self._working(failures)):
             mirror, error = next(iter(failures.items()))
             raise OperationFailed(
                 f"the site cannot write its catalogue in {mirror.folder.name!r} "
-                f"({error.strerror}): the steward must free space, mend that disk, or take a "
-                "failed store out of `stores`"
+                f"({error.strerror}): the steward must free space, mend that disk, or "
+                "correct `stores`"
             ) from error
 
 

@@ -54,15 +54,17 @@ class Catalogue(View, Protocol):
     disk. Values should be small, since every process keeps them all in memory.
     """
 
-    def update(self, change: Callable[[Transaction], T], *, urgent: bool = False) -> T:
+    def update(
+        self, change: Callable[[Transaction], T], *, any_copy: bool = False, urgent: bool = False
+    ) -> T:
         """Apply `change` atomically, and return its result once every copy has it on disk.
 
         `change` may be run more than once, so it must act through its transaction alone. If it
         raises, nothing changes. If a disk fails, this raises `OperationFailed` and takes the
         change back as far as the disks allow: only `settle` then makes the outcome certain.
 
-        An `urgent` change, such as a revocation, succeeds if any one copy takes it, and may use
-        the room that is kept for full disks.
+        With `any_copy` it succeeds if one copy takes it. So does an `urgent` change, such as a
+        revocation, which may also use the room that is kept for full disks.
         """
 
     def settle(self) -> None:

@@ -7,10 +7,12 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from farpoint.config import SiteConfig
+from farpoint.site.catalogue import Catalogue
 from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.memory.shares import Shares
 from farpoint.site.orders import Report
 from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.grants import Grants
 from farpoint.site.store import Store
 
@@ -41,7 +43,9 @@ class Host:
     room: RoomQueue
     confine: Callable[[int], AbstractContextManager[object]]
     """Inside it, allocations fail once the process has grown by that many bytes."""
+    catalogue: Catalogue
     grants: Grants
+    budgets: Budgets
     audit: Audit
     store: Store
     shares: Shares

@@ -22,6 +22,7 @@ from farpoint import linux
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import compiler, logs, orders
+from farpoint.site.catalogue import Embedded
 from farpoint.site.executor import run_queue
 from farpoint.site.executor.executor import Executor
 from farpoint.site.executor.host import Host
@@ -31,7 +32,9 @@ from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.memory.share_folder import ShareFolder
 from farpoint.site.memory.shares import Shares
 from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.grants import Grants
+from farpoint.site.policy.recovery import recover_policy
 from farpoint.site.store import Scrubber, Store
 from farpoint.wire import frames
 from farpoint.wire.limits import KIB, TICK_S
@@ -61,6 +64,7 @@ class _Process:
         self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
         self._growth = GrowthLimit(config.session_memory_bytes)
         ledger = Ledger.open(config.run_dir, config.memory_bytes)
+        catalogue = Embedded.of(config)
         self.host = Host(
             config=config,
             now=time.monotonic,
@@ -69,8 +73,10 @@ class _Process:
             lock=self._lock,
             room=RoomQueue(ledger, slot, time.monotonic),
             confine=self._growth.confined,
-            grants=Grants(config.state),
-            audit=Audit(config.state),
+            catalogue=catalogue,
+            grants=Grants(catalogue),
+            budgets=Budgets(catalogue),
+            audit=Audit(config.state, catalogue),
             store=Store(config.stores, config.run_dir, config.researcher_disk_bytes),
             shares=Shares(ShareFolder(config.run_dir, ledger, config.session_memory_bytes)),
         )
@@ -178,7 +184,7 @@ class _Process:
 
     def _exit(self) -> NoReturn:
         try:
-            self.host.audit.flush()
+            self.host.audit.flush(closing=True)
         finally:
             os._exit(0)
 
@@ -204,6 +210,7 @@ def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> 
     try:
         process = _Process(config, slot, pipe)
         if is_first:
+            recover_policy(config.state, process.host.catalogue, process.host.audit)
             process.host.store.recover()
     except SetupError as error:
         _refuse_to_start(pipe, error)

@@ -1,71 +1,110 @@
-"""The audit log: durable entries, each hashed together with the one before it.
+"""The audit log, which never shows less than what has left, and which no step waits for.
 
-Removing the newest entries leaves a sound chain, so the last number and hash are also kept in an
-anchor file. Someone who can write both files can rewrite history: against that, the steward keeps
-a head hash elsewhere and gives it to `verify`.
+The first event of a kind is written at once, and repeats are summed in memory. A repeated release
+must be covered by an allowance, which is on disk in the catalogue beforehand. The log lists an open
+allowance as if all of it had left. Writing the sums renews or closes it, and a crash forfeits it.
 """
 
-import contextlib
-import hashlib
-import os
-import re
-import sqlite3
+import dataclasses
+import secrets
 import threading
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
-from farpoint.site.durable import opened
-from farpoint.site.policy.database import Database
+from farpoint.site.catalogue import Catalogue
+from farpoint.site.policy.audit_chain import RELEASE, Chain, Entry, Verdict
 
 TALLIES_MAX = 16_384
-TEXT_CHARACTERS_MAX = 2_000
-_PAGE_ENTRIES = 1_000
-_START = (0, "0" * 64)
-_ANCHOR = re.compile(rb"([0-9]{20}) ([0-9a-f]{64})\n")
-_SCHEMA = (
-    "CREATE TABLE entries (number INTEGER PRIMARY KEY, entry TEXT NOT NULL, hash TEXT NOT NULL)"
-)
+IDLE_S = 1.5
+"""A flush closes an allowance that has not been used for this long."""
+_FIRST_ALLOWANCE_RELEASES = 4
+_ALLOWANCES = "audit/allowance/"
 
-_Key = tuple[str, str, tuple[str, ...], str, str, str]
-_Sum = tuple[_Key, int, int]
+Holder = tuple[str, tuple[str, ...], str]
+"""A researcher, datasets and a stream. One allowance serves all their destinations."""
 
 
-class Entry(msgspec.Struct, frozen=True):
-    """`count` events of `size_bytes` in all, written at the Unix time `time`."""
+class EventKind(NamedTuple):
+    """Events of one kind are summed."""
 
-    number: int
-    time: float
     event: str
-    researcher: str
-    datasets: tuple[str, ...]
-    destination: str
-    detail: str
-    stream: str
-    size_bytes: int
-    count: int
+    holder: Holder
+    destination: str = ""
+    detail: str = ""
+
+    def entry(self, size_bytes: int, count: int) -> Entry:
+        researcher, datasets, stream = self.holder
+        texts = (self.destination, self.detail, stream)
+        return Entry(0, time.time(), self.event, researcher, datasets, *texts, size_bytes, count)
 
 
-class Verdict(msgspec.Struct, frozen=True):
-    """`entries` and `head` describe the log as far as it is sound."""
+@dataclasses.dataclass(slots=True)
+class _Amount:
+    size_bytes: int = 0
+    count: int = 0
 
-    entries: int
-    head: str
-    problem: str | None = None
+    def __bool__(self) -> bool:
+        return self.count > 0
+
+    def add(self, size_bytes: int, count: int) -> None:
+        self.size_bytes += size_bytes
+        self.count += count
+
+    def scaled(self, factor: float) -> "_Amount":
+        return _Amount(int(self.size_bytes * factor), int(self.count * factor))
+
+    def at_least(self, other: "_Amount") -> "_Amount":
+        return _Amount(max(self.size_bytes, other.size_bytes), max(self.count, other.count))
+
+    def at_most(self, other: "_Amount") -> "_Amount":
+        return _Amount(min(self.size_bytes, other.size_bytes), min(self.count, other.count))
+
+
+@dataclasses.dataclass(slots=True)
+class _Allowance:
+    key: str = dataclasses.field(default_factory=lambda: _ALLOWANCES + secrets.token_hex(8))
+    destinations: set[str] = dataclasses.field(default_factory=set)
+    used: _Amount = dataclasses.field(default_factory=_Amount)
+    """Since its sums were last taken for writing."""
+    limit: _Amount = dataclasses.field(default_factory=_Amount)
+    """What the disk is sure to cover since then."""
+    used_at: float = 0.0
+    is_stored: bool = False
+
+    def take(self, size_bytes: int, count: int) -> bool:
+        used, limit = self.used, self.limit
+        if used.size_bytes + size_bytes > limit.size_bytes or used.count + count > limit.count:
+            return False
+        used.add(size_bytes, count)
+        self.used_at = time.monotonic()
+        return True
+
+    def renew(self, block: _Amount) -> None:
+        """Until the new block is on disk, a release must fit both it and the old one."""
+        self.limit.add(-self.used.size_bytes, -self.used.count)
+        self.used, self.limit = _Amount(), self.limit.at_most(block)
+
+    def stored(self, holder: Holder, block: _Amount) -> bytes | None:
+        places = ", ".join(sorted(self.destinations))
+        kind = EventKind(RELEASE, holder, places, "at most: reserved ahead, and not settled")
+        return msgspec.json.encode(kind.entry(block.size_bytes, block.count)) if block else None
 
 
 class Audit:
-    """Every method raises `OperationFailed` if the log cannot be written or read."""
+    """A method that uses the disk raises `OperationFailed` if the log cannot be written or read."""
 
-    def __init__(self, state: Path) -> None:
-        self._database = Database(state / "audit.sqlite", _SCHEMA)
-        self._anchor_path = state / "audit.anchor"
-        self._tallies: dict[_Key, list[int]] = {}
-        self._tallies_lock = threading.Lock()
-        self._flush_lock = threading.Lock()
-        self._unwritten: list[_Sum] = []
+    def __init__(self, state: Path, catalogue: Catalogue) -> None:
+        self._chain = Chain(state, catalogue)
+        self._catalogue = catalogue
+        self._sums: dict[EventKind, _Amount] = {}
+        self._allowances: dict[Holder, _Allowance] = {}
+        self._memory = threading.Lock()
+        self._writer = threading.Lock()
+        self._unwritten: list[Entry] = []
 
     def record(
         self,
@@ -79,8 +118,9 @@ class Audit:
         count: int = 1,
     ) -> None:
         """Return once the entry is on disk."""
-        key = (event, researcher, tuple(datasets), destination, detail, "")
-        self._append([(key, size_bytes, count)])
+        kind = EventKind(event, (researcher, tuple(datasets), ""), destination, detail)
+        with self._chain.appending([kind.entry(size_bytes, count)]):
+            pass
 
     def tally(
         self,
@@ -94,124 +134,124 @@ class Audit:
         count: int = 1,
         stream: str = "",
     ) -> None:
-        """Record the first event of its kind at once, and sum repeats until `flush`."""
-        key = (event, researcher, tuple(datasets), destination, detail, stream)
-        with self._tallies_lock:
-            if sums := self._tallies.get(key):
-                sums[0] += size_bytes
-                sums[1] += count
-                return
-        self._append([(key, size_bytes, count)])
-        with self._tallies_lock:
-            if len(self._tallies) < TALLIES_MAX:
-                self._tallies.setdefault(key, [0, 0])
+        """Sum an event with its kind if that is allowed, or else write it."""
+        kind = EventKind(event, (researcher, tuple(datasets), stream), destination, detail)
+        if not self.try_tally(kind, size_bytes, count):
+            self.write(kind, size_bytes, count)
 
-    def flush(self) -> None:
-        """Write the sums. If that fails they are kept, and no repeat is summed until it works."""
-        with self._flush_lock:
-            with self._tallies_lock:
-                sums = [(key, size, count) for key, (size, count) in self._tallies.items() if count]
-                crowded = len(self._tallies) > TALLIES_MAX // 2
-                kept = [key for key, _, _ in sums] if crowded else self._tallies
-                self._tallies = {key: [0, 0] for key in kept}
-            self._unwritten += sums
-            try:
-                self._append(self._unwritten)
-            except BaseException:
-                with self._tallies_lock:
-                    self._unwritten += [(k, s, c) for k, (s, c) in self._tallies.items() if c]
-                    self._tallies = {}
-                raise
-            self._unwritten = []
+    def try_tally(self, kind: EventKind, size_bytes: int, count: int = 1) -> bool:
+        """It never waits for the disk. If it says no, the event must be given to `write`."""
+        with self._memory:
+            total = self._sums.get(kind)
+            if total is None:
+                return False
+            if kind.event == RELEASE:
+                allowance = self._allowances.get(kind.holder)
+                if not (allowance and allowance.take(size_bytes, count)):
+                    return False
+            total.add(size_bytes, count)
+            return True
+
+    def write(self, kind: EventKind, size_bytes: int, count: int = 1) -> None:
+        """Return once the event is on disk, with a larger allowance if it is a repeat."""
+        with self._writer:
+            blocks = {}
+            with self._memory:
+                if kind.event == RELEASE:
+                    allowance = self._allowances.setdefault(kind.holder, _Allowance())
+                    allowance.used_at, block = time.monotonic(), allowance.limit.scaled(1)
+                    if kind in self._sums:
+                        first = _Amount(size_bytes, count).scaled(_FIRST_ALLOWANCE_RELEASES)
+                        block = block.scaled(2).at_least(first)
+                    allowance.destinations.add(kind.destination)
+                    blocks[kind.holder] = block
+                self._take_sums(blocks, everything=False)
+            self._commit([kind.entry(size_bytes, count)], blocks)
+            with self._memory:
+                if len(self._sums) < TALLIES_MAX:
+                    self._sums.setdefault(kind, _Amount())
+
+    def flush(self, *, closing: bool = False) -> None:
+        """Write the sums. If that fails they are kept, and nothing is summed until it works.
+
+        Allowances in use are renewed at twice their use, unless the process is `closing`.
+        """
+        with self._writer:
+            with self._memory:
+                idle_since = time.monotonic() - IDLE_S
+                blocks = {
+                    holder: each.used.scaled(2).at_least(each.limit.scaled(0.5))
+                    if each.used_at > idle_since and not closing
+                    else _Amount()
+                    for holder, each in self._allowances.items()
+                }
+                self._take_sums(blocks, everything=True)
+            self._commit([], blocks)
+
+    def end_stream(self, stream: str) -> None:
+        """Write a session's releases, and close its allowances."""
+        with self._writer:
+            with self._memory:
+                blocks = {holder: _Amount() for holder in self._allowances if holder[2] == stream}
+                self._take_sums(blocks, everything=False)
+            self._commit([], blocks)
+
+    def recover(self) -> None:
+        """Enter what the last run's crashes forfeited. No executor may be serving yet."""
+        forfeited = self._open_allowances()
+        with self._chain.appending(list(forfeited.values())) as changes:
+            changes.update(dict.fromkeys(forfeited))
 
     def entries(self) -> Iterator[Entry]:
-        """Oldest first. One that is too damaged to read is left for `verify` to report."""
-        for _, text, _ in self._rows():
-            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-                yield msgspec.json.decode(text, type=Entry)
+        """Oldest first, and then the open allowances, as releases with the number 0."""
+        # Read first, since one that is settled meanwhile may count twice but must not be missed.
+        allowances = self._open_allowances()
+        yield from self._chain.entries()
+        yield from allowances.values()
 
     def verify(self, earlier_head: str | None = None) -> Verdict:
-        """Check the chain, the anchor, and that the log still holds a head noted earlier."""
-        with self._database.writing():
-            anchor = self._read_anchor()
-        last, head = _START
-        seen_earlier = earlier_head in (None, head)
-        for number, text, stored in self._rows():
-            if number != last + 1:
-                return Verdict(last, head, f"entries {last + 1} to {number - 1} were removed")
-            computed = _chain(head, text)
-            if stored != computed.encode() or (number == anchor[0] and computed != anchor[1]):
-                return Verdict(last, head, f"entry {number} was changed")
-            last, head = number, computed
-            seen_earlier = seen_earlier or head == earlier_head
-        if anchor[0] > last:
-            return Verdict(last, head, f"entries {last + 1} to {anchor[0]} were removed")
-        if not seen_earlier:
-            return Verdict(last, head, "no entry has the given head: the log was cut or rewritten")
-        return Verdict(last, head)
+        return self._chain.verify(earlier_head)
 
-    def _append(self, sums: Sequence[_Sum]) -> None:
-        if not sums:
-            return
-        with self._database.writing() as connection:
-            # Going on from the anchor keeps a cut visible, where going on from the log hides it.
-            number, head = max(self._read_anchor(), _last(connection), key=lambda end: end[0])
-            with connection:
-                for (event, researcher, datasets, *texts), size_bytes, count in sums:
-                    number += 1
-                    destination, detail, stream = map(_bounded, texts)
-                    entry = Entry(
-                        number,
-                        time.time(),
-                        event,
-                        researcher,
-                        tuple(map(_bounded, datasets)),
-                        destination,
-                        detail,
-                        stream,
-                        size_bytes,
-                        count,
-                    )
-                    text = msgspec.json.encode(entry)
-                    head = _chain(head, text)
-                    row = (number, text.decode(), head)
-                    connection.execute("INSERT INTO entries VALUES (?, ?, ?)", row)
-            # After the commit and not synced: a crash may leave the anchor behind, never ahead.
-            with (
-                contextlib.suppress(OSError),
-                opened(self._anchor_path, os.O_WRONLY | os.O_CREAT) as anchor,
-            ):
-                os.pwrite(anchor, f"{number:020} {head}\n".encode(), 0)
+    def accept_losses(self) -> None:
+        self._chain.accept_losses()
 
-    def _read_anchor(self) -> tuple[int, str]:
-        with contextlib.suppress(FileNotFoundError):
-            if found := _ANCHOR.fullmatch(self._anchor_path.read_bytes()):
-                return int(found[1]), found[2].decode()
-        return _START
+    def _open_allowances(self) -> dict[str, Entry]:
+        found = self._catalogue.scan(_ALLOWANCES)
+        return {key: msgspec.json.decode(stored, type=Entry) for key, stored in found.items()}
 
-    def _rows(self) -> Iterator[tuple[int, bytes, bytes]]:
-        statement = (
-            "SELECT number, CAST(entry AS BLOB), CAST(hash AS BLOB) FROM entries"
-            " WHERE number > ? ORDER BY number LIMIT ?"
-        )
-        after = -(2**63)
-        while True:
-            with self._database.reading() as connection:
-                page = connection.execute(statement, (after, _PAGE_ENTRIES)).fetchall()
-            if not page:
-                return
-            yield from page
-            after = page[-1][0]
+    def _take_sums(self, blocks: dict[Holder, _Amount], everything: bool) -> None:
+        is_crowded = everything and len(self._sums) > TALLIES_MAX // 2
+        for kind, total in list(self._sums.items()):
+            if kind.event == RELEASE and kind.holder in blocks:
+                self._allowances[kind.holder].destinations.add(kind.destination)
+            if not total and is_crowded:
+                del self._sums[kind]
+            elif total and (everything or kind.holder in blocks):
+                self._unwritten.append(kind.entry(total.size_bytes, total.count))
+                self._sums[kind] = _Amount()
+        for holder, block in blocks.items():
+            self._allowances[holder].renew(block)
 
-
-def _last(connection: sqlite3.Connection) -> tuple[int, str]:
-    statement = "SELECT number, hash FROM entries ORDER BY number DESC LIMIT 1"
-    return max(connection.execute(statement).fetchall(), default=_START)
-
-
-def _chain(previous: str, text: bytes) -> str:
-    return hashlib.sha256(previous.encode() + text).hexdigest()
-
-
-def _bounded(text: str) -> str:
-    return text[:TEXT_CHARACTERS_MAX].encode(errors="backslashreplace").decode()
+    def _commit(self, entries: list[Entry], blocks: dict[Holder, _Amount]) -> None:
+        allowances = {holder: self._allowances[holder] for holder in blocks}
+        changed = [
+            holder for holder, each in allowances.items() if blocks[holder] or each.is_stored
+        ]
+        try:
+            if entries or changed or self._unwritten:
+                with self._chain.appending([*self._unwritten, *entries]) as changes:
+                    self._unwritten = []
+                    for holder in changed:
+                        allowance = allowances[holder]
+                        allowance.is_stored = True
+                        changes[allowance.key] = allowance.stored(holder, blocks[holder])
+        except BaseException:
+            with self._memory:
+                self._take_sums({holder: _Amount() for holder in self._allowances}, True)
+                self._sums.clear()
+            raise
+        with self._memory:
+            for holder, block in blocks.items():
+                allowances[holder].limit, allowances[holder].is_stored = block, bool(block)
+                if not block:
+                    del self._allowances[holder]

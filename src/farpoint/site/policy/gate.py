@@ -11,7 +11,7 @@ from typing import NamedTuple, NoReturn
 from torch import Tensor
 
 from farpoint.errors import AccessDenied, FarpointError, ReleaseRefused
-from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.audit import Audit, EventKind
 from farpoint.site.policy.grants import Grant, Grants
 from farpoint.site.policy.labels import Kind, Label, Source, encoding
 from farpoint.site.policy.labels.label import FORMS_CACHED_MAX, Form, interned, of_field
@@ -24,7 +24,7 @@ _SHARED = "shared"
 
 
 class Gate:
-    """One for each session. Methods that reach the store block, so call them on a worker thread."""
+    """One for each session. Methods that reach the disk block, so call them on a worker thread."""
 
     def __init__(
         self,
@@ -42,28 +42,32 @@ class Gate:
         self._audit = audit
         self._store = store
 
-    def release(self, label: Label, size_bytes: int, destination: str) -> None:
-        """Returns only if the value may go to `destination`: "researcher", or a site's name."""
+    def try_release(self, label: Label, size_bytes: int, destination: str) -> bool:
+        """Let a value go if that needs no disk. Otherwise `release` must decide."""
         if not label.form.sources:
-            return
+            return True
         datasets, sources, records = _terms(label.form)
         for source in sources:
-            grant = self._grants.find(source.dataset, self._researcher)
-            if not _permits(grant, source, records):
-                self._check_afresh(label.form, source, size_bytes, destination)
-        if self._grants.releases_stopped():
-            error = ReleaseRefused(
-                f"the steward of {self._site_name} has stopped all releases. Ask them why"
-            )
-            self._refuse(error, datasets, size_bytes, destination)
+            if not _permits(self._grants.find(source.dataset, self._researcher), source, records):
+                return False
+        kind = EventKind("release", (self._researcher, datasets, self._stream_id), destination)
+        return not self._grants.releases_stopped() and self._audit.try_tally(kind, size_bytes)
+
+    def release(self, label: Label, size_bytes: int, destination: str) -> None:
+        """Returns only if the value may go to `destination`: "researcher", or a site's name."""
+        if self.try_release(label, size_bytes, destination):
+            return
+        self._check_release(label.form, size_bytes, destination)
         self._audit.tally(
             "release",
             self._researcher,
-            datasets,
+            _terms(label.form).datasets,
             size_bytes=size_bytes,
             destination=destination,
             stream=self._stream_id,
         )
+        # The log's disk may have taken any time, and a steward may have acted meanwhile.
+        self._check_release(label.form, size_bytes, destination)
 
     def revoked(self, label: Label) -> AccessDenied | None:
         """The error for a value whose researcher has lost a grant that it needs."""
@@ -204,6 +208,16 @@ class Gate:
             self._refuse(error, datasets, 0, destination)
         return datasets
 
+    def _check_release(self, form: Form, size_bytes: int, destination: str) -> None:
+        datasets, sources, _ = _terms(form)
+        for source in sources:
+            self._check_afresh(form, source, size_bytes, destination)
+        if self._grants.releases_stopped():
+            error = ReleaseRefused(
+                f"the steward of {self._site_name} has stopped all releases. Ask them why"
+            )
+            self._refuse(error, datasets, size_bytes, destination)
+
     def _check_afresh(self, form: Form, source: Source, size_bytes: int, destination: str) -> None:
         datasets, _, records = _terms(form)
         try:
@@ -267,7 +281,7 @@ def _reason(form: Form, grant: Grant) -> str:
     cure = f"Reduce over at least {needed} distinct records, with a sum or a mean for example"
     if form.kind is Kind.RECORDS:
         return f"{form.cause} gives separate values for each record, which never leave. {cure}"
-    if grant.release is None:
+    if grant.release != "aggregates":
         return (
             f"your grant on {grant.dataset!r} lets you compute, but lets nothing derived from it "
             "leave. Ask the steward to allow aggregates"

@@ -1,30 +1,25 @@
-"""Who may use which dataset, and the switch that stops all release."""
+"""Who may use which dataset, who is blocked, and the switch that stops all release."""
 
+import builtins
 import math
 import time
-from pathlib import Path
-from typing import Literal
+from collections.abc import Callable
+from typing import Literal, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
+from farpoint.accounting import DELTA, EPSILON
 from farpoint.config import MIN_RECORDS_DEFAULT
-from farpoint.site.policy.database import Database
+from farpoint.site.catalogue import Catalogue, Transaction, View
 
-STALE_SECONDS_MAX = 1.0
+STALE_SECONDS_MAX = 0.1
 
-_SCHEMA = """
-CREATE TABLE grants (
-    dataset TEXT NOT NULL,
-    researcher TEXT NOT NULL,
-    "release" TEXT,
-    min_records INTEGER NOT NULL,
-    expires REAL,
-    version TEXT NOT NULL,
-    PRIMARY KEY (dataset, researcher)
-);
-CREATE TABLE switch (releases_stopped INTEGER NOT NULL);
-INSERT INTO switch VALUES (0)
-"""
+T = TypeVar("T")
+Release = Literal["private", "aggregates"]
+_GRANTS = "grants/"
+_BLOCKS = "blocks/"
+_STOPPED = "releases-stopped"
 
 
 class Grant(msgspec.Struct, frozen=True):
@@ -36,40 +31,80 @@ class Grant(msgspec.Struct, frozen=True):
 
     dataset: str
     researcher: str
-    release: Literal["aggregates"] | None = None
+    release: Release = "private"
     min_records: int = MIN_RECORDS_DEFAULT
     expires: float | None = None
     version: str = ""
+    epsilon: float = EPSILON
+    delta: float = DELTA
+    """With `epsilon`, the most that the researcher may ever spend on the dataset."""
 
     @property
     def expired(self) -> bool:
         return self.expires is not None and self.expires <= time.time()
 
 
-class Grants:
-    """A yes may be a second old. A no is always read afresh."""
+_decode = msgspec.json.Decoder(Grant).decode
 
-    def __init__(self, state: Path) -> None:
-        self._database = Database(state / "grants.sqlite", _SCHEMA)
+
+def grant_on_record(view: View, dataset: str, researcher: str) -> Grant | None:
+    """Even one that has expired, or whose holder is blocked."""
+    stored = view.get(_key(dataset, researcher))
+    return _decode(stored) if stored else None
+
+
+def grant_in_force(view: View, dataset: str, researcher: str) -> Grant | None:
+    grant = grant_on_record(view, dataset, researcher)
+    if grant is None or grant.expired or view.get(_BLOCKS + researcher):
+        return None
+    return grant
+
+
+def put_grant(transaction: Transaction, grant: Grant) -> None:
+    transaction.put(_key(grant.dataset, grant.researcher), msgspec.json.encode(grant))
+
+
+def put_switch(transaction: Transaction, stopped: bool) -> None:
+    _put_flag(transaction, _STOPPED, stopped)
+
+
+class Grants:
+    """A yes may be `STALE_SECONDS_MAX` old. A no is always read afresh.
+
+    Whatever narrows access is urgent: it takes effect even if some mirrors cannot be written.
+    """
+
+    def __init__(self, catalogue: Catalogue) -> None:
+        self._catalogue = catalogue
         self._found: dict[tuple[str, str], tuple[float, Grant]] = {}
         self._releasing_until = -math.inf
 
     def put(self, grant: Grant) -> None:
         """Add a grant, or replace the one for the same dataset and researcher."""
-        row = msgspec.structs.astuple(grant)
-        self._change("INSERT OR REPLACE INTO grants VALUES (?, ?, ?, ?, ?, ?)", *row)
+        self._change(lambda transaction: put_grant(transaction, grant))
 
     def revoke(self, dataset: str, researcher: str) -> bool:
         """Remove a grant, and say whether there was one."""
-        statement = "DELETE FROM grants WHERE dataset = ? AND researcher = ?"
-        return self._change(statement, dataset, researcher) > 0
+        key = _key(dataset, researcher)
+        return self._change(lambda transaction: _put_flag(transaction, key, False), urgent=True)
 
     def carry_over(self, dataset: str, version: str) -> None:
         """Make a dataset's grants cover this import of it, and no earlier one."""
-        self._change("UPDATE grants SET version = ? WHERE dataset = ?", version, dataset)
+
+        def change(transaction: Transaction) -> None:
+            for grant in _every_grant(transaction):
+                if grant.dataset == dataset:
+                    put_grant(transaction, replace(grant, version=version))
+
+        self._change(change)
 
     def stop_releases(self, stopped: bool) -> None:
-        self._change("UPDATE switch SET releases_stopped = ?", stopped)
+        self._change(lambda transaction: put_switch(transaction, stopped), urgent=stopped)
+
+    def block(self, name: str, blocked: bool) -> None:
+        """It covers a researcher and a site of that name alike."""
+        key = _BLOCKS + name
+        self._change(lambda transaction: _put_flag(transaction, key, blocked), urgent=blocked)
 
     def find(self, dataset: str, researcher: str, *, fresh: bool = False) -> Grant | None:
         """The grant in force. Ask with `fresh` before refusing on the terms of a cached one."""
@@ -77,38 +112,54 @@ class Grants:
         cached = self._found.get(key)
         if cached and not fresh and now < cached[0] and not cached[1].expired:
             return cached[1]
-        with self._database.reading() as connection:
-            statement = "SELECT * FROM grants WHERE dataset = ? AND researcher = ?"
-            for row in connection.execute(statement, key).fetchall():
-                if not (grant := Grant(*row)).expired:
-                    self._found[key] = (now + STALE_SECONDS_MAX, grant)
-                    return grant
-            self._found.pop(key, None)
-        return None
+        self._found.pop(key, None)
+        if grant := grant_in_force(self._catalogue, dataset, researcher):
+            self._found[key] = (now + STALE_SECONDS_MAX, grant)
+        return grant
 
     def releases_stopped(self, *, fresh: bool = False) -> bool:
         now = time.monotonic()
         if now < self._releasing_until and not fresh:
             return False
-        with self._database.reading() as connection:
-            [(stopped,)] = connection.execute("SELECT releases_stopped FROM switch").fetchall()
-            self._releasing_until = -math.inf if stopped else now + STALE_SECONDS_MAX
-        return bool(stopped)
+        stopped = self._catalogue.get(_STOPPED) is not None
+        self._releasing_until = -math.inf if stopped else now + STALE_SECONDS_MAX
+        return stopped
 
-    def datasets(self, researcher: str) -> list[str]:
+    def blocked(self) -> builtins.list[str]:
+        return [key.removeprefix(_BLOCKS) for key in self._catalogue.scan(_BLOCKS)]
+
+    def datasets(self, researcher: str) -> builtins.list[str]:
         """Those on which the researcher has a grant, even an expired one."""
-        with self._database.reading() as connection:
-            statement = "SELECT dataset FROM grants WHERE researcher = ?"
-            return [dataset for (dataset,) in connection.execute(statement, (researcher,))]
+        prefix = _key("", researcher)
+        return [key.removeprefix(prefix) for key in self._catalogue.scan(prefix)]
 
-    def list(self) -> list[Grant]:
+    def list(self) -> builtins.list[Grant]:
         """Every grant, expired ones too."""
-        with self._database.reading() as connection:
-            rows = connection.execute("SELECT * FROM grants ORDER BY dataset, researcher")
-            return [Grant(*row) for row in rows]
+        grants = _every_grant(self._catalogue)
+        return sorted(grants, key=lambda grant: (grant.dataset, grant.researcher))
 
-    def _change(self, statement: str, *values: object) -> int:
-        with self._database.writing() as connection, connection:
+    def _change(self, change: Callable[[Transaction], T], urgent: bool = False) -> T:
+        try:
+            return self._catalogue.update(change, urgent=urgent)
+        finally:
             self._found.clear()
             self._releasing_until = -math.inf
-            return connection.execute(statement, values).rowcount
+
+
+def _key(dataset: str, researcher: str) -> str:
+    # The dataset's name comes last, since only it can hold a slash.
+    return f"{_GRANTS}{researcher}/{dataset}"
+
+
+def _every_grant(view: View) -> list[Grant]:
+    return [_decode(stored) for stored in view.scan(_GRANTS).values()]
+
+
+def _put_flag(transaction: Transaction, key: str, is_set: bool) -> bool:
+    """Says whether the key was there before."""
+    was_set = transaction.get(key) is not None
+    if is_set:
+        transaction.put(key, b"true")
+    else:
+        transaction.delete(key)
+    return was_set

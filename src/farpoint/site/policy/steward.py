@@ -5,18 +5,22 @@ effect first, so a log that cannot be written never keeps a door open.
 """
 
 import contextlib
-import datetime
 import functools
 import math
 import os
 import time
 from collections.abc import Iterator, Mapping
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING
 
-from farpoint.config import MIN_RECORDS_DEFAULT, SiteConfig, check_name
-from farpoint.errors import AccessDenied, ObjectLost, SetupError
+from farpoint.accounting import cost_of
+from farpoint.config import SiteConfig, check_name
+from farpoint.errors import AccessDenied, ObjectLost, OperationFailed, SetupError
+from farpoint.site.catalogue import Embedded
+from farpoint.site.policy import terms
 from farpoint.site.policy.audit import Audit
-from farpoint.site.policy.grants import Grant, Grants
+from farpoint.site.policy.budgets import Budgets, default_budget
+from farpoint.site.policy.grants import STALE_SECONDS_MAX, Grant, Grants, Release, grant_on_record
+from farpoint.site.policy.migration import migrate_grants
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 
@@ -24,8 +28,6 @@ if TYPE_CHECKING:
     import torch
 
     from farpoint.site.store import Description, Store, Writer
-
-_LAST_EXPIRY = datetime.datetime(9999, 1, 1, tzinfo=datetime.UTC).timestamp()
 
 
 class Steward:
@@ -38,8 +40,11 @@ class Steward:
                 f"for example with sudo -u '#{uid}'"
             )
         self._config = config
-        self.grants = Grants(config.state)
-        self.audit = Audit(config.state)
+        self.catalogue = Embedded.of(config)
+        migrate_grants(config.state, self.catalogue)
+        self.grants = Grants(self.catalogue)
+        self.budgets = Budgets(self.catalogue)
+        self.audit = Audit(config.state, self.catalogue)
 
     @functools.cached_property
     def store(self) -> "Store":
@@ -98,43 +103,88 @@ class Steward:
         self,
         dataset: str,
         researcher: str,
-        release: Literal["aggregates"] | None = None,
-        min_records: int = MIN_RECORDS_DEFAULT,
+        release: Release | None = None,
+        min_records: int | None = None,
         expires: float | None = None,
-    ) -> None:
-        """Let a researcher compute on a dataset, until the Unix time `expires`."""
+        epsilon: float | None = None,
+    ) -> Grant:
+        """Give a grant or change one. `expires` is a Unix time, or infinity for never."""
         check_name("researcher", researcher)
-        if release not in (None, "aggregates"):
-            raise SetupError(f'release must be "aggregates" or left out, not {release!r}')
-        if type(min_records) is not int or not 1 <= min_records < 2**62:
-            raise SetupError(f"min_records must be a whole number from 1 up, not {min_records!r}")
-        if expires is not None and not time.time() < expires < _LAST_EXPIRY:
-            raise SetupError("the grant's expiry must be a time in the future")
-        found = self._describe(dataset)
-        if owner := found.owner:
-            raise SetupError(f"{dataset!r} is {owner}'s own save: only imports can be granted")
-        terms = f"aggregates over at least {min_records} records" if release else "nothing"
-        terms += " may leave"
-        if expires is not None:
-            until = datetime.datetime.fromtimestamp(math.ceil(expires), datetime.UTC)
-            terms += f", until {until.isoformat()}"
-        self._record("grant", researcher, [dataset], terms)
-        self.grants.put(Grant(dataset, researcher, release, min_records, expires, found.version))
+        version = self._import_named(dataset).version
+        earlier = grant_on_record(self.catalogue, dataset, researcher)
+        grant = terms.revised(
+            dataset,
+            researcher,
+            version,
+            earlier,
+            release=release,
+            min_records=min_records,
+            expires=expires,
+            epsilon=epsilon,
+        )
+        self._record("grant", researcher, [dataset], terms.in_words(grant))
+        self.grants.put(grant)
+        # A steward who gives one researcher more than the cap has chosen to let that much leave.
+        budgets = cost_of(grant.epsilon, grant.delta) / default_budget()
+        if epsilon is not None and budgets > self.budgets.cap(dataset):
+            self.set_cap(dataset, math.ceil(budgets))
+        if earlier:
+            _outwait_cached_grants()
+        return grant
 
     def revoke(self, dataset: str, researcher: str) -> None:
         if not self.grants.revoke(dataset, researcher):
             raise SetupError(
                 f"{researcher!r} has no grant on {dataset!r}: `farpoint site grants` lists them"
             )
-        self._record("revoke", researcher, [dataset])
+        self._narrowed("revoke", researcher, [dataset])
+
+    def set_cap(self, dataset: str, budgets: float) -> None:
+        """Let all of a dataset's researchers together spend this many default budgets."""
+        if not 0 <= budgets < math.inf:
+            raise SetupError(f"the cap must be a number of budgets, 0 or more, not {budgets}")
+        self._import_named(dataset)
+        self._record("cap", "", [dataset], f"{budgets:g} default budgets for all researchers")
+        self.budgets.set_cap(dataset, budgets)
 
     def stop_releases(self, stopped: bool) -> None:
         if stopped:
             self.grants.stop_releases(True)
-            self._record("stop-releases", "", [])
+            self._narrowed("stop-releases", "", [])
         else:
             self._record("resume-releases", "", [])
             self.grants.stop_releases(False)
+
+    def block(self, name: str) -> None:
+        """End the sessions or links of whoever has a certificate in that name, and admit none."""
+        check_name("researcher", name)  # Every site's name fits this rule too.
+        self.grants.block(name, True)
+        self._narrowed("block", name, [])
+
+    def unblock(self, name: str) -> None:
+        if name not in self.grants.blocked():
+            raise SetupError(f"{name!r} is not blocked: `farpoint site grants` lists who is")
+        self._record("unblock", name, [])
+        self.grants.block(name, False)
+        _outwait_cached_grants()
+
+    def accept_audit_losses(self) -> None:
+        """Let the log verify again after it came back old or empty. The loss stays on record."""
+        self._record("accept-loss", "", [])
+        self.audit.accept_losses()
+
+    def _narrowed(self, event: str, researcher: str, datasets: list[str]) -> None:
+        _outwait_cached_grants()
+        try:
+            self._record(event, researcher, datasets)
+        except OperationFailed as error:
+            raise OperationFailed(f"it has taken effect, but is not logged: {error}") from error
+
+    def _import_named(self, name: str) -> "Description":
+        found = self._describe(name)
+        if owner := found.owner:
+            raise SetupError(f"{name!r} is {owner}'s own save: only imports can be granted")
+        return found
 
     def _describe(self, name: str) -> "Description":
         try:
@@ -156,3 +206,8 @@ class Steward:
         who = os.environ.get("SUDO_USER") or f"user {os.getuid()}"
         detail = f"{what}; by {who}" if what else f"by {who}"
         self.audit.record(event, researcher, datasets, detail=detail, size_bytes=size_bytes)
+
+
+def _outwait_cached_grants() -> None:
+    """So that a change is in force in every executor by the time that its command returns."""
+    time.sleep(STALE_SECONDS_MAX)

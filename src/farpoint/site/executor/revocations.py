@@ -1,0 +1,39 @@
+"""Takes a dataset back from a session whose grant has ended, and tells its researcher once."""
+
+from farpoint.errors import AccessDenied
+from farpoint.site.executor.heap import Cell, Heap
+from farpoint.site.policy.gate import Gate
+from farpoint.site.policy.labels import Label, Source
+from farpoint.wire.replies import Failure
+
+
+class Revocations:
+    def __init__(self, gate: Gate, heap: Heap) -> None:
+        self._gate = gate
+        self._heap = heap
+        self._opened: dict[int, Cell] = {}
+        self._unannounced: dict[frozenset[Source], Label] = {}
+
+    def watch(self, key: int, cell: Cell) -> Cell:
+        """For each cell that a dataset, a save or a token gives."""
+        if cell.label.sources:
+            self._opened[key] = cell
+            self._unannounced[cell.label.sources] = cell.label
+        return cell
+
+    def tick(self) -> None:
+        for key, cell in list(self._opened.items()):
+            if cell.layout is None:
+                del self._opened[key]
+            elif denial := self._gate.revoked(cell.label):
+                self._heap.poison(cell, Failure.of(type(denial), str(denial)))
+
+    def announce(self) -> AccessDenied | None:
+        """The error for a grant that has ended since the last call, if any value needs it."""
+        found = None
+        for sources, label in list(self._unannounced.items()):
+            if denial := self._gate.revoked(label):
+                del self._unannounced[sources]
+                if any(sources & cell.label.sources for cell in self._heap.cells.values()):
+                    found = denial
+        return found
