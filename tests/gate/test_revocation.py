@@ -29,7 +29,7 @@ def test_the_kernels_message_is_still_withheld():
         heap.poison(cell, Failure.of(errors.AccessDenied, "the grant has ended"))
 
     lock = SimpleNamespace(release=revoke, acquire=lambda: True)
-    host = SimpleNamespace(config=SimpleNamespace(name="site"), lock=lock)
+    host = SimpleNamespace(config=SimpleNamespace(name="site"), lock=lock, confine=None)
     interpreter = Interpreter(host, heap, 1, lambda kind, text, _: Failure.of(kind, text))
     call = Call("index.Tensor", {"self": table, "indices": [protected]})
     kernel = call.prepare((layout_of(table[:2]),))[0]

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 import torch
 
 from farpoint.client import devices, pytorch
-from farpoint.client.device import autocast, composites, derivatives, modules, node_hooks
+from farpoint.client.device import autocast, composites, derivatives, libraries, modules, node_hooks
 from farpoint.client.dispatch import dispatch, repeats, special
 from farpoint.client.pointer import Pointer, handlers, location_of, point_at
 from farpoint.client.transport import issue
@@ -90,5 +90,6 @@ def register(seed_all: Callable[[int], None]) -> None:
     derivatives.register_kernels()
     autocast.register_kernels()
     modules.keep_parameters_when_moving()
+    libraries.adapt_on_import()
     node_hooks.watch()
     pytorch.import_what_dispatch_needs()

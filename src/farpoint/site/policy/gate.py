@@ -258,9 +258,7 @@ class _Terms(NamedTuple):
 def _terms(form: Form) -> _Terms:
     sources = tuple(sorted(form.sources, key=lambda source: source.dataset))
     datasets = tuple(dict.fromkeys(source.dataset for source in sources))
-    if form.kind is Kind.AGGREGATE:
-        return _Terms(datasets, sources, form.least)
-    return _Terms(datasets, sources, min(form.least, form.support) if form.is_ripe else 0)
+    return _Terms(datasets, sources, form.records)
 
 
 def _datasets(labels: Iterable[Label]) -> list[str]:
@@ -293,8 +291,6 @@ def _reason(form: Form, grant: Grant) -> str:
             f"it rests on an aggregate of {records} records, and your grant on {grant.dataset!r} "
             f"now asks for {grant.min_records}. Open the dataset again and recompute it"
         )
-    if form.support == 0:
-        return form.cause
     return (
         f"{form.cause}, so it singles out {form.support} of the {needed} distinct records that it "
         f"must be spread over. {cure}, or accumulate or train on more of them first"

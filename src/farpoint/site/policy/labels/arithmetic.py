@@ -18,6 +18,8 @@ RuleFunction = Callable[[RuleCall], Results]
 RECORDS_PER_CLASS_MIN = 2
 """With fewer for each distinct value, `unique` lists the records' values, not their classes."""
 CLASSES_MAX = 256
+IMAGE_ELEMENTS_MIN = 64
+"""In anything smaller, such as a one-hot label, a position is as good as a value."""
 _MOVES = frozenset({"flip", "roll", "rot90", "constant_pad_nd", "repeat"})
 
 
@@ -146,6 +148,15 @@ def scan(call: RuleCall) -> Results:
         return without_rule(call)
     results = without_rule(call, Role.SUMMARY)
     return [view.with_form(blended=True) if view and view.factors else view for view in results]
+
+
+def ranks(call: RuleCall) -> Results:
+    """`searchsorted`. A rank among records depends on them all, and in one scan it is a place."""
+    ordered: View = call["sorted_sequence"]
+    is_image = ordered.kind is Kind.PARTIAL and ordered.elements >= IMAGE_ELEMENTS_MIN
+    [result] = without_rule(call, Role.POSITIONS if is_image else Role.DATA)
+    is_ranked = any(factor.axis == len(ordered.shape) - 1 for factor in ordered.factors)
+    return [result.with_form(blended=True) if result and result.factors and is_ranked else result]
 
 
 def sort(call: RuleCall) -> Results:

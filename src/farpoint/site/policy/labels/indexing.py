@@ -9,7 +9,13 @@ from dataclasses import dataclass
 import torch
 
 from farpoint.site.policy.labels import pooling, rows
-from farpoint.site.policy.labels.arithmetic import Results, each, total, without_rule
+from farpoint.site.policy.labels.arithmetic import (
+    IMAGE_ELEMENTS_MIN,
+    Results,
+    each,
+    total,
+    without_rule,
+)
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.flow import Axes, broadcast, flow, summed
 from farpoint.site.policy.labels.geometry import Factor
@@ -19,8 +25,6 @@ from farpoint.site.policy.labels.view import View, scattered
 
 BATCHES_CACHED_MAX = 64
 RECORDS_PER_QUANTILE_MIN = 3
-IMAGE_ELEMENTS_MIN = 64
-"""In anything smaller, such as a one-hot label, a position is as good as a value."""
 
 
 @dataclass(frozen=True, slots=True)

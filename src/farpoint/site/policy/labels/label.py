@@ -11,11 +11,10 @@ from typing import Any
 
 import msgspec
 
+from farpoint.config import MIN_RECORDS_FLOOR
 from farpoint.site.policy.labels.rows import Rows
 
 FORMS_CACHED_MAX = 1 << 16
-MIN_RECORDS_FLOOR = 2
-"""One record is never an aggregate, whatever a grant says."""
 UNLIMITED = 1 << 62
 
 

@@ -40,6 +40,7 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("_softmax _safe_softmax _log_softmax cumsum cumprod", arithmetic.scan),
     ("logcumsumexp _logcumsumexp", arithmetic.scan),
     ("sort", arithmetic.sort),
+    ("searchsorted", arithmetic.ranks),
     # Products.
     ("dot", product("", self="k", tensor="k")),
     ("mv", product("i", self="ik", vec="k")),
