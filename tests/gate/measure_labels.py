@@ -9,9 +9,8 @@ from pathlib import Path
 
 import torch
 
-from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.gate import Gate
-from farpoint.site.policy.grants import Grant, Grants
+from farpoint.site.policy.grants import Grant
 from farpoint.site.policy.labels import OPEN, BlockRule, Rule, rule_for
 from farpoint.site.policy.labels.label import of_field
 from farpoint.wire.tensors import layout_of
@@ -19,6 +18,7 @@ from tests.compiler import workloads
 from tests.compiler.blocks import trace
 from tests.gate.test_memoisation import SOURCE, batch_label, step_by_step
 from tests.operations.calls import Call
+from tests.steward.helpers import steward_in
 
 ROUNDS = 7
 
@@ -103,9 +103,9 @@ def measure_batches():
 
 def measure_release(label):
     with tempfile.TemporaryDirectory() as folder:
-        grants = Grants(Path(folder))
-        grants.put(Grant(SOURCE.dataset, "ada", "aggregates"))
-        gate = Gate("site", "ada", "stream", grants, Audit(Path(folder)), None)
+        steward = steward_in(Path(folder))
+        steward.grants.put(Grant(SOURCE.dataset, "ada", "aggregates"))
+        gate = Gate("site", "ada", "stream", steward.grants, steward.audit, None)
         show("a release, with its audit", lambda _: gate.release(label, 4, "researcher"), 5000)
 
 

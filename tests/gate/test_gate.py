@@ -8,7 +8,6 @@ import torch
 from torch.nn import functional as F
 
 import farpoint as fp
-from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.steward import Steward
 from tests.gate.wards import fields
 
@@ -80,8 +79,10 @@ def test_a_plain_grant_lets_nothing_derived_leave(own_cluster, bob, name):
     assert torch.ones_like(x).sum().item() == x.numel()
 
 
-def test_one_record_never_leaves_even_if_the_grant_asks_for_only_one(own_cluster, bob, name):
-    own_cluster.grant(HERE, name, "bob", release="aggregates", min_records=1)
+def test_one_record_never_leaves_and_no_grant_can_ask_for_only_one(own_cluster, bob, name):
+    with pytest.raises(fp.SetupError, match="never an aggregate"):
+        own_cluster.grant(HERE, name, "bob", release="aggregates", min_records=1)
+    own_cluster.grant(HERE, name, "bob", release="aggregates", min_records=2)
     x = bob.sites[HERE].dataset(name)["x"]
     for value in (x[0], x[0].clone(), x[:1].sum(0)):
         with pytest.raises(fp.ReleaseRefused):
@@ -221,7 +222,7 @@ def test_opens_releases_and_refusals_are_in_the_log_when_they_return(own_cluster
         x[0].cpu()
     logged = [
         (entry.event, entry.researcher, entry.size_bytes, entry.destination)
-        for entry in Audit(own_cluster.config(HERE).state).entries()
+        for entry in Steward(own_cluster.config(HERE)).audit.entries()
         if entry.datasets == (name,) and entry.event not in ("import", "grant")
     ]
     assert logged == [

@@ -90,6 +90,7 @@ class Door:
         self._ticked_at = self._now()
         self._stalled_at = float("-inf")
         self._shutdown: Failure | None = None
+        self._blocked: dict[str, Failure] = {}
 
     def opened(self, connection: Connection) -> None:
         try:
@@ -176,6 +177,20 @@ class Door:
             self._end(session, self._shutdown or Failure.of(errors.ObjectLost, message))
             self._forget(session)
 
+    def block(self, names: Iterable[str]) -> None:
+        """Shut out these researchers and sites, and no others."""
+        self._blocked = {
+            name: Failure.of(errors.AccessDenied, f"the steward of {self._name} has blocked {name}")
+            for name in names
+        }
+        for tenancy in [*self.sessions.values(), *self._links.values()]:
+            if failure := self._blocked.get(tenancy.identity.name):
+                if connection := tenancy.lease.connection:
+                    # Or its sender would report parcels as lost that have arrived.
+                    connection.write(frames.framed(frames.Ack(tenancy.lease.channel.received)))
+                self._end(tenancy, failure)
+        self.peers.blocked = self._blocked
+
     def shut_down(self) -> None:
         """Each executor finishes its saves and exits, and then its clients are told."""
         self._shutdown = Failure.of(errors.SiteUnreachable, f"{self._name} is shutting down")
@@ -206,6 +221,9 @@ class Door:
                 f"the site speaks protocol {limits.VERSION} and the caller {hello.version}: "
                 "install the same release of Farpoint on both"
             )
+        if failure := self._blocked.get(visit.identity.name):
+            self._turn_away(connection, failure)
+            return
         opening = frames.decode_opening(hello.request)
         tenancy = self.sessions.get(opening.stream) or self._links.get(opening.stream)
         if opening.incarnation not in (None, self._incarnation):

@@ -7,7 +7,7 @@ parcels takes a fresh connection.
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -118,6 +118,8 @@ class Peers:
         self._network = network
         self._site_name = site_name
         self._links: dict[str, list[_Link]] = {}
+        self.blocked: Mapping[str, Failure] = {}
+        """Sites that get no new parcels, each with the refusal."""
         self._bursts = Bursts()
         self._pacer = Pacer()
         self._is_pacing = False
@@ -164,12 +166,18 @@ class Peers:
             if is_retried:
                 self._deliver(delivery, link.is_paced)
             else:
-                origin = f"{delivery.source}/ticket {delivery.destination.ticket}"
-                self.settle(delivery, Failure.of(errors.SiteUnreachable, message, origin))
+                self._fail(delivery, errors.SiteUnreachable, message)
         # The link and its caller are a cycle, and a quiet door's collector may never run.
         link.undelivered.clear()
 
+    def _fail(self, delivery: Delivery, kind: type[errors.FarpointError], message: str) -> None:
+        origin = f"{delivery.source}/ticket {delivery.destination.ticket}"
+        self.settle(delivery, Failure.of(kind, message, origin))
+
     def _deliver(self, delivery: Delivery, is_bulk: bool) -> None:
+        if refusal := self.blocked.get(delivery.destination.site):
+            self._fail(delivery, errors.AccessDenied, refusal.message)
+            return
         link = self._link_for(delivery.source, delivery.destination.site)
         link.used_at = self._network.now()
         link.undelivered.append(delivery)

@@ -19,12 +19,14 @@ import psutil
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import logs, orders
-from farpoint.site.door import admin, monitoring
+from farpoint.site.catalogue import Embedded
+from farpoint.site.door import admin, blocks, monitoring
 from farpoint.site.door.door import Door
 from farpoint.site.door.pool import Worker
 from farpoint.site.memory.allocator import Allocator
 from farpoint.site.memory.ledger import Ledger
 from farpoint.site.memory.share_folder import ShareFolder
+from farpoint.site.policy.grants import Grants
 from farpoint.sockets.endpoint import Endpoint
 from farpoint.sockets.loop import Loop
 from farpoint.sockets.network import Listener, TlsNetwork, bind
@@ -170,6 +172,7 @@ class _Server:
                 raise SetupError(refusal)
             if self._is_stopping:
                 return
+            self._follow_blocks()
             try:
                 self._listeners = [Listener(self._loop, port, self._answer) for port in self._ports]
             except OSError as error:
@@ -183,6 +186,15 @@ class _Server:
         except Exception as error:
             self._failure = error
             self._loop.stop()
+
+    def _follow_blocks(self) -> None:
+        def changed(names: list[str]) -> None:
+            self._loop.post(lambda: self._door.block(names))
+
+        grants = Grants(Embedded.of(self._config))
+        self._door.block(blocked := grants.blocked())
+        arguments = (grants, blocked, changed)
+        threading.Thread(target=blocks.watch, args=arguments, name="blocks", daemon=True).start()
 
     def _shut_down(self) -> None:
         if not self._is_stopping:

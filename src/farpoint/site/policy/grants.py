@@ -14,6 +14,8 @@ from farpoint.config import MIN_RECORDS_DEFAULT
 from farpoint.site.catalogue import Catalogue, Transaction, View
 
 STALE_SECONDS_MAX = 0.1
+BLOCKS_READ_EVERY_S = 0.2
+"""By the door."""
 
 T = TypeVar("T")
 Release = Literal["private", "aggregates"]
@@ -105,6 +107,8 @@ class Grants:
         """It covers a researcher and a site of that name alike."""
         key = _BLOCKS + name
         self._change(lambda transaction: _put_flag(transaction, key, blocked), urgent=blocked)
+        # So that the door has heard by the time that the steward's command returns.
+        time.sleep(BLOCKS_READ_EVERY_S)
 
     def find(self, dataset: str, researcher: str, *, fresh: bool = False) -> Grant | None:
         """The grant in force. Ask with `fresh` before refusing on the terms of a cached one."""
