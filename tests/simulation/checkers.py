@@ -6,6 +6,7 @@ import logging
 import torch
 
 from farpoint import errors
+from tests.simulation.excuses import SURVIVABLE_S
 
 RECLAIM_S = 5.0
 LEASE_RECLAIM_S = 30.0
@@ -131,7 +132,8 @@ def check_nothing_is_left(world):
 
 def check_no_internal_error(world):
     for record in world.internal_errors:
-        raise InternalError(logging.Formatter().format(record))
+        if record.msg != "executor stopped responding" or world.stopped_s <= SURVIVABLE_S:
+            raise InternalError(logging.Formatter().format(record))
 
 
 @contextlib.contextmanager

@@ -56,6 +56,12 @@ class Faults:
             self._outage(process.name, duration_s)
             world.pause(process, duration_s, input_first=rng.random() < 0.5)
 
+    def executor_pause(self):
+        if executors := [each for each in self._site().executors if each.is_running]:
+            executor, duration_s = self._rng.choice(executors), self._duration_s()
+            self._world.stopped_s += duration_s
+            self._world.pause(executor, duration_s)
+
     def thin_link(self):
         network, link = self._world.network, pair(*self._link())
         network.bytes_per_s[link] = self._rng.choice((4_000, 20_000))
@@ -160,6 +166,7 @@ _WEIGHTS = {
     Faults.reset: 6,
     Faults.cut: 6,
     Faults.pause: 3,
+    Faults.executor_pause: 1,
     Faults.thin_link: 1,
     Faults.long_kernel: 2,
     Faults.slow_disk: 1,

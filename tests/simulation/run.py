@@ -36,6 +36,8 @@ def run_seed(seed):
     """Raises a `Violation`, or gives counts of what happened."""
     rng = random.Random(seed)
     quota_bytes = rng.choices((limits.MIB, 600, 6500), (18, 1, 1))[0]
+    # Drawn apart, so that a seed's other choices stay as they were.
+    site_bytes = random.Random(f"room {seed}").choice((limits.GIB, 2 * quota_bytes))
     world = World(
         seed,
         sites=rng.choice((2, 2, 3)),
@@ -44,6 +46,7 @@ def run_seed(seed):
         split_share=rng.choice((0.0, 0.1, 0.4)),
         sessions_per_executor=rng.choice((1, 8)),
         session_memory_bytes=quota_bytes,
+        memory_bytes=site_bytes,
     )
     shared = types.SimpleNamespace(tokens=[], saves={}, counts=collections.Counter())
     shared.has_small_quota = quota_bytes < limits.MIB

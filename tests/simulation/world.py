@@ -36,6 +36,8 @@ class World(contextlib.ExitStack):
         self.story = []
         self.observers = [checkers.check_books]
         self.calm_at = self.clock.time
+        self.stopped_s = 0.0
+        """How long executors have been paused on their own, which may excuse killing one."""
         rng, names = random.Random(f"network {seed}"), random.Random(f"names {seed}")
         self.network = Network(self.clock, rng, one_way_s, jitter_s, split_share)
         self.patch = self.enter_context(pytest.MonkeyPatch.context()).setattr

@@ -13,6 +13,7 @@ import torch
 
 from farpoint import errors
 from farpoint.site.executor.heap import Heap
+from farpoint.site.kernels.internals import trim_tensor_memory
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.wire import allow_list
 from farpoint.wire.limits import MIB
@@ -24,6 +25,8 @@ _FREE_BYTES = 32 * MIB
 _THREAD_BYTES = 16 * MIB
 _ELEMENTS_MIN = 1 << 19
 _ELEMENTWISE_ELEMENTS_MIN = 1 << 22
+_TRIM_ELEMENTS_MIN = 1 << 23
+"""A kernel this large must not hide its workspace in memory that is kept for tensors to come."""
 _PARALLEL_ELEMENTS = 1 << 17
 _OUT_OF_MEMORY = re.compile(
     r"tried to allocate (\d+) bytes|bad_alloc|llocate memory|ot enough memory"
@@ -44,6 +47,8 @@ class Workspace:
         self._can_repeat = not (kernel.written or operation.random)
         self._may_use_mkl = operation.packet in _MAY_USE_MKL
         self.size_bytes = _converted_bytes(kernel) if kernel.written else 0
+        self._least_bytes = 0
+        """Its largest allocation that has failed."""
         self.known_threads: set[int] = set()
         """The thread counts at which `size_bytes` has sufficed."""
 
@@ -76,8 +81,12 @@ class Workspace:
             heap.make_room(result_bytes + self.size_bytes)
             return work()
         free_bytes = _FREE_BYTES + _THREAD_BYTES * (threads - 1)
+        if self._least_bytes > result_bytes + most_bytes + free_bytes:
+            raise self._refusal(heap)
+        if sum(each.elements for each in self._kernel.operands) >= _TRIM_ELEMENTS_MIN:
+            trim_tensor_memory()
         while True:
-            charged_bytes = min(self.size_bytes, most_bytes)
+            charged_bytes = min(max(self.size_bytes, self._least_bytes), most_bytes)
             heap.make_room(result_bytes + charged_bytes)
             limit_bytes = charged_bytes if self._can_repeat else most_bytes
             if self._may_use_mkl and not self._can_repeat:
@@ -88,23 +97,27 @@ class Workspace:
                 with confine(result_bytes + limit_bytes + free_bytes):
                     results = work()
             except (MemoryError, RuntimeError) as error:
-                wanted_bytes = _wanted_bytes(error)
+                self._least_bytes = max(self._least_bytes, _wanted_bytes(error))
                 if limit_bytes == most_bytes:
-                    self._forget_if_values_decide()
-                    raise heap.over_quota("the memory that this kernel works in") from None
-                self.size_bytes = max(wanted_bytes, charged_bytes * 3 // 2, _FREE_BYTES)
+                    raise self._refusal(heap) from None
+                self.size_bytes = max(charged_bytes * 3 // 2, _FREE_BYTES)
                 continue
             if self._may_use_mkl:
                 del results
                 results = work()
             break
+        self.size_bytes = max(self.size_bytes, self._least_bytes)
         self.known_threads.add(threads)
         self._forget_if_values_decide()
         return results
 
+    def _refusal(self, heap: Heap) -> errors.QuotaExceeded:
+        self._forget_if_values_decide()
+        return heap.over_quota("the memory that this kernel works in")
+
     def _forget_if_values_decide(self) -> None:
         if self._kernel.results is None:
-            self.size_bytes = 0
+            self.size_bytes = self._least_bytes = 0
             self.known_threads.clear()
 
 

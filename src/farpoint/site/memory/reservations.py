@@ -1,6 +1,7 @@
 """How sessions share the site's memory: who gets room now, who waits, and who is refused.
 
-While a quarter of the site is free, a session reserves what it needs as it goes. Beyond that:
+A session reserves what it needs as it goes while that leaves a quarter of the site free, and room
+for a whole step like its own. Beyond that:
 
 - It claims room for a whole step at once, so that sessions never hold half a step each and wait
   for one another. It gives the claim back when its use is down again or level, or it idles.
@@ -181,8 +182,8 @@ class Reservation:
         if not self._is_claim:
             # One whose claim was too small keeps its place, since it holds half a step.
             self.ticket = int(now * 1e6)
-            if self._take_plenty(used_bytes + size_bytes):
-                return True
+        if self._grow(used_bytes + size_bytes):
+            return True
         self.release()
         if self._claim():
             return True
@@ -252,12 +253,17 @@ class Reservation:
         self._stop_waiting()
         self.release()
 
-    def _take_plenty(self, needed_bytes: int) -> bool:
-        queue = self._queue
+    def _grow(self, needed_bytes: int) -> bool:
+        """Within the step. A claim that was too small may take whatever is free."""
+        queue, spare_bytes = self._queue, 0
         wanted_bytes = min(needed_bytes + queue.step_bytes, self._allowed_bytes)
-        if queue.is_anyone_ahead(self.ticket, queue.attainable_bytes) or not self._resize(
-            wanted_bytes, self._base_bytes, queue.ledger.limit_bytes // 4
-        ):
+        if not self._is_claim:
+            if queue.is_contended and queue.is_anyone_ahead(self.ticket, queue.attainable_bytes):
+                return False
+            spare_bytes = max(
+                queue.ledger.limit_bytes // 4, self._expected_peak_bytes(needed_bytes)
+            )
+        if not self._resize(wanted_bytes, self._base_bytes, spare_bytes):
             return False
         self._rise_to(needed_bytes)
         return True
@@ -269,10 +275,7 @@ class Reservation:
         if not (is_small := self.is_small):
             if queue.is_anyone_ahead(self.ticket, attainable_bytes):
                 return False
-            if needed_bytes <= self._peak_bytes:
-                wanted_bytes = self._peak_bytes + (self._peak_bytes - used_bytes) // 16
-            else:
-                wanted_bytes = _UNKNOWN_GROWTH * needed_bytes
+            wanted_bytes = self._expected_peak_bytes(needed_bytes)
         # A sixteenth of the site is left to small steps, and to tensors from other sites.
         most_bytes = self._base_bytes + attainable_bytes - queue.ledger.limit_bytes // 16
         wanted_bytes = max(min(wanted_bytes, most_bytes, self._allowed_bytes), needed_bytes)
@@ -283,6 +286,12 @@ class Reservation:
         self._began_at = self._rose_at = queue.now()
         self._is_claim, self._has_run = not is_small or self.is_waiting, False
         return True
+
+    def _expected_peak_bytes(self, needed_bytes: int) -> int:
+        if needed_bytes > self._peak_bytes:
+            return min(_UNKNOWN_GROWTH * needed_bytes, self._allowed_bytes)
+        margin_bytes = (self._peak_bytes - self._base_bytes) // 16
+        return min(self._peak_bytes + margin_bytes, self._allowed_bytes)
 
     def _rise_to(self, needed_bytes: int) -> None:
         ahead_bytes = min(needed_bytes + self._queue.step_bytes, self.size_bytes)
