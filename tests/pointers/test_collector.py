@@ -12,7 +12,9 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.client.pointer import Pointer
 from farpoint.client.transport import collector
+from farpoint.client.transport.untracking import Untracker
 from tests.plans.twins import dataset, draw_rows, network, trainer
 
 pytestmark = pytest.mark.skipif(not collector._search, reason="the native module is not built")
@@ -27,7 +29,7 @@ def device(session):
 @pytest.fixture
 def rounds(session, monkeypatch):
     """Runs rounds of a collector of its own, and counts their collections. No other runs."""
-    own = collector.Collector(lambda: list(session._courier.streams.values()))
+    own = collector.Collector(lambda: list(session._courier.streams.values()), Untracker(Pointer))
     run_round = own.run_round
     monkeypatch.setattr(collector.Collector, "run_round", lambda self: None)
 
@@ -216,3 +218,58 @@ def test_no_garbage_outlives_two_rounds_of_a_changing_graph(device, rounds, seed
         assert not any(each() for each in earlier)
         dropped, earlier = dropped + len(garbage), garbage
     assert dropped
+
+
+@pytest.fixture
+def many(device, rounds, monkeypatch):
+    """So many pointers that the collector no longer searches, and has untracked them."""
+    monkeypatch.setattr(collector, "_MANY_STORAGES", 100)
+    threshold, pointers = gc.get_threshold(), [torch.ones(2, device=device) for _ in range(200)]
+    rounds(2)
+    yield pointers
+    pointers.clear()
+    rounds(1)
+    assert gc.get_threshold() == threshold
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 14), reason="dictionaries are always tracked")
+def test_a_collection_does_not_visit_many_plain_pointers(many):
+    parts = [(each, vars(each), each._location, each._location[0]) for each in many]
+    assert not any(gc.is_tracked(part) for each in parts for part in each)
+    assert sum(many).tolist() == [200, 200]
+
+
+def _hooked(pointer):
+    pointer.requires_grad_().register_hook(lambda _, me=pointer: None)
+
+
+CYCLES = {
+    "a holder": Holder,
+    "an attribute": lambda pointer: setattr(pointer, "me", pointer),
+    "its dictionary": lambda pointer: vars(pointer).update(me=[pointer]),
+    "a hook": _hooked,
+}
+
+
+@pytest.mark.parametrize("through", CYCLES)
+@pytest.mark.parametrize("are_still_many", [True, False])
+def test_one_of_many_pointers_goes_in_two_rounds_from_a_later_cycle(
+    many, rounds, through, are_still_many
+):
+    pointer = many.pop()
+    if not are_still_many:
+        many.clear()
+        rounds(2)
+    stream, number = pointer._location[0].place.stream, pointer._location[0].id
+    CYCLES[through](pointer)
+    del pointer
+    assert number in stream.live
+    rounds(2)
+    rounds(1)
+    assert number not in stream.live
+
+
+def test_searching_resumes_once_the_pointers_are_few(many, rounds):
+    del many[10:]
+    rounds(1)
+    assert rounds(6) == 0

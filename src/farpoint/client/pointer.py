@@ -9,7 +9,7 @@ import torch
 
 from farpoint import errors
 from farpoint.client import pytorch
-from farpoint.client.transport import futures
+from farpoint.client.transport import futures, untracking
 from farpoint.client.transport.storage import Storage
 from farpoint.wire.layout import ITEM_BYTES, Layout
 from farpoint.wire.tensors import packed
@@ -71,6 +71,15 @@ class Pointer(torch.Tensor):
         del old
 
     grad = property(pytorch.TENSOR_GRAD.__get__, _set_grad, _set_grad)
+
+    # A hook may lead back to its pointer, so the cycle collector must see the pointer.
+    def register_hook(self, hook: Any) -> Any:
+        untracking.track(self)
+        return super().register_hook(hook)  # type: ignore[no-untyped-call]
+
+    def register_post_accumulate_grad_hook(self, hook: Any) -> Any:
+        untracking.track(self)
+        return super().register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
 
     def tolist(self) -> Any:
         return futures.value_now(*self._location).tolist()

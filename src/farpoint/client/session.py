@@ -1,9 +1,6 @@
 """A researcher's session, and the public calls that are not methods of a site or a tensor."""
 
-import atexit
-import contextlib
 import os
-import threading
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
 from pathlib import Path
@@ -12,30 +9,23 @@ from types import MappingProxyType, TracebackType
 import torch
 
 from farpoint import errors
-from farpoint.client import devices, engine
+from farpoint.client import devices, engine, open_sessions
 from farpoint.client.device import backend
-from farpoint.client.pointer import Pointer, handlers, location_of, point_at
+from farpoint.client.pointer import Pointer, location_of, point_at
 from farpoint.client.site import Site, checked_name
+from farpoint.client.site_streams import SiteStreams
 from farpoint.client.transport import futures, issue
-from farpoint.client.transport.collector import Collector
 from farpoint.client.transport.courier import Courier, Loop
 from farpoint.client.transport.loop import ThreadLoop
 from farpoint.client.transport.storage import Place, Storage
-from farpoint.client.transport.stream import Stream, Waiter
+from farpoint.client.transport.stream import Waiter
 from farpoint.config import load_profile
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits
-from farpoint.wire.replies import Answer, Failure
+from farpoint.wire.replies import Answer
 from farpoint.wire.tensors import interned
 
-_CLOSE_TIMEOUT_S = 2.0
 _THREADS_MAX = 1024
-
-_open_sessions: dict[int, "Session"] = {}
-_inherited_sessions: list["Session"] = []
-"""A parent's sessions, kept so that a forked child never finalizes their sockets."""
-_collector: Collector | None = None
-_connecting = threading.Lock()
 
 
 class _Sites(dict[str, Site]):
@@ -46,14 +36,17 @@ class _Sites(dict[str, Site]):
 class Session:
     def __init__(self, loop: Loop, site_names: Iterable[str], threads: int = 1) -> None:
         # Cut short, it could be neither used nor repeated.
-        with engine.holding_interrupts(), _connecting:
-            backend.register(_seed_all)
+        with engine.holding_interrupts(), open_sessions.lock:
+            backend.register(open_sessions.seed_all)
         self._courier = Courier(loop, threads)
-        seed = torch.initial_seed()
+        seed, self._handle = torch.initial_seed(), open_sessions.Handle()
+        self._streams = {
+            name: SiteStreams(self._courier, name, seed) for name in sorted(site_names)
+        }
         self.sites: Mapping[str, Site] = MappingProxyType(
-            _Sites({name: Site(self._courier, name, seed) for name in sorted(site_names)})
+            _Sites({name: Site(each, self._handle) for name, each in self._streams.items()})
         )
-        _open_sessions[id(self)] = self
+        open_sessions.add(self._courier, self._handle, list(self._streams.values()))
 
     def __enter__(self) -> "Session":
         return self
@@ -62,7 +55,7 @@ class Session:
         self, kind: type[BaseException] | None, error: object, traceback: TracebackType | None
     ) -> None:
         try:
-            if kind is None and id(self) in _open_sessions:
+            if kind is None and open_sessions.is_open(self._courier):
                 self._wait_for_all()
                 self._courier.raise_unseen(idle_losses=False)
         finally:
@@ -102,7 +95,7 @@ class Session:
         """Start afresh at a site. Old pointers stay dead, and its generator needs a new seed."""
         self._courier.check_open()
         reopened = self.sites[site if isinstance(site, str) else site.name]
-        reopened.start_afresh()
+        self._streams[reopened.name].start_afresh()
         return reopened
 
     def adopt(self, token: str) -> torch.Tensor:
@@ -122,12 +115,11 @@ class Session:
 
     def close(self) -> None:
         """End the session. The sites drop its unfinished work and free all that it holds."""
-        if _open_sessions.pop(id(self), None):
-            self._courier.close(_CLOSE_TIMEOUT_S)
+        open_sessions.close(self._courier)
 
     def _places(self) -> list[Place]:
         self._courier.check_open()
-        places = (site.current_place() for site in self.sites.values())
+        places = (site.current_place() for site in self._streams.values())
         return [place for place in places if place and not place.stream.failure]
 
     def _mark(
@@ -142,13 +134,11 @@ class Session:
 
 def connect(profile: str | os.PathLike[str], threads: int = 1) -> Session:
     """A session for the researcher of a profile. `threads` is for each of its kernels."""
-    global _collector
     if type(threads) is not int or not 1 <= threads <= _THREADS_MAX:
         raise ValueError(f"threads must be a whole number from 1 to {_THREADS_MAX}")
     loaded = load_profile(Path(profile))
     session = Session(ThreadLoop(loaded), loaded.sites, threads)
-    with _connecting:
-        _collector = _collector or Collector(_open_streams).start()
+    open_sessions.start_collector()
     return session
 
 
@@ -180,38 +170,3 @@ def link_sharers(device: torch.device) -> int:
     """
     place = devices.tenant_of(device).current_place() if devices.names_a_site(device) else None
     return place.stream.caller.link_sharers if place else 1
-
-
-def _seed_all(seed: int) -> None:
-    for session in list(_open_sessions.values()):
-        for site in session.sites.values():
-            # A lost site must not stop the others from being seeded.
-            with contextlib.suppress(errors.FarpointError):
-                site.manual_seed(seed)
-
-
-def _open_streams() -> list[Stream]:
-    couriers = [session._courier for session in list(_open_sessions.values())]
-    return [stream for courier in couriers for stream in list(courier.streams.values())]
-
-
-def _close_all() -> None:
-    for session in list(_open_sessions.values()):
-        session.close()
-
-
-def _disown_after_fork() -> None:
-    global _collector, _connecting
-    _collector, _connecting = None, threading.Lock()
-    failure = Failure.of(
-        errors.ObjectLost, "a session belongs to the process that opened it: connect in this one"
-    )
-    while _open_sessions:
-        session = _open_sessions.popitem()[1]
-        _inherited_sessions.append(session)
-        session._courier.disown(failure)
-
-
-atexit.register(handlers.clear)  # so that a late finalizer's operation is refused
-atexit.register(_close_all)
-os.register_at_fork(after_in_child=_disown_after_fork)

@@ -1,6 +1,5 @@
 """A site as one session sees it."""
 
-import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -9,15 +8,15 @@ import torch
 from msgspec.structs import replace
 
 from farpoint import errors
-from farpoint.client import devices
+from farpoint.client.open_sessions import Handle
 from farpoint.client.pointer import location_of, point_at
+from farpoint.client.site_streams import REOPENED, SiteStreams
 from farpoint.client.transport import issue
-from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.storage import Place, Storage
 from farpoint.client.transport.stream import Note
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits
-from farpoint.wire.replies import Answer, DatasetInfo, Failure, Usage
+from farpoint.wire.replies import Answer, DatasetInfo, Usage
 from farpoint.wire.tensors import interned
 
 _FIELD_BYTES = 2048
@@ -34,26 +33,18 @@ class SiteStatus:
 
 
 class Site:
-    def __init__(self, courier: Courier, name: str, seed: int) -> None:
-        self.name = name
-        self._courier = courier
-        self._seed: int | None = seed
-        self._device: torch.device | None = None
-        self._places: list[Place] = []
-        self._is_open = False
+    def __init__(self, streams: SiteStreams, handle: Handle) -> None:
+        self.name, self._courier = streams.name, streams.courier
+        self._streams, self._handle = streams, handle
         self._last_write = ("", 0.0)
         """Its stream, and the site's clock in its answer."""
-        self._lock = threading.RLock()
 
     def __repr__(self) -> str:
         return f"Site({self.name!r})"
 
     @property
     def device(self) -> torch.device:
-        with self._lock:
-            if self._device is None:
-                self._device = devices.claim(self)
-            return self._device
+        return self._streams.device
 
     def dataset(self, name: str) -> dict[str, torch.Tensor]:
         """A dataset's fields as read-only pointers. Axis 0 is the records."""
@@ -89,7 +80,7 @@ class Site:
         for field, tensor in fields.items():
             storage, layout, offset = location_of(tensor.detach().to(place.device))
             if storage.place is not place:
-                raise self._courier.error(storage.place.stream.failure or _REOPENED)
+                raise self._courier.error(storage.place.stream.failure or REOPENED)
             storages.append(storage)
             described[checked_name(field)] = ins.Field(storage.id, offset, layout)
         note = Note(size_bytes=_FIELD_BYTES * len(fields))
@@ -102,12 +93,7 @@ class Site:
 
     def manual_seed(self, seed: int) -> None:
         """Seed this site's generator, as `torch.manual_seed` would seed a GPU's."""
-        seed = torch.Generator().manual_seed(int(seed)).initial_seed()
-        with self._lock:
-            self._seed = seed
-            place = self.current_place()
-        if place:
-            issue.issue(place, ins.Seed(seed), issue.PLAIN, ())
+        self._streams.manual_seed(seed)
 
     def status(self) -> SiteStatus:
         answer = self._ask(ins.Catalogue)
@@ -119,32 +105,7 @@ class Site:
 
     def place(self) -> Place:
         """The current stream, dialled on first use."""
-        if not self._is_open:
-            with self._lock:
-                if not self._is_open:
-                    self._open()
-        return self._places[-1]
-
-    def current_place(self) -> Place | None:
-        return self._places[-1] if self._is_open else None
-
-    def start_afresh(self) -> None:
-        """Abandon the stream. The next starts with a poisoned generator, as after a restart."""
-        with self._lock:
-            if place := self.current_place():
-                self._is_open, self._seed = False, None
-                self._courier.abandon(place.stream, _REOPENED)
-                self._places = [old for old in self._places if _has_pointers(old)]
-
-    def is_vacated(self) -> bool:
-        return self._courier.is_stopped and not any(map(_has_pointers, self._places))
-
-    def _open(self) -> None:
-        place = Place(self._courier, self._courier.open(self.name), self.device)
-        if self._seed is not None:
-            self._courier.submit(((place.stream, ins.Seed(self._seed), issue.PLAIN),))
-        self._places.append(place)
-        self._is_open = True
+        return self._streams.place()
 
     def _write(
         self, place: Place, write: ins.Save | ins.Delete, storages: Sequence[Storage], note: Note
@@ -170,13 +131,6 @@ class Site:
     def _ask(self, make: Callable[[int], ins.Request]) -> Answer:
         place = self.place()
         return issue.outcome(place, issue.request(place, make))
-
-
-_REOPENED = Failure.of(errors.ObjectLost, "the pointer is from before the site was reopened")
-
-
-def _has_pointers(place: Place) -> bool:
-    return any(release() is not None for release in list(place.stream.live.values()))
 
 
 def checked_name(name: str) -> str:

@@ -2,6 +2,7 @@
 
 A full collection holds the interpreter for 0.1 s or more. Finding each storage from a running
 frame or a module shows that none is needed, and along the paths of last time that takes 1 ms.
+With very many pointers the search is the slower, so collections are regular, and made cheap.
 """
 
 import gc
@@ -17,6 +18,7 @@ from typing import Any
 
 from farpoint.client.transport.storage import Storage
 from farpoint.client.transport.stream import Stream
+from farpoint.client.transport.untracking import Untracker
 from farpoint.wire.limits import COLLECT_S
 
 _ROUND_S = COLLECT_S / 2
@@ -24,6 +26,9 @@ _ROUND_S = COLLECT_S / 2
 _OBJECTS_MAX = 2_000_000
 """A search off the known paths gives up here, which leaves time for the collection."""
 _SKIPS_MAX = 16
+_MANY_STORAGES = 50_000
+"""Searching for so many each round costs about as much as collecting every other round."""
+_NEVER = 1 << 30
 
 _TOOLS = sys._current_frames, Storage, FunctionType, operator.attrgetter("place.stream", "id")
 
@@ -44,33 +49,69 @@ def _load_search() -> Any:
 
 
 _search = _load_search()
+CAN_SEARCH = _search is not None
 
 
 class Collector:
     """One for the process. Its rounds never delay a collection beyond `COLLECT_S` from a drop."""
 
-    def __init__(self, streams: Callable[[], Iterable[Stream]]) -> None:
+    def __init__(self, streams: Callable[[], Iterable[Stream]], untracker: Untracker) -> None:
         self.collections = 0
         self._streams = streams
+        self._untracker = untracker
+        self._own_threshold: int | None = None
+        """Python's for a full collection, which is set aside while there are many pointers."""
+        self._has_just_collected = False
         self._paths = b""
         self._unproven: set[Key] = set()
         self._skips = self._next_skips = 0
         """Wide searches are left out while they keep failing, as when C code holds a pointer."""
 
-    def start(self) -> "Collector":
-        threading.Thread(target=self._run, name="farpoint-collector", daemon=True).start()
+    def start(self, after_round: Callable[[], None]) -> "Collector":
+        arguments = (after_round,)
+        threading.Thread(None, self._run, "farpoint-collector", arguments, daemon=True).start()
         return self
 
     def run_round(self) -> None:
+        streams = list(self._streams())
+        count = sum(len(stream.live) for stream in streams)
+        if count > (_MANY_STORAGES if self._own_threshold is None else _MANY_STORAGES // 2):
+            self._collect_many()
+            return
+        if self._own_threshold is not None:
+            self._go_back_to_searching()
         unproven: set[Key] = set()
-        for stream in self._streams():
+        for stream in streams:
             unproven.update(zip(itertools.repeat(stream), list(stream.live)))
         self._strike_off_reachable(unproven, 0)
         overdue, self._unproven = unproven & self._unproven, unproven
         if overdue and not self._are_reachable(overdue):
             self._unproven = set()
+            self._collect()
+
+    def _collect_many(self) -> None:
+        if self._own_threshold is None:
+            # Python would take the untracked objects for gone, and collect all the more often.
+            young, middle, self._own_threshold = gc.get_threshold()
+            gc.set_threshold(young, middle, _NEVER)
+            self._paths, self._unproven, self._has_just_collected = b"", set(), False
+        self._has_just_collected = not self._has_just_collected
+        if self._has_just_collected:
+            self._untracker.untrack_plain()
             self.collections += 1
             gc.collect()
+
+    def _go_back_to_searching(self) -> None:
+        young, middle, present = gc.get_threshold()
+        if present == _NEVER and self._own_threshold is not None:
+            gc.set_threshold(young, middle, self._own_threshold)
+        self._own_threshold = None
+        self._collect()
+
+    def _collect(self) -> None:
+        self._untracker.track_all()
+        self.collections += 1
+        gc.collect()
 
     def _are_reachable(self, overdue: set[Key]) -> bool:
         if self._skips:
@@ -90,10 +131,11 @@ class Collector:
             except Exception:  # no memory, or an audit hook that refuses to show the frames
                 self._paths = b""
 
-    def _run(self) -> None:
+    def _run(self, after_round: Callable[[], None]) -> None:
         due = time.monotonic()
         while True:
             # A round's own time adds nothing to the delay, unless the program would hardly run.
             due = max(due + _ROUND_S, time.monotonic() + _ROUND_S / 2)
             time.sleep(max(due - time.monotonic(), 0))
             self.run_round()
+            after_round()

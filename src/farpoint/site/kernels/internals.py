@@ -19,6 +19,7 @@ try:
     _tensor_memory: Any = importlib.import_module("farpoint.site.memory._tensor_memory")
 except ImportError:  # It is optional: there may have been no C compiler at installation.
     _tensor_memory = None
+HAS_TENSOR_MEMORY = _tensor_memory is not None
 
 
 def library(name: str) -> ctypes.CDLL:

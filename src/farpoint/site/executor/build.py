@@ -1,0 +1,18 @@
+"""This site's build, of which each session is told."""
+
+import functools
+
+from farpoint.site.compiler import tape
+from farpoint.site.kernels import internals, trials
+from farpoint.wire.builds import Build
+
+
+@functools.cache
+def site_build() -> Build:
+    return Build.here(
+        {
+            "_tape": tape.BUILT,
+            "_tensor_memory": internals.HAS_TENSOR_MEMORY,
+            "_guard_allocator": trials.guard_allocator() is not None,
+        }
+    )
