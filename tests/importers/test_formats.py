@@ -55,6 +55,24 @@ def test_lossy_compression_agrees_with_itk_s_decoders(imported, scans, sample):
     np.testing.assert_allclose(stored, SimpleITK.GetArrayFromImage(image).squeeze(), atol=4)
 
 
+@pytest.mark.parametrize(
+    "sample", ["JPGExtended.dcm", "SC_rgb_jpeg_gdcm.dcm", "MR_small_jpeg_ls_lossless.dcm"]
+)
+def test_a_compressed_frame_that_was_cut_short_is_refused(imported, scans, sample):
+    image = pydicom.dcmread(SAMPLES / sample)
+    [frame] = pydicom.encaps.generate_frames(image.PixelData, number_of_frames=1)
+    image.PixelData = pydicom.encaps.encapsulate([frame[: len(frame) // 2]])
+    image.save_as(scans / "a.dcm")
+    with pytest.raises(SetupError, match="cut short"):
+        imported(scans)
+
+
+def test_padding_that_lossy_compression_smeared_is_air(imported, scans):
+    image = pydicom.dcmread(shutil.copy(SAMPLES / "693_J2KI.dcm", scans))
+    expected = np.maximum(image.pixel_array - 1024, -1024).T[::-1, ::-1]
+    assert np.array_equal(imported(scans)["scans"][0, 0, ..., 0], expected)
+
+
 @pytest.mark.parametrize("cut", [132, None])
 def test_dicom_with_no_preamble_or_no_series_uid(imported, scans, cut):
     path = write_dicom(scans / "a", SeriesInstanceUID=None)

@@ -89,9 +89,36 @@ def test_nnunet_with_its_names_for_channels_and_classes(imported, described, sca
         )
         assert described().channels == ("T2", "ADC")
         assert described("masks").classes == ("background", "gland")
+    swapped = imported(scans, classes={"masks": ["gland:prostate", "background:none"]})
+    assert (corners(swapped["masks"]), described("masks").classes) == (
+        [[0], [1]],
+        ("prostate", "none"),
+    )
     (scans / "imagesTr/c_2_0001.nii.gz").unlink()
     with pytest.raises(SetupError, match="add what is missing"):
         imported(scans)
+
+
+@pytest.mark.parametrize(
+    ("labels", "classes"),
+    [
+        ({"0": "none", "2": "edema"}, ("none", "unused 1", "edema")),
+        ({"none": 0.0, "edema": "1"}, ("none", "edema")),
+        ({"none": 0, "whole": [1, 2]}, None),
+        ({"none": 0, "edema": 0}, SetupError),
+        ({"none": 0, "edema": None}, SetupError),
+    ],
+)
+def test_the_labels_of_dataset_json(imported, described, scans, labels, classes):
+    write_volumes(scans / "imagesTr", "c")
+    write_volumes(scans / "labelsTr", "c")
+    (scans / "dataset.json").write_text(json.dumps({"labels": labels}))
+    if classes is SetupError:
+        with pytest.raises(SetupError, match=r"dataset\.json"):
+            imported(scans)
+    else:
+        imported(scans)
+        assert described("masks").classes == classes
 
 
 def test_a_pacs_export_without_its_reports_localisers_and_screenshots(imported, scans):

@@ -186,5 +186,14 @@ def test_a_mask_holds_only_its_classes(imported, described, scans, stray):
     imported(("masks", scans), **options)
     assert (described("masks").classes, described("masks").is_mask) == (("none", "liver"), True)
     write_nifti(scans / "b.nii", np.array([[[0.0, stray]]]))
-    with pytest.raises(SetupError, match=r"b\.nii has values other than 0 to 1"):
+    with pytest.raises(SetupError, match=r"b\.nii has values other than 0, 1"):
         imported(("masks", scans), **options)
+
+
+def test_classes_may_be_given_with_their_values(imported, described, scans):
+    write_picture(scans / "a.png", np.array([[255, 0, 128]], np.uint8))
+    stored = imported(("masks", scans), classes={"masks": ["0:none", "255:disc", "128:cup"]})
+    assert stored["masks"].ravel().tolist() == [1, 0, 2]
+    assert described("masks").classes == ("none", "disc", "cup")
+    with pytest.raises(SetupError, match="other than 0, 255"):
+        imported(("masks", scans), classes={"masks": ["0:none", "255:disc"]})

@@ -46,6 +46,7 @@ def test_a_table_alone_is_a_dataset(table, described):
         ("id,x\na,1\nb,2\nTotal,3\n", "line 4: this is a summary"),
         ("id,x\na,1\nb,2\n,3\n", "line 4: 'id' is empty"),
         ("id,x\na,1\na,1\n", "also on line 2"),
+        ("who,x\na,1\nb,2\n,3\n", "line 4: only this row's first cell is empty"),
         ("id,x\n", "no rows"),
         ("id,x\na,16777217\n", "float32 would round"),
     ],
@@ -63,6 +64,20 @@ def test_a_column_s_type_never_depends_on_its_values(table):
         table("label\n1\n0.5\n", {"labels": "label"})
     stated = table("label\n1\n0.1\n", {"labels": "label"}, dtypes={"labels": "float64"})
     assert stated["labels"].tolist() == [1, 0.1]
+
+
+@pytest.mark.parametrize("cell", ["1,250.25", "1.250,25", "1\xa0250,25", "1'250.25"])
+def test_a_number_with_both_marks_is_not_in_doubt(table, cell):
+    assert table(f"id;x\na;{cell}\n", {"x": "x"})["x"].tolist() == [1250.25]
+
+
+def test_missing_cells_are_filled_only_on_request(table):
+    text = "id,x\na,\nb,2\nc,N/A\n"
+    with pytest.raises(SetupError, match=r"line 2.*--non-finite"):
+        table(text, {"x": "x"})
+    assert table(text, {"x": "x"}, non_finite={"x": -1})["x"].tolist() == [-1, 2, -1]
+    kept = table(text, {"x": "x"}, non_finite={"x": float("nan")})["x"]
+    assert kept.isnan().tolist() == [True, False, True]
 
 
 def test_a_workbook_s_numbers_text_and_titles(workbook):

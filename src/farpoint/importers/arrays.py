@@ -64,12 +64,12 @@ def _arrays_in(path: Path) -> dict[str, Field]:
 
 
 def _screened(field: Field, name: str, sources: Sources) -> Field:
-    non_finite, classes = sources.non_finite.get(name), sources.classes_of(name)
+    non_finite, classes = sources.non_finite.get(name), sources.class_values(name)
 
     def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
         for path, piece in field.pieces():
             values = (piece.float() if piece.dtype == torch.bfloat16 else piece).numpy()
-            kept = screened(values, path, name, non_finite, len(classes) if classes else None)
+            kept = screened(values, path, name, non_finite, classes)
             yield path, piece if kept is values else torch.from_numpy(kept)
 
     return dataclasses.replace(field, pieces=pieces)

@@ -22,7 +22,7 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, dtype_name
 
 
-def gather(sources: Sources) -> dict[str, Field]:
+def gather(sources: Sources, required: Sequence[str] | None = None) -> dict[str, Field]:
     """Read the headers and the labels, so that most mistakes show before anything is written."""
     for text in sources.dtypes.values():
         if text not in DTYPES:
@@ -31,7 +31,7 @@ def gather(sources: Sources) -> dict[str, Field]:
     if sources.labels:
         classes = {**sources.labels.classes, **sources.classes}
         labels = dataclasses.replace(sources.labels, classes=classes)
-        named += read_labels(labels, records, sources.dtypes).items()
+        named += read_labels(labels, records, sources.dtypes, sources.non_finite).items()
     fields: dict[str, Field] = {}
     for name, field in named:
         if name in fields:
@@ -39,6 +39,11 @@ def gather(sources: Sources) -> dict[str, Field]:
         dtype = DTYPES[sources.dtypes[name]] if name in sources.dtypes else field.dtype
         description = _as_stated(name, field, sources)
         fields[name] = dataclasses.replace(field, dtype=dtype, description=description)
+    if required is not None and {*required} != {*fields}:
+        raise SetupError(
+            f"the dataset has the fields {', '.join(required)}, but the new records have "
+            f"{', '.join(fields)}: give the same paths and --label options as for its import"
+        )
     for name in sources.fields_named():
         if name not in fields:
             raise SetupError(

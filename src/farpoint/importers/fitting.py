@@ -42,7 +42,7 @@ class Fit:
     pad_value: float = 0.0
     is_mask: bool = False
     may_be_mask: bool = False
-    classes: int | None = None
+    classes: Sequence[int] | None = None
     non_finite: float | None = None
     colour: str | None = None
     frames: int | None = None

@@ -14,7 +14,10 @@ _ID_HEADER = re.compile(
     r"[ _-]?(id|name|path)?"
 )
 _WHOLE = re.compile(r"0*([0-9]+?)([.,]0+)?")
-_SUMMARY = re.compile(r"((grand|sub) ?)?(totals?|sum|mean|average|median|count):?")
+_SUMMARY = re.compile(
+    r"((grand|sub) ?)?(totaa?l[es]?|s[ou]mm?[ae]?|gesamt|итого|合[计計]"
+    r"|mean|average|median|count):?"
+)
 
 _Spellings = list[Sequence[str]]
 """For each record, what a table may call it."""
@@ -48,6 +51,16 @@ def _own_ids(table: Table, id_column: str | None, columns: Sequence[int]) -> lis
     likely = _likely_ids(table, columns) if id_column is None else [table.column(id_column)]
     if len(likely) > 1:
         raise _unclear_ids(table)
+    *others, last = table.rows
+    if (
+        others
+        and not last.cells[0]
+        and 0 not in (*likely, *columns)
+        and all(row.cells[0] for row in others)
+    ):
+        raise table.refuse(
+            last, "only this row's first cell is empty: fill it in, or remove the row"
+        )
     lines: dict[str, int] = {}
     for row in table.rows:
         if any(_SUMMARY.fullmatch(fold(row.cells[at])) for at in {0, *likely} - {*columns}):

@@ -1,8 +1,10 @@
 """Labels from a table. Only the named columns are read, and only as numbers."""
 
 import decimal
+import itertools
 import re
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 
 import torch
 
@@ -18,6 +20,8 @@ from farpoint.wire.tensors import DTYPES
 _NUMBER = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]{1,3})?")
 _THOUSANDS = re.compile(r"[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}")
 _FRACTION = re.compile(r"[+-]?[0-9]*([.,])[0-9]+(e[+-]?[0-9]+)?")
+_GROUPED = re.compile(r"[+-]?[1-9][0-9]{0,2}([., '])[0-9]{3}(?:\1[0-9]{3})*(?!\1)([.,])[0-9]+")
+_MISSING = ("", "na", "n/a", "#n/a", "nan", "null", "inf", "-inf")
 _TRUTHS = {"false": 0, "true": 1}
 _FLOAT32_WHOLE_MAX = 1 << 24
 
@@ -26,64 +30,87 @@ def read_labels(
     labels: Labels,
     records: Sequence[Record | str] | int | None,
     dtypes: Mapping[str, str] | None = None,
+    missing: Mapping[str, float] | None = None,
 ) -> dict[str, Field]:
-    """`records` are those of the scans, or an array's count, or None if each row is one."""
+    """`records` are those of the scans, or an array's count, or None if each row is one.
+
+    `missing` has what stands in for a field's empty cells, which are otherwise refused.
+    """
     if labels.decimal_mark not in (None, ".", ","):
         raise SetupError(f"--decimal-mark is {labels.decimal_mark!r}: give '.' or ','")
     table = read_table(labels)
     columns = {field: table.columns(names) for field, names in labels.columns.items()}
     wanted = [column for each in columns.values() for column in each]
     rows, names = rows_of(table, records, labels.id_column, wanted)
-    return {
-        field: _field(table, rows, names, field, each, labels, (dtypes or {}).get(field))
-        for field, each in columns.items()
-    }
+    fields = {}
+    for field, each in columns.items():
+        # The type comes from the options alone. If it followed the values, sites would differ.
+        stated = (dtypes or {}).get(field)
+        is_class = field in labels.classes or (field == "labels" and len(each) == 1)
+        dtype = DTYPES[stated] if stated else torch.int64 if is_class else torch.float32
+        vectors = []
+        for column in each:
+            numbers = _numbers(table, rows, column, labels, field, (missing or {}).get(field))
+            vectors.append(_vector(table, rows, numbers, field, dtype, bool(stated)))
+        channels = tuple(table.header[at] for at in each) if len(each) > 1 else None
+        fields[field] = _field(
+            table.path, torch.stack(vectors, 1).squeeze(1), dtype, channels, names
+        )
+    return fields
 
 
 def _field(
+    path: Path,
+    values: torch.Tensor,
+    dtype: torch.dtype,
+    channels: tuple[str, ...] | None,
+    names: Sequence[str] | None,
+) -> Field:
+    description = FieldDescription(channels=channels)
+    return Field(tuple(values.shape), dtype, lambda: iter([(path, values)]), description, names)
+
+
+def _numbers(
+    table: Table, rows: Sequence[Row], column: int, labels: Labels, field: str, fill: float | None
+) -> list[decimal.Decimal]:
+    # A class may well be called "NA".
+    gaps = ("",) if field in labels.classes else _MISSING
+    has_value = [fill is None or fold(row.cells[column]) not in gaps for row in rows]
+    present = list(itertools.compress(rows, has_value))
+    if field in labels.classes:
+        numbers = iter(_class_numbers(table, present, column, labels.classes[field]))
+    else:
+        mark = labels.decimal_mark or _evident_mark(table, present, column)
+        numbers = (_number(table, row, column, mark) for row in present)
+    return [next(numbers) if each else decimal.Decimal(fill or 0) for each in has_value]
+
+
+def _vector(
     table: Table,
     rows: Sequence[Row],
-    names: Sequence[str] | None,
+    numbers: Sequence[decimal.Decimal],
     field: str,
-    columns: Sequence[int],
-    labels: Labels,
-    stated_dtype: str | None,
-) -> Field:
-    """The type comes from the options alone. If it followed the values, sites would differ."""
-    has_classes = field in labels.classes
-    usual = (
-        torch.int64 if has_classes or (field == "labels" and len(columns) == 1) else torch.float32
-    )
-    dtype = DTYPES[stated_dtype] if stated_dtype else usual
+    dtype: torch.dtype,
+    is_stated: bool,
+) -> torch.Tensor:
     is_real = dtype.is_floating_point or dtype.is_complex
-    vectors = []
-    for column in columns:
-        if has_classes:
-            numbers = _class_numbers(table, rows, column, labels.classes[field])
-        else:
-            mark = labels.decimal_mark or _evident_mark(table, rows, column)
-            numbers = [_number(table, row, column, mark) for row in rows]
-        for row, number in zip(rows, numbers, strict=True):
-            is_whole = number == number.to_integral_value()
-            if not (is_real or is_whole):
-                cure = f"correct it, or give --dtype {field}=float32, at every site"
-                raise table.refuse(row, f"{row.cells[column]!r} is not a whole number: {cure}")
-            if is_real and is_whole and not stated_dtype and abs(number) > _FLOAT32_WHOLE_MAX:
-                cure = f"give --dtype {field}=int64 or float64, at every site"
-                raise table.refuse(row, f"float32 would round {row.cells[column]!r}: {cure}")
-        exact = torch.float64 if is_real else torch.int64
-        vectors.append(torch.tensor(list(map(float if is_real else int, numbers)), dtype=exact))
-    values = torch.stack(vectors, 1).squeeze(1)
-    channels = tuple(table.header[each] for each in columns) if len(columns) > 1 else None
-    description = FieldDescription(channels=channels)
-    return Field(
-        tuple(values.shape), dtype, lambda: iter([(table.path, values)]), description, names
-    )
+    for row, number in zip(rows, numbers, strict=True):
+        is_whole = number.is_finite() and number == number.to_integral_value()
+        if not (is_real or is_whole):
+            cure = f"correct it, or give --dtype {field}=float32, at every site"
+            raise table.refuse(row, f"{number} is not a whole number: {cure}")
+        if is_real and is_whole and not is_stated and abs(number) > _FLOAT32_WHOLE_MAX:
+            cure = f"give --dtype {field}=int64 or float64, at every site"
+            raise table.refuse(row, f"float32 would round {number}: {cure}")
+    exact = torch.float64 if is_real else torch.int64
+    return torch.tensor(list(map(float if is_real else int, numbers)), dtype=exact)
 
 
 def _cell(table: Table, row: Row, column: int) -> str:
     if not row.cells[column]:
-        raise table.refuse(row, f"{table.header[column]!r} is empty: fill it in")
+        raise table.refuse(
+            row, f"{table.header[column]!r} is empty: fill it in, or give --non-finite"
+        )
     return fold(row.cells[column])
 
 
@@ -118,6 +145,8 @@ def _number(table: Table, row: Row, column: int, decimal_mark: str | None) -> de
     text = _cell(table, row, column).replace("\N{MINUS SIGN}", "-")
     if text in _TRUTHS:
         return decimal.Decimal(_TRUTHS[text])
+    if (grouped := _GROUPED.fullmatch(text)) and decimal_mark in (None, grouped[2]):
+        text, decimal_mark = text.replace(grouped[1], ""), grouped[2]
     # Spreadsheets that do not separate cells with commas may write a thousand as 1.000.
     doubtful = table.separator != "," and _THOUSANDS.fullmatch(text)
     if decimal_mark is None and (doubtful or re.fullmatch(r"[+-]?[0-9.]*,[0-9,.]+", text)):

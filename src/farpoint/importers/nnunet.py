@@ -6,6 +6,8 @@ import re
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
+
 from farpoint.errors import SetupError
 from farpoint.importers.file_names import channel_named
 from farpoint.importers.reading import reading
@@ -13,6 +15,13 @@ from farpoint.importers.reading import reading
 _FOLDER = re.compile(r"(images|labels)T[rs]")
 _CHANNEL_FILE = re.compile(r"(.+)_([0-9]{4})")
 _CHANNELS_MAX = 16
+_CLASSES_MAX = 4096
+
+
+class _DatasetJson(msgspec.Struct):
+    channel_names: dict[int, str] = {}
+    modality: dict[int, str] = {}
+    labels: dict[str, int | str | list[int]] = {}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -57,18 +66,23 @@ def declared(folder: Path) -> Declared:
     if not (_FOLDER.fullmatch(folder.name) and path.is_file()):
         return Declared()
     with reading(path):
-        stated = json.loads(path.read_bytes())
+        stated = msgspec.convert(json.loads(path.read_bytes()), _DatasetJson, strict=False)
         if folder.name.startswith("labels"):
-            return Declared(classes=_in_number_order(stated.get("labels", {})))
-        channels = _in_number_order(stated.get("channel_names") or stated.get("modality", {}))
-        return Declared(channels=channels and tuple(map(channel_named, channels)))
+            return Declared(classes=_classes(stated.labels))
+        names = stated.channel_names or stated.modality
+        if sorted(names) != list(range(len(names))):
+            raise ValueError("its channels are not numbered from 0 up")
+        return Declared(tuple(channel_named(names[at].strip()) for at in sorted(names)) or None)
 
 
-def _in_number_order(table: dict[str, object]) -> tuple[str, ...] | None:
-    """Version 1 maps numbers to names, and version 2 labels the other way, perhaps to regions."""
-    pairs = [(str(key), str(value)) for key, value in table.items()]
-    if not all(key.isdigit() for key, _ in pairs):
-        pairs = [(value, key) for key, value in pairs]
-    names = dict(pairs)
-    numbers = list(map(str, range(len(pairs))))
-    return tuple(map(names.__getitem__, numbers)) if pairs and {*names} == {*numbers} else None
+def _classes(labels: dict[str, int | str | list[int]]) -> tuple[str, ...] | None:
+    """Version 1 maps numbers to names, and version 2 names to numbers or to regions of several."""
+    if not labels or any(isinstance(value, list) for value in labels.values()):
+        return None
+    if all(key.isdecimal() for key in labels):
+        names = {int(key): str(value) for key, value in labels.items()}
+    else:
+        names = {int(str(value)): key for key, value in labels.items()}
+    if len(names) != len(labels) or not 0 <= min(names) <= max(names) < _CLASSES_MAX:
+        raise ValueError(f"its labels need different numbers, from 0 to {_CLASSES_MAX - 1}")
+    return tuple(names.get(at, f"unused {at}").strip() for at in range(max(names) + 1))

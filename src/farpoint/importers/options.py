@@ -68,6 +68,18 @@ class Sources:
     def classes_of(self, field: str) -> Sequence[str] | None:
         return self.classes.get(field) or (self.labels.classes.get(field) if self.labels else None)
 
+    def class_values(self, field: str) -> Sequence[int] | None:
+        """The number that stands for each class in a mask or an array: `0:none,255:lesion`."""
+        if not (classes := self.classes_of(field)):
+            return None
+        parts = class_parts(classes)
+        if not all(code != name and code.removeprefix("-").isdecimal() for code, name in parts):
+            return range(len(parts))
+        values = [int(code) for code, _ in parts]
+        if len(set(values)) != len(values):
+            raise SetupError("--classes gives one number to two classes: list each number once")
+        return values
+
     def fields_named(self) -> list[str]:
         return [
             *(*self.pad_values, *self.dtypes, *self.patterns, *self.masks, *self.own_grids),

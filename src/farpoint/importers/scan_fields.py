@@ -12,7 +12,7 @@ from farpoint.importers.alignment import aligned
 from farpoint.importers.field import Field
 from farpoint.importers.fitting import Fit, channels_of, fitted
 from farpoint.importers.grid import same_spacing
-from farpoint.importers.options import Sources
+from farpoint.importers.options import Sources, class_parts
 from farpoint.importers.records import Record, ScanField, find_records
 from farpoint.importers.scan import COLOURS, Placed, Scan, shape_text
 from farpoint.wire.descriptions import FieldDescription
@@ -38,7 +38,6 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
             f"--spacing would blend the classes of {name!r} if it is a mask: "
             f"give --mask {name}, or its --modality, such as {name}=MR"
         )
-    classes = sources.classes_of(name) or found.classes
     colour, frames = sources.colours.get(name), None if found.is_mask else sources.frames
     fit = Fit(
         name,
@@ -46,7 +45,7 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
         sources.pad_values.get(name, 0.0),
         found.is_mask,
         found.is_mask or not is_image,
-        len(classes) if classes else None,
+        _class_values(found, sources),
         sources.non_finite.get(name),
         colour,
         frames,
@@ -58,6 +57,19 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
 
     names = [each.name for each in found.records]
     return Field((len(records), *fit.shape), torch.float32, pieces, description, names)
+
+
+def _class_values(found: ScanField, sources: Sources) -> Sequence[int] | None:
+    given, declared = sources.classes_of(found.name), found.classes
+    if not (given and declared):
+        return range(len(declared)) if declared else sources.class_values(found.name)
+    codes = [code for code, _ in class_parts(given)]
+    if sorted(codes) != sorted(declared):
+        raise SetupError(
+            f"dataset.json has the classes {','.join(declared)}: list just those in --classes, "
+            "each as OLD:NEW if they are to have other names"
+        )
+    return [declared.index(code) for code in codes]
 
 
 def _record_shape(

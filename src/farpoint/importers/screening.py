@@ -1,6 +1,7 @@
 """Stops values that would spoil training unseen: those that are not finite, or are no class."""
 
 import math
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -10,9 +11,12 @@ from farpoint.importers.grid import Array
 
 
 def screened(
-    values: Array, path: Path, field: str, non_finite: float | None, classes: int | None
+    values: Array, path: Path, field: str, non_finite: float | None, classes: Sequence[int] | None
 ) -> Array:
-    """`non_finite` replaces such values, or as NaN keeps them. None refuses them."""
+    """`non_finite` replaces such values, or as NaN keeps them. None refuses them.
+
+    `classes` are the values that become 0, 1 and so on.
+    """
     is_kept = non_finite is not None and math.isnan(non_finite)
     if values.dtype.kind in "fc" and not is_kept and not (finite := np.isfinite(values)).all():
         if non_finite is None:
@@ -21,11 +25,18 @@ def screened(
                 f"--non-finite {field}=0 to replace them with that, or {field}=keep"
             )
         values = np.where(finite, values, np.float64(non_finite))
-    if classes is not None:
-        is_whole = values.dtype.kind in "biu" or np.array_equal(values, np.trunc(values.real))
-        if not (is_whole and values.min() >= 0 and values.max() < classes):
-            raise SetupError(
-                f"{path} has values other than 0 to {classes - 1}, the numbers of its classes: "
-                f"list every class in --classes {field}=, from the one that 0 stands for"
-            )
-    return values
+    return values if classes is None else _numbered(values, path, field, classes)
+
+
+def _numbered(values: Array, path: Path, field: str, classes: Sequence[int]) -> Array:
+    is_whole = values.dtype.kind in "biu" or np.array_equal(values, np.trunc(values.real))
+    if is_whole and classes == range(len(classes)):
+        if values.min() >= 0 and values.max() < len(classes):
+            return values
+    elif is_whole and np.isin(values, classes).all():
+        order = np.argsort(classes)
+        return np.asarray(order.astype(np.int16)[np.searchsorted(classes, values, sorter=order)])
+    raise SetupError(
+        f"{path} has values other than {', '.join(map(str, classes)):.200}, which stand for its "
+        f"classes: list them all, in order or with their values, as in --classes {field}=0:a,255:b"
+    )

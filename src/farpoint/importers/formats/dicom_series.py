@@ -14,7 +14,7 @@ import numpy as np
 
 from farpoint.errors import SetupError
 from farpoint.importers.formats.dicom_headers import Slice, open_dicom
-from farpoint.importers.formats.dicom_values import real_values
+from farpoint.importers.formats.dicom_values import real_values, stored_frames
 from farpoint.importers.grid import OFFSET_VOXELS_MAX, Array, Grid, same_spacing
 from farpoint.importers.reading import reading
 from farpoint.importers.scan import LPS_TO_RAS, Scan, towards_ras, turned
@@ -195,7 +195,7 @@ def _read_volume(places: _Places, shape: tuple[int, int, int]) -> Array:
     for path, frames_here in places.items():
         with reading(path):
             dataset = open_dicom(path)
-            frames = dataset.pixel_array.reshape(-1, rows, columns, dataset.SamplesPerPixel)
+            frames = stored_frames(dataset)
             for frame, stack, index in frames_here:
                 values = np.moveaxis(real_values(dataset, frame, frames[frame]), -1, 0)
                 volume[stack, :, index] = values

@@ -6,6 +6,8 @@ from typing import Any
 
 import numpy as np
 import pydicom
+from pydicom import uid
+from pydicom.encaps import generate_frames
 from pydicom.pixels.processing import apply_color_lut, apply_modality_lut
 
 from farpoint.importers import units
@@ -15,6 +17,7 @@ from farpoint.importers.scan import Meaning
 AIR_HU = -1024.0
 _TISSUE_HU = (-1000, 3071)
 _SUV_UNITS = {"LBM": "SUVlbm", "LBMJAMES128": "SUVlbm", "LBMJANMA": "SUVlbm", "IBW": "SUVibw"}
+_START_OF_SCAN, _END_OF_IMAGE = b"\xff\xda", b"\xff\xd9"
 _tag = functools.cache(pydicom.tag.Tag)
 
 
@@ -47,6 +50,21 @@ def meaning_of(dataset: pydicom.Dataset, frame: int) -> Meaning:
     return Meaning(modality, _units(dataset, frame, modality), class_names=names)
 
 
+def stored_frames(dataset: pydicom.Dataset) -> Array:
+    """[frames, rows, columns, samples], with colours as RGB."""
+    syntax = dataset.file_meta.TransferSyntaxUID
+    if syntax in (*uid.JPEGTransferSyntaxes, *uid.JPEGLSTransferSyntaxes):
+        # libjpeg makes up the rest of a frame that was cut short.
+        count = int(_value(dataset, "NumberOfFrames") or 1)
+        for frame in generate_frames(dataset.PixelData, number_of_frames=count):
+            if frame.rfind(_END_OF_IMAGE) < frame.rfind(_START_OF_SCAN):
+                raise ValueError("its JPEG data is cut short")
+    if syntax == uid.JPEGBaseline8Bit:
+        # Decoders round differently. This is the one that reads JPEG files too.
+        dataset.pixel_array_options(decoding_plugin="pillow")
+    return dataset.pixel_array.reshape(-1, dataset.Rows, dataset.Columns, dataset.SamplesPerPixel)
+
+
 def real_values(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:
     """One frame of [rows, columns, samples] in its units. With none, higher is always brighter."""
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
@@ -76,6 +94,9 @@ def real_values(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:
             run = np.logical_and.accumulate
             outside = run(outside, 1) | run(outside[:, ::-1], 1)[:, ::-1]
         values[outside] = black
+        if unit == "HU" and _value(dataset, "LossyImageCompression") == "01":
+            # The compression has smeared the padding over the values around it.
+            np.maximum(values, AIR_HU, out=values)
     return values
 
 
