@@ -7,9 +7,9 @@ import tarfile
 from pathlib import Path
 
 import torch
+from farpoint.site.steward import Steward
 
 import farpoint as fp
-from farpoint.site.steward import Steward
 
 SITE = "site-00"
 YEAR_2100 = 4_102_444_800.0

@@ -1,5 +1,6 @@
 """Answers a session's requests: fetches, datasets and shares. All of them pass the gate."""
 
+import functools
 import heapq
 from collections.abc import Callable, Generator
 from typing import Any, TypeVar
@@ -7,10 +8,11 @@ from typing import Any, TypeVar
 import torch
 
 from farpoint import errors
-from farpoint.site.executor.heap import Cell, Frame, Heap
+from farpoint.site.executor.heap import Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.executor.opened_datasets import OpenedDatasets
+from farpoint.site.executor.revocations import Revocations
 from farpoint.site.memory.share_folder import charge_of
 from farpoint.site.memory.shares import Snapshot
 from farpoint.site.orders import Begin
@@ -29,6 +31,13 @@ Waiting = Generator[Wait, None, T]
 StoreRequest = ins.Save | ins.Open | ins.Catalogue | ins.Delete | ins.Share | ins.Adopt
 
 
+class ShapesUndecided(BaseException):
+    """The gate needs the disk to decide on a call's shapes. The call has changed nothing."""
+
+    def __init__(self, label: Label) -> None:
+        self.label = label
+
+
 class Requests:
     def __init__(
         self, host: Host, begin: Begin, gate: Gate, heap: Heap, interpreter: Interpreter
@@ -44,12 +53,13 @@ class Requests:
         self._gate = gate
         self._heap = heap
         self._interpreter = interpreter
-        self._protected: dict[int, Cell] = {}
+        self.revocations = Revocations(gate, heap)
+        self._stream = begin.stream
         self._shares: list[tuple[float, int]] = []
 
     def release(
         self, frame: Frame, key: int, layout: Layout, offset: object, destination: str
-    ) -> memoryview:
+    ) -> Waiting[memoryview]:
         """A value's bytes, if the gate lets it go there. They are valid until the next write."""
         (cell,) = self._interpreter.ready(frame, [key])
         tensor = cell.view(layout, offset)
@@ -58,11 +68,33 @@ class Requests:
             raise errors.QuotaExceeded(f"one value may have {limits.VALUE_BYTES_MAX} bytes at most")
         if not layout.is_dense:
             self._heap.make_room(size_bytes)
-        self._interpreter.unlocked(self._gate.release, cell.label, size_bytes, destination)
+        label = cell.label
+        if not self._gate.try_release(label, size_bytes, destination):
+            yield from self._on_disk(lambda: self._gate.release(label, size_bytes, destination))
         return tensors.value_bytes(tensor, layout)
 
     def release_shapes(self, label: Label) -> None:
-        self._interpreter.unlocked(self._gate.release, label, 0, "researcher")
+        if not self._gate.try_release(label, 0, "researcher"):
+            raise ShapesUndecided(label)
+
+    def decide_on_shapes(self, label: Label) -> Waiting[Callable[[Label], None]]:
+        """What stands for `release_shapes` when the call is made again."""
+        try:
+            yield from self._on_disk(lambda: self._gate.release(label, 0, "researcher"))
+        except errors.FarpointError as error:
+            refusal = Failure.of(type(error), str(error))
+
+            def refuse(_: Label) -> None:
+                raise refusal.error()
+
+            return refuse
+        return lambda _: None
+
+    def end(self) -> None:
+        """Put the session's exact sums in the audit log, in place of its allowances."""
+        self.datasets = OpenedDatasets()
+        if self.revocations.has_watched:
+            self._host.offload(functools.partial(self._host.audit.end_stream, self._stream))
 
     def answer(self, request: StoreRequest, objects: int) -> Waiting[Answer]:
         answer = Answer(request.request)
@@ -85,18 +117,9 @@ class Requests:
     def tick(self, now: float) -> None:
         """Take back datasets whose grants are gone, and the charge for expired shares."""
         self.datasets.tick()
-        for key, cell in list(self._protected.items()):
-            if cell.layout is None:
-                del self._protected[key]
-            elif denial := self._gate.revoked(cell.label):
-                self._heap.poison(cell, Failure.of(type(denial), str(denial)))
+        self.revocations.tick()
         while self._shares and self._shares[0][0] <= now:
             self._heap.shared_bytes -= heapq.heappop(self._shares)[1]
-
-    def _protect(self, key: int, cell: Cell) -> Cell:
-        if cell.label.sources:
-            self._protected[key] = cell
-        return cell
 
     def _on_disk(self, work: Callable[[], T]) -> Waiting[T]:
         """The stream waits meanwhile, so operands need no copy. Other sessions go on."""
@@ -123,7 +146,7 @@ class Requests:
     def _open(self, request: ins.Open) -> Waiting[tuple[list[str], list[Layout | None]]]:
         fields, watch = yield from self._on_disk(lambda: self._gate.open(request.name))
         cells = [
-            self._protect(key, self._heap.put_mapped(key, tensor, label))
+            self.revocations.watch(key, self._heap.put_mapped(key, tensor, label))
             for key, (tensor, label) in enumerate(fields.values(), request.first_result)
         ]
         if watch:
@@ -194,7 +217,7 @@ class Requests:
 
         tensor, layout, label = yield from self._on_disk(read)
         self._heap.make_room(layout.span_bytes)
-        self._protect(
+        self.revocations.watch(
             adopt.result, self._heap.put(self._heap.cells, adopt.result, tensor, layout, label)
         )
         return layout

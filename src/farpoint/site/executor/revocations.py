@@ -11,13 +11,14 @@ class Revocations:
     def __init__(self, gate: Gate, heap: Heap) -> None:
         self._gate = gate
         self._heap = heap
+        self.has_watched = False
         self._opened: dict[int, Cell] = {}
         self._unannounced: dict[frozenset[Source], Label] = {}
 
     def watch(self, key: int, cell: Cell) -> Cell:
         """For each cell that a dataset, a save or a token gives."""
         if cell.label.sources:
-            self._opened[key] = cell
+            self._opened[key], self.has_watched = cell, True
             self._unannounced[cell.label.sources] = cell.label
         return cell
 

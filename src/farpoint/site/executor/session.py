@@ -6,7 +6,7 @@ disk or the door, so a session that waits gives up its executor.
 
 import functools
 from collections import deque
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -18,14 +18,13 @@ from farpoint.site.executor.definitions import Defined, define
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Awaited, Interpreter, SessionEnded
-from farpoint.site.executor.opened_datasets import OpenedDatasets
 from farpoint.site.executor.plans import Fused, Intake, Item, Landing, Plan, Spread, build_plan
 from farpoint.site.executor.replies import Replies
-from farpoint.site.executor.requests import Requests, StoreRequest, Wait, Waiting
+from farpoint.site.executor.requests import Requests, ShapesUndecided, StoreRequest, Wait, Waiting
 from farpoint.site.kernels.internals import trim_tensor_memory
 from farpoint.site.memory.reservations import NoRoomYet
 from farpoint.site.policy.gate import Gate
-from farpoint.site.policy.labels import OPEN
+from farpoint.site.policy.labels import OPEN, Label
 from farpoint.wire import frames, limits, tensors
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
@@ -154,7 +153,7 @@ class Session:
         self._plans.clear()
         self._batches.clear()
         self.arrivals.clear()
-        self.requests.datasets = OpenedDatasets()
+        self.requests.end()
         if not self._steps.gi_running:  # type: ignore[attr-defined]
             self._steps.close()
 
@@ -169,6 +168,9 @@ class Session:
         return not self.heap.reservation.is_waiting
 
     def _fail(self, kind: type[errors.FarpointError], text: str, definition: int | None) -> Failure:
+        if kind is errors.AccessDenied:
+            # This tells the researcher of any grant that has ended, so no later wait need.
+            self.requests.revocations.announce()
         last = self._refusal
         if (
             kind is errors.QuotaExceeded
@@ -263,7 +265,9 @@ class Session:
             self.heap.free(scope.frame, *keys)
         keys.clear()
 
-    def _call(self, call: ins.Call, scope: _Scope, is_measured: bool = False) -> Failure | None:
+    def _call(
+        self, call: ins.Call, scope: _Scope, release_shapes: Callable[[Label], None] | None = None
+    ) -> Failure | None:
         defined = scope.definitions.get(call.definition)
         if defined is None:
             raise errors.ProtocolError("a call names a signature that is not defined")
@@ -271,8 +275,14 @@ class Session:
             offsets = [int(scope.resolve(offset)) for offset in call.offsets]
             scalars = map(scope.resolve, call.scalars)
             call = ins.Call(call.definition, call.operands, [*offsets], [*scalars], call.results)
-        release_shapes = self.requests.release_shapes if is_measured else None
         return self._interpreter.call(scope.frame, defined, call, release_shapes)
+
+    def _measure(self, call: ins.Call, scope: _Scope) -> Waiting[Failure | None]:
+        try:
+            return self._call(call, scope, self.requests.release_shapes)
+        except ShapesUndecided as undecided:
+            label = undecided.label
+        return self._call(call, scope, (yield from self.requests.decide_on_shapes(label)))
 
     def _other(self, item: Item, scope: _Scope) -> Waiting[None]:
         """An instruction that raises `Awaited` or `NoRoomYet` is tried again."""
@@ -284,6 +294,8 @@ class Session:
             case ins.Receive():
                 self._receive(Intake.of(item), scope)
             case ins.Mark():
+                if denial := self.requests.revocations.announce():
+                    self._fail(errors.AccessDenied, str(denial), None)
                 self.arrivals.mark(item.request)
             case ins.Define():
                 if len(scope.definitions) >= 2 * limits.DEFINITIONS_MAX:
@@ -296,7 +308,7 @@ class Session:
             case ins.Seed() | ins.SaveGenerator() | ins.LoadGenerator():
                 self._use_generator(item, scope.frame)
             case ins.Measure():
-                failure = self._call(item.call, scope, is_measured=True)
+                failure = yield from self._measure(item.call, scope)
                 layouts = [scope.frame.get(key, Cell()).layout for key in item.call.results]
                 self.replies.add(Answer(item.request, failure, layouts=layouts))
             case int() | ins.Call() | Fused() | ins.Replay() | Intake() | Spread():
@@ -309,7 +321,7 @@ class Session:
         try:
             if isinstance(request, ins.Fetch):
                 where = (request.operand, request.layout, request.offset)
-                data = self.requests.release(self.heap.cells, *where, "researcher")
+                data = yield from self.requests.release(self.heap.cells, *where, "researcher")
                 yield from self.replies.value(request.request, data)
             else:
                 self.replies.add((yield from self.requests.answer(request, self.objects)))
@@ -336,7 +348,7 @@ class Session:
         for send in spread.sends:
             to = orders.Destination(send.site, send.stream, scope.first_ticket + send.ticket)
             try:
-                data = self.requests.release(scope.frame, *where, send.site)
+                data = yield from self.requests.release(scope.frame, *where, send.site)
                 allowed.append(to)
             except Exception as error:
                 failure = self._failure_of(error, f"the transfer to {send.site}")

@@ -46,7 +46,7 @@ def migrate_grants(state: Path, catalogue: Catalogue) -> None:
         catalogue.update(change, any_copy=True)
     # Written again, since the process that wrote it may have died before it reached the disk.
     catalogue.update(lambda transaction: transaction.put(_DONE, b"true"), urgent=True)
-    for name in ("grants.sqlite", "grants.sqlite-wal", "grants.sqlite-shm", "grants.lock"):
+    for name in ("grants.lock", "grants.sqlite-shm", "grants.sqlite-wal", path.name):
         with contextlib.suppress(OSError):
             (state / name).unlink()
 
