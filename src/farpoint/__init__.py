@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 from farpoint.errors import (
     AccessDenied,
+    BuildWarning,
     FarpointError,
     LeaseExpired,
     ObjectLost,
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
 
 __all__ = [
     "AccessDenied",
+    "BuildWarning",
     "FarpointError",
     "FieldDescription",
     "LeaseExpired",

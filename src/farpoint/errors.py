@@ -1,5 +1,8 @@
 """The errors that Farpoint raises."""
 
+import functools
+from typing import Any
+
 
 class FarpointError(Exception):
     """Base of every error that Farpoint raises."""
@@ -10,7 +13,7 @@ class OperationFailed(FarpointError, RuntimeError):
 
 
 class ObjectLost(FarpointError):
-    """The object went with a crashed site, a crashed executor or a closed session."""
+    """The object went with its site, its executor or its session, whatever ended that."""
 
 
 class LeaseExpired(FarpointError):
@@ -19,10 +22,6 @@ class LeaseExpired(FarpointError):
 
 class SiteUnreachable(FarpointError):
     """The site refused the connection or stayed silent."""
-
-
-class SilentForLease(LeaseExpired, SiteUnreachable):
-    """The site was silent for a whole lease, so it is unreachable and the lease is over."""
 
 
 class AccessDenied(FarpointError):
@@ -47,3 +46,22 @@ class SetupError(FarpointError):
 
 class ProtocolError(FarpointError):
     """The other end sent something that the protocol does not allow."""
+
+
+class BuildWarning(UserWarning):
+    """Machines differ in a way that changes their results' last bits, or lack native modules."""
+
+
+def error_of(kinds: tuple[Any, ...], message: str) -> FarpointError:
+    """An error that is of all these kinds, and is named for the first."""
+    kind: type[FarpointError] = kinds[0] if len(kinds) == 1 else _combined(*kinds)
+    return kind(message)
+
+
+@functools.cache
+def _combined(*kinds: Any) -> type[FarpointError]:
+    def reduce(error: FarpointError) -> tuple[object, ...]:
+        """Pickle would look the class up by its name."""
+        return error_of, (kinds, str(error))
+
+    return type(kinds[0].__name__, kinds, {"__module__": __name__, "__reduce__": reduce})

@@ -17,7 +17,7 @@ PROMPT_S = 15.0
 """The longest that a call may take beyond what silences explain. It allows for a busy machine."""
 REPORT_LAG_S = 2.0
 """How old a site's report of its memory may be."""
-LOSSES = ("ObjectLost", "LeaseExpired", "SiteUnreachable", "SilentForLease")
+LOSSES = ("ObjectLost", "LeaseExpired", "SiteUnreachable")
 READS = ("fetch", "collect", "save", "share")
 ANSWERED = ("fetch", "save", "share", "adopt", "probe", "load", "delete", "ballast")
 """The steps that cannot succeed without an answer from their one site."""

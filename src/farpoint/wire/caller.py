@@ -8,6 +8,8 @@ import math
 import secrets
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from farpoint import errors
 from farpoint.wire import frames
 from farpoint.wire.channel import Channel
@@ -24,6 +26,9 @@ _PATIENT_REDIAL_S = 3.0
 _URGENT_AFTER_S = LEASE_S - 6
 _DIAL_TIMEOUT_S = 10.0
 _HANG_UPS_MAX = 5
+_FROZEN_S_MIN = 2.0
+_SURVIVABLE_S = LEASE_S - 3
+"""A freeze this long can lose a lease by itself."""
 _CLOCK_DRIFT_MAX = 0.001
 
 
@@ -52,7 +57,16 @@ class _Nobody:
 
 
 class Caller:
-    def __init__(self, network: Network, site: str, owner: Owner, threads: int = 1) -> None:
+    def __init__(
+        self,
+        network: Network,
+        site: str,
+        owner: Owner,
+        threads: int = 1,
+        name: str = "this process",
+    ) -> None:
+        """`name` is what messages call this end."""
+        self._name = name
         self.id = secrets.token_hex(16)
         self.round_trip_s: float | None = None
         self.stamp = 0.0
@@ -79,6 +93,9 @@ class Caller:
         self._attempt = 0
         self._hang_ups = 0
         self._heard_at = self._renewed_at = network.now()
+        self._ticked_at = self._heard_at
+        self._frozen_s, self._thawed_at = 0.0, -math.inf
+        """How long this process has lately not run, and until when."""
         self._opened_at = self._dialled_at = self._beaten_at = float("-inf")
         self._is_lagging = self._is_worn = False
 
@@ -125,6 +142,10 @@ class Caller:
         if self.is_ended:
             return
         self.is_ended = True
+        if errors.LeaseExpired.__name__ in (failure.kind, *failure.other_kinds):
+            failure = self._blaming_any_freeze(failure)
+        if self.incarnation:
+            failure = failure.also(errors.ObjectLost)
         self._write(frames.Close())
         self._hang_up()
         self._cancel_dials()
@@ -134,12 +155,16 @@ class Caller:
     def tick(self) -> None:
         if self.is_ended:
             return
-        now = self._network.now()
+        now = self._note_any_freeze()
         if now - self._heard_at >= LEASE_S:
-            kind = errors.SilentForLease if self.incarnation else errors.SiteUnreachable
             message = f"{self._site} was silent for {LEASE_S:.0f} s, a whole lease"
-            cure = "" if self.incarnation else ": check its address, and any firewall on the way"
-            self.end(Failure.of(kind, message + cure))
+            if self.incarnation:
+                self.end(Failure.of(errors.SiteUnreachable, message).also(errors.LeaseExpired))
+            else:
+                cure = ": check its address, and any firewall on the way"
+                self.end(
+                    self._blaming_any_freeze(Failure.of(errors.SiteUnreachable, message + cure))
+                )
             return
         for dial in [dial for dial, at in self._dials.items() if now - at > _DIAL_TIMEOUT_S]:
             del self._dials[dial]
@@ -199,6 +224,24 @@ class Caller:
             self.end(failure)
         elif was_current:
             self._redial(self._network.now())
+
+    def _note_any_freeze(self) -> float:
+        """Gives the time."""
+        now = self._network.now()
+        if (gap_s := now - self._ticked_at) >= _FROZEN_S_MIN:
+            is_continued = self._ticked_at - self._thawed_at < _FROZEN_S_MIN
+            self._frozen_s, self._thawed_at = gap_s + is_continued * self._frozen_s, now
+        self._ticked_at = now
+        return now
+
+    def _blaming_any_freeze(self, failure: Failure) -> Failure:
+        if self._note_any_freeze() - self._thawed_at > LEASE_S:
+            return failure
+        freeze = f"{self._name} was frozen or asleep for {self._frozen_s:.0f} s"
+        if self._frozen_s < _SURVIVABLE_S:
+            return replace(failure, message=f"{failure.message} ({freeze} of that time)")
+        message = f"{freeze}, so its lease of {LEASE_S:.0f} s at {self._site} ran out"
+        return Failure.of(errors.LeaseExpired, message)
 
     def _handle(self, connection: Connection, frame: frames.SiteFrame, now: float) -> None:
         match frame:

@@ -5,11 +5,14 @@ from typing import Literal
 import msgspec
 
 from farpoint import errors
+from farpoint.wire.builds import Build
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 
 _ERRORS: dict[str, type[errors.FarpointError]] = {
-    name: value for name, value in vars(errors).items() if isinstance(value, type)
+    name: value
+    for name, value in vars(errors).items()
+    if isinstance(value, type) and issubclass(value, errors.FarpointError)
 }
 
 
@@ -23,13 +26,22 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Unique to the first failure, so that the client knows when somebody has seen it."""
     definition: int | None = None
     """The signature of the call that failed, from which the client knows the user's line."""
+    other_kinds: tuple[str, ...] = ()
+    """Classes that the error belongs to as well."""
 
     @classmethod
     def of(cls, kind: type[errors.FarpointError], message: str, origin: str = "") -> "Failure":
         return cls(kind.__name__, message, origin)
 
+    def also(self, kind: type[errors.FarpointError]) -> "Failure":
+        if kind.__name__ in (self.kind, *self.other_kinds):
+            return self
+        return msgspec.structs.replace(self, other_kinds=(*self.other_kinds, kind.__name__))
+
     def error(self, suffix: str = "") -> errors.FarpointError:
-        return _ERRORS.get(self.kind, errors.FarpointError)(self.message + suffix)
+        kinds = dict.fromkeys(_ERRORS.get(name) for name in (self.kind, *self.other_kinds))
+        known = tuple(kind for kind in kinds if kind and kind is not errors.FarpointError)
+        return errors.error_of(known or (errors.FarpointError,), self.message + suffix)
 
 
 class DatasetInfo(msgspec.Struct, frozen=True):
@@ -111,4 +123,10 @@ class Piece(_Reply, tag=5):
     data: memoryview
 
 
-Reply = Piece | Answer | Failed | Done | Undelivered | Reached
+class Welcome(_Reply, tag=30):
+    """A stream's first reply."""
+
+    build: Build
+
+
+Reply = Welcome | Piece | Answer | Failed | Done | Undelivered | Reached

@@ -54,7 +54,7 @@ class _Link:
         self.sources: dict[str, int] = {}
         """How many of the undelivered parcels each session has."""
         self.used_at = network.now()
-        self.caller = Caller(network, site, self)
+        self.caller = Caller(network, site, self, name=peers.site_name)
         self.is_paced = False
         self.throttle: Throttle | None = None
         self._light_ticks = 0
@@ -116,7 +116,7 @@ class Peers:
         """`settle` is called once for each delivery, when it is made or cannot be."""
         self.settle = settle
         self._network = network
-        self._site_name = site_name
+        self.site_name = site_name
         self._links: dict[str, list[_Link]] = {}
         self.blocked: Mapping[str, Failure] = {}
         """Sites that get no new parcels, each with the refusal."""
@@ -161,22 +161,24 @@ class Peers:
             del self._links[link.site]
         # A peer that has restarted is up, and may hold new sessions. A repeated parcel is dropped.
         is_retried = failure.kind == errors.ObjectLost.__name__ and link.caller.incarnation
-        message = f"{self._site_name} cannot send a tensor to {link.site}: {failure.message}"
+        message = f"{self.site_name} cannot send a tensor to {link.site}: {failure.message}"
         for delivery in link.undelivered:
             if is_retried:
                 self._deliver(delivery, link.is_paced)
             else:
-                self._fail(delivery, errors.SiteUnreachable, message)
+                self._fail(
+                    delivery, Failure.of(errors.SiteUnreachable, message).also(errors.ObjectLost)
+                )
         # The link and its caller are a cycle, and a quiet door's collector may never run.
         link.undelivered.clear()
 
-    def _fail(self, delivery: Delivery, kind: type[errors.FarpointError], message: str) -> None:
+    def _fail(self, delivery: Delivery, failure: Failure) -> None:
         origin = f"{delivery.source}/ticket {delivery.destination.ticket}"
-        self.settle(delivery, Failure.of(kind, message, origin))
+        self.settle(delivery, msgspec.structs.replace(failure, origin=origin))
 
     def _deliver(self, delivery: Delivery, is_bulk: bool) -> None:
         if refusal := self.blocked.get(delivery.destination.site):
-            self._fail(delivery, errors.AccessDenied, refusal.message)
+            self._fail(delivery, Failure.of(errors.AccessDenied, refusal.message))
             return
         link = self._link_for(delivery.source, delivery.destination.site)
         link.used_at = self._network.now()
