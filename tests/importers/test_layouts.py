@@ -56,6 +56,7 @@ def test_usual_layouts(imported, described, scans, names, scans_expected, masks_
         ("a/ct a/tumour", "2 different series or files.*--match"),
         ("sub-1/ses-1/sub-1_ses-1_T1w sub-1/ses-2/sub-1_ses-2_T1w", "--each-scan"),
         ("sub-1/sub-1_T1w sub-2/sub-2_T2w", "not records of one kind"),
+        ("sub-1_run-1_T1w sub-1_run-2_T1w", "--each-scan"),
         ("a/t1 a/t2 b/t1", "not records of one kind"),
         ("a/imaging a/segmentation b/imaging", "no partner named 'b'"),
         ("a/imaging a/segmentation b/segmentation", "no partner named 'b'"),
@@ -154,6 +155,28 @@ def test_series_on_one_grid_are_channels_if_every_patient_has_the_same(imported,
     write_study(scans / "b/1", 2, "water")
     with pytest.raises(SetupError, match="not records of one kind"):
         imported(scans)
+
+
+def test_a_study_s_loose_series_are_not_taken_for_patients(imported, scans):
+    for number, patient in enumerate("ab"):
+        write_study(scans, 10 + number, "T1", prefix=f"{patient}1", PatientID=patient)
+        write_study(scans, 20 + number, "T2", (0, 2, 4), prefix=f"{patient}2", PatientID=patient)
+    with pytest.raises(SetupError, match=r"'a' in .* has 2 different series"):
+        imported(scans)
+    assert corners(imported(scans, patterns={"scans": ["t2"]})["scans"]) == [[20], [21]]
+    both = imported(scans, patterns={"scans": ["t2", "t1"]}, spacing=(1, 1, 2))
+    assert both["scans"][:, :, 0, 0, 0].tolist() == [[20, 10], [21, 11]]
+
+
+def test_a_scanned_film_beside_radiographs_is_a_record(imported, scans):
+    write_dicom(scans / "a", Modality="DX")
+    write_dicom(scans / "b", Modality="DX", SOPClassUID=pydicom.uid.SecondaryCaptureImageStorage)
+    assert len(imported(scans)["scans"]) == 2
+
+
+def test_a_folder_s_name_does_not_make_its_scans_masks(imported, tmp_path):
+    write_volumes(tmp_path / "labels", "a/imaging a/segmentation")
+    assert corners(imported(("scans", tmp_path / "labels"))["scans"]) == [[0]]
 
 
 @pytest.mark.parametrize("tag", ["PatientID", "StudyInstanceUID"])

@@ -41,6 +41,7 @@ def test_a_ct_is_described_and_no_header_text_is_stored(imported, described, sca
         ({"Modality": "PT", "Units": "BQML"}, {"Modality": "PT", "Units": "GML"}, "Bq/ml.*SUVbw"),
         ({"Units": "GML"}, {"Units": "GML", "SUVType": "LBM"}, "SUVbw.*SUVlbm"),
         ({}, {"Modality": "MR"}, "CT.*MR"),
+        ({}, {"pixels": PIXELS.astype(np.uint8)}, "HU.*0 to 255"),
         ({}, {"RescaleType": "MGML"}, "HU.*mg/ml"),
     ],
 )

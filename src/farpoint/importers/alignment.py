@@ -83,7 +83,8 @@ def _obstacle(scan: Scan, anchor: Scan) -> str | None:
     references = {scan.frame_of_reference, anchor.frame_of_reference} - {""}
     if len(references) > 1 or not scan.grid.overlaps(anchor.grid):
         return "they lie in different places or frames of reference, so register them first"
-    has_lost_header = scan.grid.is_placeholder() and not anchor.grid.is_placeholder()
+    is_bare = scan.meaning.modality is None and scan.grid.is_placeholder()
+    has_lost_header = is_bare and not anchor.grid.is_placeholder()
     if has_lost_header and sorted(scan.grid.shape) == sorted(anchor.grid.shape):
         return "it seems to have been saved without its scan's header, so copy that to it"
     return None

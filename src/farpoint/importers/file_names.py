@@ -20,7 +20,8 @@ _CHANNELS = {
 _WORDS = "|".join([_MASK_WORDS, _PLAIN_WORDS, *_CHANNELS])
 _ENDING = re.compile(rf"(?:^|[-_. ])({_WORDS})$", re.IGNORECASE)
 _BEGINNING = re.compile(rf"({_MASK_WORDS}|{_PLAIN_WORDS})[-_. ]?([0-9].*)", re.IGNORECASE)
-_MASK_NAME = re.compile(rf"(.*[-_. ])?{_MASK_WORDS}(Tr|Ts)?", re.IGNORECASE)
+_MASK_WORD = re.compile(rf"{_MASK_WORDS}(Tr|Ts)?", re.IGNORECASE)
+_BIDS_SUBJECT = re.compile(r"(sub-[a-zA-Z0-9]+)(_[a-z]+-[a-zA-Z0-9]+)+")
 
 
 def split_name(file_name: str) -> tuple[str, str | None]:
@@ -31,14 +32,20 @@ def split_name(file_name: str) -> tuple[str, str | None]:
         words.append(ending[1].lower())
     if not words and (beginning := _BEGINNING.fullmatch(rest)):
         rest, words = beginning[2], [beginning[1]]
-    if any(map(names_a_mask, words)):
+    if subject := _BIDS_SUBJECT.fullmatch(rest):
+        rest = subject[1]
+    if any(map(is_mask_word, words)):
         return rest, MASK
     channels = [_CHANNELS[word] for word in reversed(words) if word in _CHANNELS]
     return rest, " ".join(channels) if words else None
 
 
-def names_a_mask(name: str) -> bool:
-    return bool(_MASK_NAME.fullmatch(name))
+def is_mask_word(word: str) -> bool:
+    return bool(_MASK_WORD.fullmatch(word))
+
+
+def names_a_mask(field: str) -> bool:
+    return is_mask_word(re.split(r"[-_. ]", field)[-1])
 
 
 def channel_named(text: str) -> str:

@@ -105,8 +105,9 @@ def _series(slices: Sequence["Slice"], root: Path, patterns: Sequence[str]) -> l
 
     matched = [(each, _matching(patterns, each.path, root, each.description)) for each in slices]
     matched = [(each, numbers) for each, numbers in matched if numbers or not patterns]
-    # A localiser or a screenshot is the scan only in a study that has nothing else.
-    studies = {(e.series.patient, e.series.study) for e, _ in matched if not e.is_auxiliary}
+    # A localiser or a screenshot is passed over only in a study that has a volume.
+    slices_proper = (each for each, _ in matched if each.position and not each.is_auxiliary)
+    studies = {(each.series.patient, each.series.study) for each in slices_proper}
     by_series: dict[tuple[Series, tuple[int, ...]], list[Slice]] = {}
     for each, numbers in matched:
         if not (each.is_auxiliary and (each.series.patient, each.series.study) in studies):

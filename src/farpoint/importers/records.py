@@ -10,7 +10,7 @@ from pathlib import Path
 
 from farpoint.errors import SetupError
 from farpoint.importers import nnunet
-from farpoint.importers.file_names import MASK, names_a_mask, split_name
+from farpoint.importers.file_names import MASK, is_mask_word, names_a_mask, split_name
 from farpoint.importers.folders import Found, find_scans
 from farpoint.importers.options import Sources
 from farpoint.importers.scan import Scan, scan_name
@@ -72,8 +72,8 @@ def _fields_in(folder: Path, given_name: str | None, sources: Sources) -> list[S
     parts = _parts(find_scans(folder, patterns), folder, patterns, sources.each_scan)
     masks = [each for each in parts if each.kind == MASK]
     images = [each for each in parts if each.kind != MASK]
-    is_mask = not images or name in sources.masks or bool(sources.classes_of(name))
-    is_mask |= names_a_mask(name) or (bool(given_name) and names_a_mask(folder.absolute().name))
+    is_mask = names_a_mask(name) or name in sources.masks or bool(sources.classes_of(name))
+    is_mask |= not images or (not masks and is_mask_word(folder.absolute().name))
     chosen = parts if patterns else masks if is_mask and masks else images
     fields = [_field(name, folder, chosen, is_mask, patterns)]
     is_wanted = given_name is None and "masks" not in dict(sources.paths)
@@ -96,6 +96,7 @@ def _parts(
     parts += [_nested_part(each, folder) for each in nested]
     if each_scan:
         return _apart(parts, folder)
+    parts = _by_study(parts, folder, patterns)
     names = [each.name for each in parts]
     if not nested and not patterns and (numbered := nnunet.channel_files(folder, names)):
         return [
@@ -103,6 +104,21 @@ def _parts(
             for each, (case, number) in zip(parts, numbered, strict=True)
         ]
     return parts
+
+
+def _by_study(parts: Sequence[_Part], folder: Path, patterns: Sequence[str]) -> list[_Part]:
+    """Loose volumes of different kinds from one patient's study are parts of one record."""
+    studies: dict[tuple[str, str], list[int]] = {}
+    for at, each in enumerate(parts):
+        series, scan = each.found.series, each.found.scan
+        if series and series.patient and scan.grid.is_volume and scan.path.parent == folder:
+            studies.setdefault((series.patient, series.study), []).append(at)
+    joined = list(parts)
+    for (patient, _), places in studies.items():
+        if len(patterns) > 1 or len({parts[at].found.description for at in places}) > 1:
+            for at in places:
+                joined[at] = dataclasses.replace(parts[at], owner=patient)
+    return joined
 
 
 def _loose_names(loose: Sequence[Found], folder: Path) -> list[tuple[Found, str]]:
@@ -122,10 +138,7 @@ def _loose_names(loose: Sequence[Found], folder: Path) -> list[tuple[Found, str]
 
 def _loose_part(found: Found, name: str, patterns: Sequence[str]) -> _Part:
     if not found.is_one_file:
-        is_channel = len(patterns) > 1 and found.series and found.series.patient
-        return _Part(
-            found, name, found.series.patient if is_channel and found.series else name, None
-        )
+        return _Part(found, name, name, None)
     owner, kind = split_name(name)
     for pattern in (patterns[at] for at in found.patterns):
         ending = scan_name(pattern.strip("*").rstrip("."))
@@ -141,7 +154,7 @@ def _nested_part(found: Found, folder: Path) -> _Part:
     if found.series:
         return _Part(found, owner, owner, None)
     _, kind = split_name(found.scan.path.name)
-    is_in_masks = names_a_mask(found.scan.path.parent.name)
+    is_in_masks = is_mask_word(found.scan.path.parent.name)
     return _Part(found, owner, owner, MASK if is_in_masks else kind)
 
 

@@ -130,7 +130,7 @@ def _frames(path: Path, header: pydicom.Dataset, kind: uid.UID | None) -> list[S
                 position,
                 cosines,
                 _spacing(header, measures),
-                numbers(measures, "SpacingBetweenSlices") or numbers(measures, "SliceThickness"),
+                _hint(measures, "SpacingBetweenSlices") or _hint(measures, "SliceThickness"),
                 () if position else tuple(header.get("PatientOrientation") or ()),
                 "" if position else str(header.get("ImageLaterality") or ""),
                 _repeat(header, frame),
@@ -170,10 +170,18 @@ def _spacing(header: pydicom.Dataset, measures: Any) -> tuple[float, ...]:
     return spacing if len(spacing) == 2 and min(spacing) > 0 else ()
 
 
+def _hint(attributes: pydicom.Dataset, keyword: str) -> tuple[float, ...]:
+    """A value that most series can do without, so a malformed one counts as absent."""
+    try:
+        return numbers(attributes, keyword)
+    except (ValueError, TypeError):
+        return ()
+
+
 def _repeat(header: pydicom.Dataset, frame: int) -> tuple[tuple[float, ...], ...]:
     is_enhanced = "PerFrameFunctionalGroupsSequence" in header
     stated = [
-        numbers(about(header, frame, macro) if is_enhanced and macro else header, keyword)
+        _hint(about(header, frame, macro) if is_enhanced and macro else header, keyword)
         for macro, keyword in _REPEAT_TAGS
     ]
     if units.modality_named(str(header.get("Modality") or "")) == "NM":

@@ -136,7 +136,7 @@ def _mapping(dataset: pydicom.Dataset, frame: int) -> pydicom.Dataset | None:
     return first
 
 
-def _units(dataset: pydicom.Dataset, frame: int, modality: str | None) -> str:
+def _units(dataset: pydicom.Dataset, frame: int, modality: str | None) -> str | None:
     if (mapping := _mapping(dataset, frame)) is not None:
         codes = mapping.get("MeasurementUnitsCodeSequence")
         return units.unit_named(str(codes[0].get("CodeValue", ""))) if codes else ""
@@ -144,14 +144,15 @@ def _units(dataset: pydicom.Dataset, frame: int, modality: str | None) -> str:
         unit = units.unit_named(str(stated))
         return _SUV_UNITS.get(str(dataset.get("SUVType")), unit) if unit == "SUVbw" else unit
     attributes = about(dataset, frame, "PixelValueTransformationSequence")
-    unit = units.unit_named(str(_value(attributes, "RescaleType") or ""))
+    stated = _value(attributes, "RescaleType")
+    unit = units.unit_named(str(stated or ""))
+    is_unscaled_bytes = _value(dataset, "BitsStored") == 8 and _scale(dataset, frame) == (1, 0)
+    if is_unscaled_bytes and not units.is_listed(unit) and not dataset.PixelRepresentation:
+        return units.EIGHT_BITS
     if modality == "CT":
         # The standard lets only CT in Hounsfield units leave its type out.
-        return unit or "HU"
-    if units.is_listed(unit):
-        return unit
-    is_picture = _value(dataset, "BitsStored") == 8 and _scale(dataset, frame) == (1, 0)
-    return units.EIGHT_BITS if is_picture and not dataset.PixelRepresentation else ""
+        return (unit or None) if stated else "HU"
+    return unit if units.is_listed(unit) else ""
 
 
 def _rescale(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:
