@@ -57,6 +57,18 @@ class SiteWard:
         return tensor.detach().cpu()
 
 
+class PlainWard:
+    """The same records with no labels, to compare results with."""
+
+    device = torch.device("cpu")
+
+    def __init__(self):
+        self.data = fields()
+
+    def put(self, value):
+        return value
+
+
 class LocalWard(TorchDispatchMode):
     device = torch.device("cpu")
 

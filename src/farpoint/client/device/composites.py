@@ -45,6 +45,12 @@ def _one_hot(classes: torch.Tensor, num_classes: int = -1) -> Any:
     return classes.new_zeros((*classes.shape, count)).scatter_(-1, classes.unsqueeze(-1), 1)
 
 
+def _is_nonzero(value: torch.Tensor) -> Any:
+    """A branch asks only for a yes or no, which may leave where the number itself may not."""
+    is_number = value.dtype != torch.bool and value.numel() == 1
+    return pytorch.run_composite(aten.is_nonzero.default, value != 0 if is_number else value)
+
+
 def _cross_entropy(
     scores: torch.Tensor,
     target: torch.Tensor,
@@ -85,6 +91,7 @@ def register_kernels() -> None:
     }
     kernels[aten.matmul.default] = _matmul
     kernels[aten.one_hot.default] = _one_hot
+    kernels[aten.is_nonzero.default] = _is_nonzero
     kernels[aten.cross_entropy_loss.default] = _cross_entropy
     kernels[aten.ctc_loss.Tensor] = _ctc_loss
     pytorch.register_catcher(facades.forward)

@@ -16,6 +16,8 @@ from farpoint.client.pointer import Pointer
 
 Function = Callable[..., Any]
 
+_MONAI_QUANTILE_MAX = 1_000_000
+
 
 def _roc_auc(scores: torch.Tensor, labels: torch.Tensor) -> float:
     """The Mann-Whitney statistic, in which tied scores share their ranks."""
@@ -49,6 +51,53 @@ def _convert_data_type(original: Function, data: Any, *args: Any, **kwargs: Any)
     return original(data, *args, **kwargs)
 
 
+def _normalize(
+    original: Function, transform: Any, image: Any, sub: Any = None, div: Any = None
+) -> Any:
+    """`NormalizeIntensity` reads a scan's mean and deviation, unless it is given them."""
+    if isinstance(image, Pointer):
+        voxels = (image[image != 0] if transform.nonzero else image).float()
+        if sub is None and voxels.numel():
+            sub = voxels.mean().expand(image.shape)
+        if div is None and voxels.numel():
+            div = voxels.std(correction=0).expand(image.shape).clone()
+    return original(transform, image, sub, div)
+
+
+def _percentile(original: Function, image: Any, q: Any, *args: Any, **kwargs: Any) -> Any:
+    """MONAI hands a large scan to NumPy, since `torch.quantile` has a limit on size."""
+    is_plain = isinstance(q, int | float) and 0 <= q <= 100 and not args and not kwargs
+    if not (isinstance(image, Pointer) and is_plain and image.numel() > _MONAI_QUANTILE_MAX):
+        return original(image, q, *args, **kwargs)
+    below, share = divmod((image.numel() - 1) * q / 100, 1)
+    ranks = (int(below) + 1, min(int(below) + 2, image.numel()))
+    low, high = (image.flatten().kthvalue(rank).values.double() for rank in ranks)
+    return low.lerp(high, share).to(image.dtype)
+
+
+def _adjust_contrast(original: Function, transform: Any, img: Any, gamma: Any = None) -> Any:
+    """The gamma transform, which in MONAI reads the scan's range as a Python number."""
+    if not isinstance(img, Pointer):
+        return original(transform, img, gamma)
+    given = -img if transform.invert_image else img
+    low, high = given.aminmax()
+    unit = (given - low) / (high - low + 1e-7)
+    result = unit ** (transform.gamma if gamma is None else gamma) * (high - low) + low
+    if transform.retain_stats:
+        result = result - result.mean()
+        result = given.std() * (result / (result.std() + 1e-8)) + given.mean()
+    return -result if transform.invert_image else result
+
+
+def _resample(
+    original: Function, transform: Any, img: Any, grid: Any = None, *args: Any, **kwargs: Any
+) -> Any:
+    """It compares the addresses of a tensor grid and its copy at the site, which has none."""
+    if isinstance(img, Pointer) and isinstance(grid, torch.Tensor) and not grid.requires_grad:
+        grid = grid.cpu().numpy()
+    return original(transform, img, grid, *args, **kwargs)
+
+
 def _searchsorted(original: Function, ordered: Any, values: Any, right: bool = False) -> Any:
     """TorchSurv does this on the CPU whenever times are tied."""
     if isinstance(ordered, Pointer):
@@ -64,6 +113,10 @@ _REPLACEMENTS: list[tuple[str, str, Function]] = [
         functools.partial(_scoring, _average_precision),
     ),
     ("monai.transforms.utils", "convert_data_type", _convert_data_type),
+    ("monai.transforms.intensity.array", "NormalizeIntensity._normalize", _normalize),
+    ("monai.transforms.intensity.array", "percentile", _percentile),
+    ("monai.transforms.intensity.array", "AdjustContrast.__call__", _adjust_contrast),
+    ("monai.transforms.spatial.array", "Resample.__call__", _resample),
     ("torchsurv.loss.cox", "_searchsorted", _searchsorted),
 ]
 
@@ -75,5 +128,13 @@ def adapt_on_import() -> None:
 
 def _replace(name: str, replacement: Function, module: ModuleType) -> None:
     """A release that no longer has the function is left as it is."""
-    if (original := getattr(module, name, None)) is not None:
-        setattr(module, name, functools.partial(replacement, original))
+    try:
+        owner, attribute, original = wrapt.resolve_path(module, name)
+    except AttributeError:
+        return
+
+    @functools.wraps(original)
+    def replaced(*args: Any, **kwargs: Any) -> Any:
+        return replacement(original, *args, **kwargs)
+
+    setattr(owner, attribute, replaced)

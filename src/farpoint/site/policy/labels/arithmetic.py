@@ -65,7 +65,9 @@ def constant(call: RuleCall) -> Results:
         loss = pooling.ripened(call["self"])
         if loss.form.sources:
             return [loss.with_form(role=Role.GRADIENT)]
-    return [View(OPEN.form, call.shape)]
+    # Autograd fills in a missing gradient with zeros, which must not pass for fresh weights.
+    is_gradient = call.family == "zeros_like" and call["self"].role is Role.GRADIENT
+    return [View(OPEN.form.but(role=Role.GRADIENT) if is_gradient else OPEN.form, call.shape)]
 
 
 def noise(call: RuleCall) -> Results:
@@ -145,7 +147,7 @@ def unique(call: RuleCall) -> Results:
 def scan(call: RuleCall) -> Results:
     """Softmax, cumulative sums and their gradients."""
     if not _crosses_records(call):
-        return without_rule(call)
+        return without_rule(call, Role.SUMMARY if "cum" in call.family else Role.DATA)
     results = without_rule(call, Role.SUMMARY)
     return [view.with_form(blended=True) if view and view.factors else view for view in results]
 
@@ -155,13 +157,15 @@ def ranks(call: RuleCall) -> Results:
     ordered: View = call["sorted_sequence"]
     is_image = ordered.kind is Kind.PARTIAL and ordered.elements >= IMAGE_ELEMENTS_MIN
     [result] = without_rule(call, Role.POSITIONS if is_image else Role.DATA)
-    is_ranked = any(factor.axis == len(ordered.shape) - 1 for factor in ordered.factors)
+    is_ranked = ordered.kind is Kind.AGGREGATE or any(
+        factor.axis == len(ordered.shape) - 1 for factor in ordered.factors
+    )
     return [result.with_form(blended=True) if result and result.factors and is_ranked else result]
 
 
 def sort(call: RuleCall) -> Results:
     values, positions = without_rule(call)
-    if values and values.factors and _crosses_records(call):
+    if values and values.role is Role.DATA and (_crosses_records(call) or not values.factors):
         values = values.with_form(role=Role.SORTED)
     return [values, positions]
 

@@ -24,7 +24,7 @@ from farpoint.site.policy.labels.label import Kind, Role
 from farpoint.site.policy.labels.view import View, scattered
 
 BATCHES_CACHED_MAX = 64
-RECORDS_PER_QUANTILE_MIN = 3
+VALUES_PER_QUANTILE_MIN = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -152,10 +152,14 @@ def gather(call: RuleCall) -> Results:
     [axis] = call.axes(len(base.shape))
     every = range(len(base.shape))
     factor = next((factor for factor in base.factors if factor.axis == axis), None)
+    places = factor.length if factor else base.shape[axis]
+    # This is how `quantile` reads its values.
+    is_quantile = base.role is Role.SORTED and call.shape[axis] * VALUES_PER_QUANTILE_MIN <= places
     if factor is None:
-        return each(call, [(base, every), (positions, every)], every)
-    if base.role is Role.SORTED and call.shape[axis] * RECORDS_PER_QUANTILE_MIN <= factor.length:
-        return total(call)  # This is how `quantile` reads its values.
+        role = Role.SUMMARY if is_quantile else None
+        return each(call, [(base, every), (positions, every)], every, role)
+    if is_quantile:
+        return total(call)
     if not positions.factors:
         base = _selected(call, base, factor, positions, 0)
     return [side_by_side(call, [base, _riding(positions)], axis)]
@@ -165,8 +169,8 @@ def nonzero(call: RuleCall) -> Results:
     source: View = call["self"]
     if source.factors:
         return [side_by_side(call, [source], 0)]
-    is_image = source.kind is Kind.PARTIAL and source.elements >= IMAGE_ELEMENTS_MIN
-    return without_rule(call, Role.POSITIONS if is_image else Role.DATA)
+    is_image = source.elements >= IMAGE_ELEMENTS_MIN or source.role is Role.SUMMARY
+    return without_rule(call, Role.POSITIONS if is_image and source.rows else Role.DATA)
 
 
 def index_put(call: RuleCall) -> Results:

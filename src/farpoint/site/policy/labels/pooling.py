@@ -60,13 +60,9 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
         return View(derived(Kind.SEALED, views, cause=sealed[0].form.cause), shape)
     if call.family in UPDATES and role in _TRAINING:
         return added(call, views, shape, role)
-    if call.family in ("add", "lerp") or call.name == "sub_":
-        terms = [v for v in views if v.form.sources and v.role is not Role.WEIGHTS]
-        are_summaries = all(term.role is Role.SUMMARY for term in terms) and call.name != "sub_"
-        if len(terms) > 1 and all(
-            term.elements == math.prod(shape) and (are_summaries or term.rows) for term in terms
-        ):
-            return added(call, views, shape, role, terms)
+    if terms := _terms_of_total(call, views, shape):
+        is_state = call.name.endswith("_") and views[0].role is Role.WEIGHTS
+        return added(call, views, shape, Role.WEIGHTS if is_state else role, terms)
     views = [ripened(view) for view in views]
     partials = [view for view in views if view.rows]
     if not partials:
@@ -81,6 +77,24 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     if lead.form.support == 1 and role not in _TRAINING:
         value = masks.applied(call, value, [(view, ()) for view in views], None, 1)
     return View(value.form, shape, value.rows)
+
+
+def _terms_of_total(call: RuleCall, views: Sequence[View], shape: Shape) -> list[View]:
+    """Summaries add up with each other and into weights, and other partials only with partials."""
+    if call.family not in UPDATES:
+        return []
+    in_place = call.name.endswith("_")
+    terms = [
+        view
+        for view in views
+        if view.form.sources and (view.role is not Role.WEIGHTS or (in_place and view is views[0]))
+    ]
+    if len(terms) < 2 or any(term.elements != math.prod(shape) for term in terms):
+        return []
+    if all(term.role in (Role.SUMMARY, Role.WEIGHTS) for term in terms):
+        # One record's difference from the mean is no total.
+        return terms if call.family != "sub" or rides(terms) else []
+    return terms if call.family in ("add", "lerp") and all(term.rows for term in terms) else []
 
 
 def carrying(call: RuleCall, value: Value, others: Sequence[View]) -> Value:

@@ -65,6 +65,10 @@ def support(rows: Rows) -> int:
     return rows.support
 
 
+def is_blank(rows: Rows) -> bool:
+    return not rows.held
+
+
 def covers(a: Rows, b: Rows) -> bool:
     """Whether `a` has the rows of `b` in the same order, and holds all that `b` may hold."""
     if a is b:

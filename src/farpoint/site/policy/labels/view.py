@@ -58,7 +58,8 @@ class View:
         """Its rows along these factors. With none it is one row, which `name` was left with."""
         if found := tuple(factor for factor in factors if factor.length > 1):
             return self.with_form(kind=Kind.RECORDS).but(factors=found)
-        return self.without_axis(f"{name} was given one record")
+        single = self.with_form(role=Role.SUMMARY) if self.form.blended else self
+        return single.without_axis(f"{name} was given one record")
 
     def without_axis(self, cause: str) -> "View":
         """Records as the partial that holds them, wherever they lie."""
@@ -124,6 +125,9 @@ def read(
     elif lengths != [total]:
         span = found[0].first, lengths[0], found[0].steps[0] if factors else 1
         view = view.holding(trace.rows(view.form, rows.sliced, view.rows, total, *span))
+    if not view.form.support and trace.ask(rows.is_blank, view.rows):
+        # Rows that never held a record, such as the generated half of a critic's batch.
+        return view.but(form=derived(Kind.AGGREGATE, [view], role=view.role), rows=None)
     return view.along(factors[:2], name)
 
 

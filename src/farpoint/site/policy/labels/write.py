@@ -41,7 +41,9 @@ def write(call: RuleCall, to: Destination, new: View) -> Value:
     if new.factors:
         tiling, *peers = (geometry.tiling_of(layout, factor) for factor in new.factors)
         role = Role.RAW if layout.dtype == "bool" and form.role is not Role.GRADIENT else form.role
-        form = form.but(tiling=tiling, peers=peers[0] if peers else None, role=role)
+        # Code looks for infinite losses one by one, and their absence says nothing of a record.
+        steers = call.family == "isinf" and new.elements == tiling.count
+        form = form.but(tiling=tiling, peers=peers[0] if peers else None, role=role, steers=steers)
     elif form.kind is Kind.PARTIAL:
         is_verdict = form.role is Role.SUMMARY and (layout.dtype, layout.elements) == ("bool", 1)
         is_point = form.role is Role.POSITIONS and layout.elements <= COORDINATES_MAX
