@@ -142,6 +142,8 @@ class Replay(_Instruction, tag=11):
     uploads: list[bytes]
     values: list[int | float]
     first_ticket: Count
+    replaced: list[int] = []
+    """Ids that were dropped before it. Held outputs may take over their memory."""
 
 
 class Field(msgspec.Struct, array_like=True):
