@@ -114,6 +114,8 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What all sessions together may hold."""
     session_memory_bytes: _Positive = 0
     """What one session may hold. Left out, it becomes a quarter of `memory_bytes`."""
+    cache_bytes: _Positive = 0
+    """For checked data, beside `memory_bytes`. Left out, it becomes half of that."""
     researcher_disk_bytes: _Positive | None = None
     """What one researcher's saves may take of each store. Left out, a tenth of the least disk."""
     sessions_max: _Positive = 1024
@@ -138,6 +140,8 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if not self.session_memory_bytes:
             quarter_bytes = max(self.memory_bytes // 4, 1)
             msgspec.structs.force_setattr(self, "session_memory_bytes", quarter_bytes)
+        if not self.cache_bytes:
+            msgspec.structs.force_setattr(self, "cache_bytes", max(self.memory_bytes // 2, 1))
 
     @property
     def run_dir(self) -> Path:

@@ -191,7 +191,7 @@ def test_a_busy_port_a_later_store_and_an_expired_certificate_give_one_line(nort
     listen = load_site_config("north/site.toml").listen
     with socket.create_server((listen.host, listen.port)):
         assert "stop what uses the port" in refusal_to_serve()
-    Path("d1/format-2").mkdir()
+    Path("d1/format-3").mkdir()
     assert "upgrade Farpoint" in refusal_to_serve()
     certify("north/credentials", Identity("site", "north"), lasts_s=-60)
     assert "ask the consortium for a new certificate" in refusal_to_serve()

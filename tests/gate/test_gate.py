@@ -248,14 +248,15 @@ def test_a_grant_covers_only_the_import_that_is_there_now(
         steward.grant(name, "researcher", "aggregates")
     new = site.dataset(name)["x"]
     assert torch.equal(new[:10].sum(0).cpu(), PLAIN["x"].flip(0)[:10].sum(0))
+    with pytest.raises(fp.AccessDenied, match="has since replaced"):
+        mean.cpu()
     for action in (
-        mean.cpu,
         lambda: site.dataset(f"{name}-saved"),
         lambda: ada.adopt(token),
         # Five patients, under ten row numbers.
         lambda: torch.cat([old[:5], new[-5:]]).sum(0).cpu(),
     ):
-        with pytest.raises(fp.AccessDenied, match="has since replaced"):
+        with pytest.raises(fp.ObjectLost, match="withdrawn"):
             action()
     site.delete(f"{name}-saved")
 

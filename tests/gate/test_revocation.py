@@ -23,7 +23,9 @@ def test_the_kernels_message_is_still_withheld():
     table, protected = torch.zeros(4), torch.tensor([4711, 4711])
     heap = Heap("site", RoomQueue(Ledger(1 << 20), 0, time.monotonic), 1 << 20)
     heap.put(heap.cells, 1, table, layout_of(table), OPEN)
-    cell = heap.put_mapped(2, protected, of_field(Source("chest", 2), "ages", 2, 8))
+    cell = heap.put(
+        heap.cells, 2, protected, layout_of(protected), of_field(Source("chest", 2), "ages", 2, 8)
+    )
 
     def revoke():
         heap.poison(cell, Failure.of(errors.AccessDenied, "the grant has ended"))

@@ -241,7 +241,13 @@ class Site:
     def store(self):
         root = self.world.folder / self.name
         self.disk = self.disk or Disk(root / "disk")
-        store = Store([self.disk.root / "a", self.disk.root / "b"], root / "run")
+        store = Store(
+            [self.disk.root / "a", self.disk.root / "b"],
+            root / "run",
+            self.catalogue,
+            None,
+            self.config.cache_bytes,
+        )
         if any(self.disk.root.iterdir()):
             store.recover()
         return store

@@ -1,6 +1,6 @@
 import pytest
 
-from farpoint.site.store import Store
+from tests.store.helpers import store_on
 
 
 @pytest.fixture
@@ -11,4 +11,4 @@ def folders(tmp_path):
 @pytest.fixture
 def store(folders, tmp_path):
     (tmp_path / "run").mkdir()
-    return Store(folders, tmp_path / "run")
+    return store_on(folders, tmp_path)

@@ -8,8 +8,16 @@ import pytest
 import torch
 
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed
-from farpoint.site.store import Store
-from tests.store.helpers import exit_code, files, flip_byte, read_version, start_process, version
+from tests.store.helpers import (
+    data_files,
+    exit_code,
+    files,
+    flip_byte,
+    read_version,
+    start_process,
+    store_on,
+    version,
+)
 
 CRASHED = 9
 CHANGES = ("mkdir", "pwrite", "ftruncate", "fsync", "replace", "unlink")
@@ -43,7 +51,7 @@ ACTS = {
 
 def fresh_store(root, old):
     folders = [root / "a", root / "b"]
-    store = Store(folders, root / "run")
+    store = store_on(folders, root)
     store.recover()
     if old:
         store.save("d", version(old), owner="ada")
@@ -67,7 +75,7 @@ def test_a_crash_at_any_point_leaves_old_or_new_and_what_was_read_stays(tmp_path
         store.recover()
         assert len(files(*folders)) == (4 if outcomes[-1] else 2 if old else 0)
         for survivor in folders:
-            assert state(Store([survivor], tmp_path / "run")) == outcomes[-1]
+            assert state(store_on([survivor], survivor / "alone")) == outcomes[-1]
         if code != CRASHED:
             break
     assert (code, step > 3) == (0, True)
@@ -93,11 +101,14 @@ def test_a_full_disk_at_any_point_gives_an_error_and_keeps_the_old_version(tmp_p
                 failure = None
             except OperationFailed as error:
                 failure = error
+        # The catalogue is written last, and by then every folder has the new version.
+        is_refused = failure and "not confirmed" not in str(failure)
         if failure:
-            refusals += 1
             assert "No space left" in str(failure)
+        if is_refused:
+            refusals += 1
             assert files(*folders) == before
-        assert state(store) == (old if failure else new)
+        assert state(store) == (old if is_refused else new)
         if next(calls) <= step:
             break
     assert refusals > 15
@@ -118,9 +129,14 @@ def test_a_disk_that_fills_under_a_large_save_keeps_the_old_version(
     assert (files(*folders), read_version(store)) == (before, 1)
 
 
-def test_deleting_needs_no_free_block(store, monkeypatch):
+def test_deleting_frees_its_files_before_it_writes_anything(store, folders, monkeypatch):
+    def write(*given, pwrite=os.pwrite):
+        assert not data_files(*folders)
+        return pwrite(*given)
+
     store.save("d", version(1), owner="ada")
-    before_change(monkeypatch, 0, lambda: pytest.fail("wrote data"), ["pwrite", "write"])
+    monkeypatch.setattr(os, "pwrite", write)
+    monkeypatch.setattr(os, "write", lambda *_: pytest.fail("wrote data"))
     store.delete("d", owner="ada")
     assert store.list() == []
 
@@ -140,11 +156,11 @@ def test_a_save_is_synced_in_an_order_that_survives_power_loss(store, folders, m
     monkeypatch.setattr(os, "fsync", syncing)
     monkeypatch.setattr(os, "replace", replacing)
     store.save("d", version(1), owner="ada")
-    commit = next(at for at, (kind, _) in enumerate(events) if kind == ".head")
+    commit = next(at for at, (kind, _) in enumerate(events) if kind == ".manifest")
     for folder in folders:
         directory = files(folder)[0].parent
         assert ("sync", directory) in events[events.index((".data", directory)) : commit]
-        assert ("sync", directory) in events[events.index((".head", directory)) :]
+        assert ("sync", directory) in events[events.index((".manifest", directory)) :]
         for parent in [directory.parent, directory.parent.parent, folder, folder.parent]:
             assert ("sync", parent) in events
 
@@ -159,16 +175,20 @@ def restore(folder, backup):
     shutil.copytree(backup, folder)
 
 
+def zero(path):
+    path.write_bytes(bytes(path.stat().st_size))
+
+
 DAMAGE = {
     "emptied": lambda folder, backup: shutil.rmtree(folder),
     "old": restore,
     "data flipped": lambda folder, backup: flip_byte(only(folder, ".data")),
     "data cut": lambda folder, backup: os.truncate(only(folder, ".data"), 10),
-    "data zeroed": lambda folder, backup: only(folder, ".data").write_bytes(bytes(256)),
+    "data zeroed": lambda folder, backup: zero(only(folder, ".data")),
     "data gone": lambda folder, backup: only(folder, ".data").unlink(),
-    "head flipped": lambda folder, backup: flip_byte(only(folder, ".head"), 100),
-    "head emptied": lambda folder, backup: only(folder, ".head").write_bytes(b""),
-    "head gone": lambda folder, backup: only(folder, ".head").unlink(),
+    "manifest flipped": lambda folder, backup: flip_byte(only(folder, ".manifest"), 100),
+    "manifest emptied": lambda folder, backup: only(folder, ".manifest").write_bytes(b""),
+    "manifest gone": lambda folder, backup: only(folder, ".manifest").unlink(),
 }
 
 
@@ -187,18 +207,23 @@ def test_a_bad_copy_is_repaired_before_the_answer(store, folders, backup, damage
     assert read_version(store) == 2
     DAMAGE[damage](folders[victim], backup)
     assert read_version(store) == 2
+    if (damage, victim) in (("data flipped", 1), ("data zeroed", 1)):
+        # A reader takes each block from one copy, so only the scrub sees rot in the other.
+        list(store.scrub())
     shutil.rmtree(folders[1 - victim])
     assert read_version(store) == 2
 
 
-@pytest.mark.parametrize("first", ["data flipped", "data gone", "head flipped", "head emptied"])
+@pytest.mark.parametrize(
+    "first", ["data flipped", "data gone", "manifest flipped", "manifest emptied"]
+)
 @pytest.mark.parametrize("second", ["old", "emptied", "the same"])
 def test_no_good_copy_is_an_error_and_never_the_old_version(store, folders, backup, first, second):
     DAMAGE[first](folders[0], backup)
     DAMAGE.get(second, DAMAGE[first])(folders[1], backup)
     store.recover()
     with pytest.raises(ObjectLost):
-        store.open("d")
+        read_version(store)
 
 
 def test_an_old_copy_does_not_bring_a_deleted_dataset_back(store, folders, backup):
@@ -215,10 +240,44 @@ def test_lost_data_can_be_saved_again(store, folders, backup):
     assert read_version(store) == 3
 
 
-def test_only_the_steward_clears_a_dataset_whose_owner_is_lost(store, folders, backup):
+def test_the_catalogue_knows_the_owner_of_a_lost_manifest(store, folders, backup):
     for folder in folders:
-        DAMAGE["head emptied"](folder, backup)
+        DAMAGE["manifest emptied"](folder, backup)
+    with pytest.raises(AccessDenied):
+        store.delete("d", owner="bob")
+    store.delete("d", owner="ada")
+    assert state(store) is None
+
+
+def test_only_the_steward_clears_a_dataset_whose_owner_is_lost(store, folders, backup, tmp_path):
+    for folder in folders:
+        DAMAGE["manifest emptied"](folder, backup)
+    store = store_on(folders, tmp_path / "no catalogue")
     with pytest.raises(ObjectLost):
         store.delete("d", owner="bob")
     store.delete("d", owner=None)
     assert state(store) is None
+
+
+@pytest.mark.parametrize("ages", [("old", "old"), ("old", "emptied"), ("emptied", "emptied")])
+def test_the_catalogue_shows_up_stores_that_are_all_old(store, folders, backup, ages):
+    for folder, age in zip(folders, ages, strict=True):
+        DAMAGE[age](folder, backup)
+    store.recover()
+    with pytest.raises(ObjectLost, match="older than the site's catalogue"):
+        store.open("d")
+    store.save("d", version(3), owner="ada", overwrite=True)
+    assert read_version(store) == 3
+    store.delete("d", owner="ada")
+    for folder, age in zip(folders, ages, strict=True):
+        DAMAGE[age](folder, backup)
+    assert (state(store), data_files(*folders)) == (None, [])
+
+
+def test_a_current_store_that_comes_back_cures_old_ones(store, folders, backup, tmp_path):
+    shutil.copytree(folders[0], tmp_path / "current")
+    for folder in folders:
+        restore(folder, backup)
+    assert store.list() == []
+    restore(folders[1], tmp_path / "current")
+    assert read_version(store) == 2

@@ -6,8 +6,8 @@ import pytest
 import torch
 
 from farpoint.errors import LeaseExpired, QuotaExceeded
-from farpoint.site.store import Store, _copies
-from tests.store.helpers import exit_code, files, start_process
+from farpoint.site.store import _copies
+from tests.store.helpers import exit_code, files, start_process, store_on
 
 MB = 10**6
 
@@ -18,7 +18,7 @@ def megabytes(count, value=1):
 
 @pytest.fixture(params=["indexed", "not indexed"])
 def store(folders, tmp_path, request):
-    store = Store(folders, tmp_path / "run", researcher_disk_bytes=5 * MB)
+    store = store_on(folders, tmp_path, researcher_disk_bytes=5 * MB)
     if request.param == "indexed":
         store.recover()
     return store
@@ -26,7 +26,7 @@ def store(folders, tmp_path, request):
 
 def test_saves_of_an_earlier_run_count_and_failed_ones_do_not(store, folders, tmp_path):
     store.save("a", megabytes(2), owner="ada")
-    restarted = Store(folders, tmp_path / "next run", researcher_disk_bytes=5 * MB)
+    restarted = store_on(folders, tmp_path, "next run", researcher_disk_bytes=5 * MB)
     restarted.recover()
     with pytest.raises(QuotaExceeded):
         restarted.save("b", megabytes(3), owner="ada")
@@ -38,12 +38,12 @@ def test_saves_of_an_earlier_run_count_and_failed_ones_do_not(store, folders, tm
     assert [each.name for each in restarted.list_for("ada", ["absent"])] == ["a", "b"]
 
 
-def test_a_save_reads_no_other_datasets_head(folders, tmp_path, monkeypatch):
-    store = Store(folders, tmp_path / "run")
+def test_a_save_reads_no_other_datasets_manifest(folders, tmp_path, monkeypatch):
+    store = store_on(folders, tmp_path)
     store.recover()
     for number in range(5):
         store.save(str(number), megabytes(0), owner="ada")
-    monkeypatch.setattr(_copies, "decode", lambda content: pytest.fail("read a head"))
+    monkeypatch.setattr(_copies, "decode", lambda content: pytest.fail("read a manifest"))
     store.save("new", megabytes(0), owner="ada")
     assert store.list_for("bob", []) == []
 
@@ -70,7 +70,7 @@ def test_only_a_researcher_s_own_current_saves_count(store):
 
 
 def test_empty_saves_count_too(folders, tmp_path):
-    store = Store(folders, tmp_path / "run", researcher_disk_bytes=50_000)
+    store = store_on(folders, tmp_path, researcher_disk_bytes=50_000)
     with pytest.raises(QuotaExceeded):
         for number in range(10):
             store.save(str(number), megabytes(0), owner="ada")
@@ -104,7 +104,7 @@ def test_the_default_is_a_tenth_of_the_smallest_disk(folders, tmp_path, monkeypa
         return SimpleNamespace(total=(30 if path.is_relative_to(folders[-1]) else 900) * MB)
 
     monkeypatch.setattr(shutil, "disk_usage", usage)
-    store = Store(folders, tmp_path / "run")
+    store = store_on(folders, tmp_path)
     store.save("a", megabytes(2), owner="ada")
     with pytest.raises(QuotaExceeded, match="3000000 allowed"):
         store.save("b", megabytes(2), owner="ada")

@@ -1,17 +1,14 @@
-import gc
+import os
 import re
 import shutil
-import threading
-from pathlib import Path
 
 import pytest
 import torch
 
 from farpoint.errors import AccessDenied, LeaseExpired, OperationFailed, QuotaExceeded, SetupError
-from farpoint.site.store import Store, _copies
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
-from tests.store.helpers import exit_code, files, read_version, start_process, version
+from tests.store.helpers import exit_code, files, read_version, start_process, store_on, version
 
 
 def as_bytes(tensor):
@@ -37,7 +34,7 @@ def test_every_type_and_stride_comes_back_on_its_own_aligned_storage(store):
     }
     store.save("d", fields, owner="ada", provenance=b"\x00\xff")
     stored = store.open("d")
-    assert (stored.owner, stored.provenance) == ("ada", b"\x00\xff")
+    assert (stored.owner, stored.description.provenance) == ("ada", b"\x00\xff")
     assert list(stored.fields) == list(fields)
     for name, tensor in stored.fields.items():
         assert (tensor.dtype, tensor.shape) == (fields[name].dtype, fields[name].shape)
@@ -101,23 +98,6 @@ def test_only_the_owner_overwrites_or_deletes(store):
     assert read_version(store) == 3
 
 
-def test_mappings_are_shared_read_only_and_outlive_their_version(store):
-    store.save("d", version(1), owner="ada")
-    first, again = store.open("d"), store.open("d")
-    kept = first.fields["a"][1:]
-    assert first.fields["a"].data_ptr() == again.fields["a"].data_ptr()
-    [mapping] = [
-        line for line in Path("/proc/self/maps").read_text().splitlines() if first.version in line
-    ]
-    assert mapping.split()[1] == "r--s"
-    store.save("d", version(2), owner="ada", overwrite=True)
-    assert store.describe("d").version != first.version
-    store.delete("d", owner="ada")
-    del first, again
-    gc.collect()
-    assert torch.equal(kept, version(1)["a"][1:])
-
-
 def test_a_save_that_is_no_longer_wanted_leaves_nothing(store, folders):
     store.save("d", version(1), owner="ada")
     before = files(*folders)
@@ -143,7 +123,7 @@ def test_a_writer_given_the_wrong_values_commits_nothing(store, folders, writes,
     assert files(*folders) == []
 
 
-def test_200_gb_of_mostly_holes_maps_verifies_and_repairs(store, folders):
+def test_200_gb_of_mostly_holes_opens_reads_and_repairs(store, folders):
     records, values = 50_000, 1_000_000
     with store.writer("d", {"x": Layout.contiguous("float32", (records, values))}, owner=None) as w:
         w.write_zeros("x", (records - 2) * values)
@@ -151,24 +131,33 @@ def test_200_gb_of_mostly_holes_maps_verifies_and_repairs(store, folders):
         w.write_zeros("x", values)
     shutil.rmtree(folders[0])
     store.recover()
-    assert store.open("d").fields["x"][-3:].sum(1).tolist() == [0, values, 0]
+    assert store.open("d").readers["x"].rows(range(records - 3, records)).sum(1).tolist() == [
+        0,
+        values,
+        0,
+    ]
+    assert len(files(*folders)) == 4
     assert sum(path.stat().st_blocks * 512 for path in files(*folders)) < 32 << 20
 
 
-def test_data_is_verified_once_a_run(store, folders, tmp_path, monkeypatch):
-    store.save("d", version(1), owner="ada")
-    reads, checksum_of = [], _copies.checksum_of
-    monkeypatch.setattr(_copies, "checksum_of", lambda *at: reads.append(1) or checksum_of(*at))
+def test_starting_and_opening_read_no_data_and_a_row_reads_only_itself(store, monkeypatch):
+    store.save("d", {"x": torch.ones(20, 100_000)}, owner=None)
+    sizes, preadv = [], os.preadv
+    monkeypatch.setattr(os, "preadv", lambda *given: sizes.append(preadv(*given)) or sizes[-1])
     store.recover()
-    store.describe("d")
-    assert reads == []
-    others = [Store(folders, tmp_path / "run") for _ in range(8)]
-    threads = [threading.Thread(target=other.open, args=["d"]) for other in others]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
-    assert len(reads) == len(folders)
+    reader = store.open("d").readers["x"]
+    assert sizes == []
+    reader.rows([3, 17])
+    assert sum(sizes) == 2 * 400_000
+
+
+def test_an_open_save_outlives_its_version(store):
+    store.save("d", version(1), owner="ada")
+    first = store.open("d")
+    store.save("d", version(2), owner="ada", overwrite=True)
+    assert store.describe("d").version != first.version
+    store.delete("d", owner="ada")
+    assert torch.equal(first.fields["a"], version(1)["a"])
 
 
 def test_recovery_spares_an_import_in_progress(store):
@@ -210,18 +199,7 @@ def test_one_of_many_racing_for_a_name_gets_it(store):
     assert read_version(store) == int(store.describe("d").owner) == codes.index(0)
 
 
-def test_the_first_release_s_store_opens(tmp_path):
-    shutil.copytree(Path(__file__).with_name("release-0.1"), tmp_path / "disk")
-    store = Store([tmp_path / "disk"], tmp_path / "run")
-    assert [(each.name, each.owner) for each in store.list()] == [("chest", None), ("net", "ada")]
-    assert store.open("chest").fields["scans"].tolist() == [[0, 1, 2], [3, 4, 5]]
-    assert store.open("chest").fields["labels"].tolist() == [1, 0]
-    assert store.open("net").fields["scale"].item() == 0.5
-    with pytest.raises(AccessDenied):
-        store.open("deleted")
-
-
 def test_a_later_format_is_refused(tmp_path):
-    (tmp_path / "format-2").mkdir()
+    (tmp_path / "format-3").mkdir()
     with pytest.raises(SetupError, match="upgrade"):
-        Store([tmp_path], tmp_path / "run")
+        store_on([tmp_path], tmp_path)

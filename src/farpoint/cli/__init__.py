@@ -4,13 +4,13 @@ import sys
 
 import typer
 
-from farpoint.cli import audit, cluster, credentials, datasets, grants, site, status, top
+from farpoint.cli import audit, cluster, credentials, datasets, grants, records, site, status, top
 from farpoint.cli.shared import group, printable
 from farpoint.errors import FarpointError
 
 _site = group("Set up, run and steward one hospital's site.")
-for _commands in (site.commands, top.commands, datasets.commands, grants.commands, audit.commands):
-    _site.add_typer(_commands)
+for _module in (site, top, datasets, records, grants, audit):
+    _site.add_typer(_module.commands)
 
 app = group("Ordinary PyTorch on scans that never leave their hospital.")
 app.add_typer(credentials.authority, name="authority")

@@ -46,8 +46,12 @@ class Site:
     def device(self) -> torch.device:
         return self._streams.device
 
-    def dataset(self, name: str) -> dict[str, torch.Tensor]:
-        """A dataset's fields as read-only pointers. Axis 0 is the records."""
+    def dataset(self, name: str, revision: str | None = None) -> dict[str, torch.Tensor]:
+        """A dataset's fields as read-only pointers. Axis 0 is the records.
+
+        A `revision` from `datasets()` gives the records of that time, whatever was appended since.
+        """
+        revision = None if revision is None else checked_name(revision)
         place, name = self.place(), checked_name(name)
         first_id = self._courier.new_ids(limits.FIELDS_MAX)
         storages: list[Storage] = []
@@ -58,7 +62,7 @@ class Site:
                 storages.append(Storage(place, layout.span_bytes if layout else 0, object_id))
 
         waiter = issue.request(
-            place, lambda number: ins.Open(number, name, first_id), on_answer=take
+            place, lambda number: ins.Open(number, name, first_id, revision), on_answer=take
         )
         answer = issue.outcome(place, waiter)
         return {

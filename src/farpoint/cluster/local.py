@@ -111,6 +111,14 @@ class LocalCluster:
         """Import protected data, as a steward would, with what its fields' numbers mean."""
         self._steward(site).add_dataset(name, dict(fields), descriptions=descriptions)
 
+    def append(self, site: str, name: str, fields: Mapping[str, torch.Tensor]) -> range:
+        """Add records to an import, as a steward would. It gives their lasting ids."""
+        return self._steward(site).append(name, dict(fields))
+
+    def withdraw(self, site: str, name: str, ids: Iterable[int]) -> None:
+        """Erase the records with these ids from an import, and from all that holds them."""
+        self._steward(site).withdraw(name, [int(each) for each in ids])
+
     def grant(
         self,
         site: str,

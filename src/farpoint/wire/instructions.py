@@ -164,11 +164,12 @@ class Save(_Instruction, tag=12):
 
 
 class Open(_Instruction, tag=13):
-    """Map a dataset. Its fields take the ids from `first_result` on."""
+    """Open a dataset. Its fields take the ids from `first_result` on."""
 
     request: Count
     name: Name
     first_result: int
+    revision: Name | None = None
 
 
 class Catalogue(_Instruction, tag=14):

@@ -57,6 +57,12 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     """When the grant ends, in seconds since 1970."""
     descriptions: dict[str, FieldDescription] = {}
     """What each field's numbers mean. An import has one for every field, and a save has none."""
+    import_id: str = ""
+    """Appends and withdrawals keep it. Importing or saving again changes it."""
+    record_ids: list[tuple[int, int]] = []
+    """An import's lasting record ids in row order, as the start and stop of each stretch."""
+    revision: str = ""
+    """Names exactly these records, for `site.dataset`."""
 
 
 class Usage(msgspec.Struct, frozen=True):

@@ -59,7 +59,8 @@ class Binding:
         frame, tensors, labels = self.frame, self.tensors, self.labels
         for at, slot, layout, is_written in self._passed:
             cell = frame[slot]
-            if cell.layout is not layout or (is_written and not cell.writable):
+            is_same = cell.layout is layout and cell.tensor is not NOTHING
+            if not is_same or (is_written and not cell.writable):
                 self.let_go()
                 return False
             tensors[at], labels[at] = cell.tensor, cell.label

@@ -1,7 +1,7 @@
 """A session's objects at a site, and the memory that they are charged."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import msgspec
@@ -10,6 +10,7 @@ import torch
 from farpoint import errors
 from farpoint.site.memory.reservations import Reservation, RoomQueue
 from farpoint.site.policy.labels import OPEN, Label
+from farpoint.site.store.reader import FieldReader
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import Failure
@@ -27,7 +28,7 @@ class Cell(msgspec.Struct, eq=False, gc=False):
     """One storage. It is ready if it has a layout, poisoned if it has a failure, else awaited.
 
     `tensor` has that layout, starts at the start of the storage, and spans all of it. Once a cell
-    is ready, only the heap may change it.
+    is ready, only the heap may change it. A cell in the heap's `on_disk` is ready with no tensor.
     """
 
     tensor: torch.Tensor = NOTHING
@@ -98,6 +99,8 @@ class Heap:
         """Told what will be left of the quota."""
         self.prepared: dict[object, Any] = {}
         """What replays have looked up. It is emptied whenever any of it could be out of date."""
+        self.on_disk: dict[Cell, FieldReader] = {}
+        """Datasets' fields that are not in the cache. `OpenedDatasets` supplies their bytes."""
         self.relabellings = 0
         """How often a bound cell has got another label."""
         self.asked_bytes = 0
@@ -192,13 +195,23 @@ class Heap:
             self.prepared.clear()
         cell.tensor, cell.views = tensor, None
 
-    def put_mapped(self, key: int, tensor: torch.Tensor, label: Label) -> Cell:
+    def put_field(self, key: int, reader: FieldReader, label: Label) -> Cell:
         """A dataset's field, which all sessions share: read-only, and charged to none."""
         cell = self.blank(self.cells, key)
-        cell.layout = layout = tensors.layout_of(tensor)
-        cell.tensor, cell.label, cell.size_bytes = tensor, label, layout.span_bytes
-        cell.writable = False
+        cell.layout = layout = tensors.interned(reader.layout)
+        cell.label, cell.size_bytes, cell.writable = label, layout.span_bytes, False
+        if layout.elements:
+            self.on_disk[cell] = reader
+        else:
+            cell.tensor = tensors.allocate(layout)
         return cell
+
+    def move_from_disk(self, cached: Mapping[FieldReader, torch.Tensor]) -> None:
+        for cell, reader in list(self.on_disk.items()):
+            if reader in cached:
+                del self.on_disk[cell]
+                if cell.layout:
+                    self.move(cell, cached[reader])
 
     def poison(self, cell: Cell, failure: Failure) -> None:
         """The label stays, since a kernel that is reading the cell may yet fail and quote it."""
@@ -209,6 +222,8 @@ class Heap:
     def empty(self, cell: Cell) -> None:
         if cell.is_bound:
             self.prepared.clear()
+        if not cell.writable:
+            self.on_disk.pop(cell, None)
         self.size_bytes -= cell.charged_bytes
         cell.tensor, cell.label, cell.writable, cell.is_bound = NOTHING, OPEN, True, False
         cell.layout = cell.failure = cell.ticket = cell.views = None
@@ -230,5 +245,6 @@ class Heap:
     def clear(self) -> None:
         self.free(self.cells, *self.cells)
         self.prepared.clear()
+        self.on_disk.clear()
         self.size_bytes = self.other_bytes = 0
         self.reservation.close()

@@ -18,7 +18,8 @@ from farpoint.site.executor.definitions import Defined, Refused, Runnable
 from farpoint.site.executor.generator import Generator
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
-from farpoint.site.executor.plans import Fused, Item, compile_for, split
+from farpoint.site.executor.opened_datasets import OpenedDatasets
+from farpoint.site.executor.plans import Fused, Item, apart_from, compile_for, split
 from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.block import Block
 from farpoint.site.memory.reservations import NoRoomYet
@@ -71,6 +72,7 @@ class Interpreter:
                 "call site.manual_seed",
             )
         )
+        self.datasets = OpenedDatasets(host, heap)
         self._site_name = host.config.name
         self._lock, self._confine = host.lock, host.confine
         self._heap = heap
@@ -143,7 +145,11 @@ class Interpreter:
             cells = self.ready(frame, call.operands)
             if isinstance(defined, Refused):
                 raise errors.OperationFailed(defined.reason)
-            self._run(frame, defined, call, cells, release_shapes)
+            if (on_disk := self._heap.on_disk) and not on_disk.keys().isdisjoint(cells):
+                with self.datasets.lend(defined, call, cells) as (running, lent):
+                    self._run(frame, running, call, lent, release_shapes)
+            else:
+                self._run(frame, defined, call, cells, release_shapes)
         except Exception as error:
             return self._fail_call(frame, defined, call, cells, error)
         return None
@@ -163,6 +169,8 @@ class Interpreter:
         if fused.parts:
             return fused.parts
         heap, workspace_bytes = self._heap, 0
+        if heap.on_disk and fused not in heap.prepared and (slots := self._on_disk(frame, fused)):
+            return apart_from(fused, slots)
         for workspace in fused.workspaces:
             if self._threads not in workspace.known_threads:
                 return fused.one_by_one
@@ -201,6 +209,10 @@ class Interpreter:
         heap.free(frame, *fused.freed_inputs)
         return ()
 
+    def _on_disk(self, frame: Frame, fused: Fused) -> tuple[int, ...]:
+        on_disk = self._heap.on_disk
+        return tuple([slot for slot in fused.block.inputs if frame.get(slot) in on_disk])
+
     def _bind(self, frame: Frame, fused: Fused, earlier: Binding | None) -> Binding | None:
         """A gathered binding, or None if the block must go one by one."""
         try:
@@ -209,6 +221,9 @@ class Interpreter:
                 self.ready(frame, earlier.passed_slots)
             cells = self.ready(frame, fused.block.inputs)
         except (Poisoned, errors.ObjectLost):
+            return None
+        if self._heap.on_disk and self._on_disk(frame, fused):
+            self._heap.prepared.pop(fused, None)
             return None
         layouts = list(map(_layout, cells))
         if layouts != fused.input_layouts:

@@ -1,48 +1,380 @@
-"""The datasets that a session has mapped, watched for damage.
+"""The fields that a session has opened, and how their checked bytes reach its kernels.
 
-Nothing says which of its values owe something to the damaged bytes, so damage ends the session.
+A field starts on disk, and its cell has no tensor. A call gets what it needs of it in one of four
+ways. Only the last waits for the disk inside a turn.
+
+1. The field enters the site's cache, and from then on its cell is like any other.
+2. A gather's rows are read straight into its result.
+3. The span of a view is read into the session's memory.
+4. A view that is too large for that is paged in while the kernel runs.
 """
 
-from collections.abc import Iterable
-from typing import NamedTuple, NoReturn
+import contextlib
+import copy
+import dataclasses
+import functools
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
+from typing import Any
 
-from farpoint.errors import ObjectLost
-from farpoint.site.executor.heap import Cell
-from farpoint.site.store import Watch
+import torch
+
+from farpoint import errors
+from farpoint.site.executor.definitions import Runnable
+from farpoint.site.executor.disk_reads import Gather, Read, Stretches, gather_of
+from farpoint.site.executor.heap import Cell, Heap, fits
+from farpoint.site.executor.host import Host
+from farpoint.site.executor.workspace import Results
+from farpoint.site.kernels.kernels import Kernel
+from farpoint.site.kernels.results import ALIGNMENT_BYTES
+from farpoint.site.store.reader import PAGING_BYTES_MIN, FieldReader, Group, StoredView
+from farpoint.wire import instructions as ins
+from farpoint.wire import tensors
+from farpoint.wire.layout import Layout
+from farpoint.wire.limits import MIB
+
+_SPAN_BYTES_MAX = 512 * MIB
+_AHEAD_BYTES_MAX = 256 * MIB
+_AHEAD_READS_MAX = 12
+_ADMITTED_SHARE = 0.5
+"""A large field enters the cache once reading it piecemeal has cost this share of its size."""
+_RETRY_S = 1.0
+_RULE_ELEMENTS_MAX = 1 << 22
+"""A label rule may read the values of an operand with one element a record."""
 
 
-class _Opened(NamedTuple):
-    name: str
-    cells: list[Cell]
+class Reading(BaseException):
+    """The disk is at work. Nothing was changed, so the instruction is tried again once it is done.
+
+    It is no failure, so it passes the handlers that turn an `Exception` into poison.
+    """
+
+    def __init__(self, is_done: Callable[[], bool]) -> None:
+        self.is_done = is_done
+
+
+class _Lent(Cell):
+    """Stands for a cell on disk during one call."""
+
+    def view(self, layout: Layout, offset: object) -> torch.Tensor:
+        return self.tensor
+
+
+@dataclasses.dataclass
+class _Admission:
+    """A group's way into the cache."""
+
+    group: Group
+    spent_bytes: int = 0
+    retry_at: float | None = None
+    loading: Future[dict[FieldReader, torch.Tensor]] | None = None
 
 
 class OpenedDatasets:
-    def __init__(self) -> None:
-        self._opened: dict[Watch, _Opened] = {}
+    def __init__(self, host: Host, heap: Heap) -> None:
+        self.on_read: Callable[[], None] = lambda: None
+        """Called when a call has needed part of a large field, as the next ones then may."""
+        self._host, self._heap = host, heap
+        self._admissions: dict[FieldReader, _Admission] = {}
+        self._current: dict[Stretches, Read] = {}
+        """For the instruction that is running. The session's quota pays for these."""
+        self._charged_bytes = 0
+        self._ahead: dict[Stretches, tuple[Read, int]] = {}
+        """With the position of the instruction that should need each. The site pays for these."""
+        self._ahead_bytes = 0
+        self._copy: tuple[StoredView, Future[torch.Tensor]] | None = None
+        self._span_bytes_max = min(_SPAN_BYTES_MAX, heap.quota_bytes // 8)
 
-    def add(self, name: str, watch: Watch, cells: Iterable[Cell]) -> None:
-        self._opened.setdefault(watch, _Opened(name, [])).cells.extend(cells)
+    def add(self, groups: dict[FieldReader, Group]) -> None:
+        admissions = {group: _Admission(group) for group in groups.values()}
+        self._admissions.update({reader: admissions[group] for reader, group in groups.items()})
 
-    def check(self) -> None:
-        """Call it after reading a value and before it leaves the executor. Any thread may."""
-        for watch, opened in self._opened.copy().items():
-            if watch.was_written():
-                _lose(opened.name)
+    def tick(self, *, is_idle: bool) -> None:
+        """Let go of what nothing can read any more."""
+        on_disk = self._heap.on_disk
+        for cell in [cell for cell in on_disk if cell.layout is None]:
+            del on_disk[cell]
+        if self._admissions:
+            self._admissions = {each: self._admissions[each] for each in on_disk.values()}
+        if is_idle:
+            self.finish()
 
-    def tick(self) -> None:
-        """Look for rot too, and let go of datasets that nothing can read any more."""
-        self.check()
-        for watch, (name, cells) in list(self._opened.items()):
-            if watch.is_condemned():
-                _lose(name)
-            while cells and cells[-1].layout is None:
-                cells.pop()
-            if not cells:
-                del self._opened[watch]
+    def view(self, cell: Cell, layout: Layout, offset: object) -> torch.Tensor | StoredView:
+        """For a request that reads it on a disk thread."""
+        if (reader := self._heap.on_disk.get(cell)) is None:
+            return cell.view(layout, offset)
+        return StoredView(reader, layout, _checked(cell, layout, offset))
+
+    def value(self, cell: Cell, layout: Layout, offset: object) -> tuple[torch.Tensor, Layout]:
+        """A view's value in memory, with the layout that it has there. Call `finish` afterwards."""
+        if cell in self._heap.on_disk and self._copy is None:
+            self._admit(cell, layout.span_bytes)
+        if isinstance(view := self.view(cell, layout, offset), torch.Tensor):
+            return view, layout
+        packed = tensors.packed(layout)
+        if self._copy is None or self._copy[0] != view:
+            self.finish()
+            self._charge(packed.span_bytes)
+            self._copy = view, self._host.offload(functools.partial(view.copy, packed))
+        if not (future := self._copy[1]).done():
+            raise Reading(future.done)
+        if error := future.exception():
+            raise type(error)(*error.args)
+        return future.result(), packed
+
+    @contextlib.contextmanager
+    def lend(
+        self, defined: Runnable, call: ins.Call, cells: list[Cell]
+    ) -> Iterator[tuple[Runnable, list[Cell]]]:
+        """The definition and operands with which to run a call that has operands on disk."""
+        kernel, on_disk = defined.kernel, self._heap.on_disk
+        if not len(cells) == len(call.offsets) == len(kernel.operands):
+            raise errors.OperationFailed("the call does not match its signature")
+        if any(not cells[at].writable for at in kernel.written):
+            raise errors.AccessDenied("a dataset is read-only: clone the tensor first")
+        gather = self._gather_in(kernel, call.scalars)
+        for at, cell in enumerate(cells):
+            if cell in on_disk:
+                _checked(cell, kernel.operands[at], call.offsets[at])
+                size_bytes = kernel.operands[at].span_bytes
+                self._admit(cell, gather.size_bytes if gather and at == 0 else size_bytes)
+        places = [at for at, cell in enumerate(cells) if cell in on_disk]
+        try:
+            with contextlib.ExitStack() as stack:
+                if gather and places == [0]:
+                    yield self._lend_rows(defined, gather, call, cells)
+                else:
+                    yield self._lend_views(defined, call, cells, places, stack)
+        except Exception:
+            self.finish()
+            raise
+        self.finish()
+
+    def finish(self) -> None:
+        """The running instruction needs its bytes no more."""
+        self._current, self._copy = {}, None
+        self._discharge()
+
+    @property
+    def may_read_ahead(self) -> bool:
+        most_bytes = min(_AHEAD_BYTES_MAX, self._heap.quota_bytes // 4)
+        return len(self._ahead) < _AHEAD_READS_MAX and self._ahead_bytes < most_bytes // 2
+
+    def read_ahead(
+        self,
+        kernel: Kernel,
+        call: ins.Call,
+        cells: Sequence[Cell | None],
+        position: int,
+    ) -> None:
+        """Start on what a later call will need if its operands are then as they are here."""
+        gather, offsets = self._gather_in(kernel, call.scalars), call.offsets
+        for at, cell in enumerate(cells):
+            reader = self._heap.on_disk.get(cell) if cell else None
+            if not cell or not reader or self._admissions[reader].group.is_small:
+                continue
+            layout = kernel.operands[at]
+            if gather and at == 0:
+                if not all(cells):
+                    continue
+                stretches = self._rows_of(reader, gather, kernel, offsets, cells)
+            elif 0 < layout.span_bytes <= self._span_bytes_max:
+                stretches = Stretches.under(reader, layout, _checked(cell, layout, offsets[at]))
+            else:
+                continue
+            size_bytes, room = stretches.size_bytes, self._host.room
+            is_new = stretches not in self._ahead and stretches not in self._current
+            is_small = size_bytes <= self._span_bytes_max
+            if is_new and is_small and room.change(size_bytes, 0, room.ledger.limit_bytes // 4):
+                try:
+                    self._ahead[stretches] = Read(stretches, self._host.offload), position
+                except BaseException:
+                    room.change(-size_bytes)
+                    raise
+                self._ahead_bytes += size_bytes
+
+    def forget_before(self, position: int | None) -> None:
+        """Drop what was read ahead for earlier instructions, or for any, and was not needed."""
+        for stretches, (_, needed_at) in list(self._ahead.items()):
+            if position is None or needed_at < position:
+                self._take_ahead(stretches)
+
+    def clear(self) -> None:
+        self.finish()
+        self._admissions, self.on_read = {}, lambda: None
+
+    def _gather_in(self, kernel: Kernel, scalars: Sequence[object]) -> Gather | None:
+        """Not one that would read far more than it keeps, as from a transposed field."""
+        gather = gather_of(kernel, scalars)
+        if gather and gather.size_bytes > max(self._span_bytes_max, gather.result.span_bytes):
+            return None
+        return gather
+
+    def _rows_of(
+        self,
+        reader: FieldReader,
+        gather: Gather,
+        kernel: Kernel,
+        offsets: Sequence[Any],
+        cells: Sequence[Any],
+    ) -> Stretches:
+        layouts = kernel.operands
+        indices = [cells[at].view(layouts[at], offsets[at]) for at in gather.indices]
+        offset = _checked(cells[0], layouts[0], offsets[0])
+        return gather.stretches(reader, layouts[0], offset, indices)
+
+    def _lend_rows(
+        self, defined: Runnable, gather: Gather, call: ins.Call, cells: list[Cell]
+    ) -> tuple[Runnable, list[Cell]]:
+        reader = self._heap.on_disk[cells[0]]
+        (buffer,) = self._read([self._rows_of(reader, gather, defined.kernel, call.offsets, cells)])
+        # The buffer becomes the result, which the interpreter charges for.
+        self._discharge()
+        running = _running(defined, lambda *_: [gather.result_from(buffer)])
+        base = _lent(cells[0], _stand_in(defined.kernel.operands[0]))
+        return dataclasses.replace(running, workspace=None), [base, *cells[1:]]
+
+    def _lend_views(
+        self,
+        defined: Runnable,
+        call: ins.Call,
+        cells: list[Cell],
+        places: list[int],
+        stack: contextlib.ExitStack,
+    ) -> tuple[Runnable, list[Cell]]:
+        kernel, lent = defined.kernel, list(cells)
+        views: Any = {
+            at: self.view(cells[at], kernel.operands[at], call.offsets[at]) for at in places
+        }
+        spans = {
+            at: Stretches.under(view.reader, view.layout, view.offset)
+            for at, view in views.items()
+            if view.layout.elements and not self._is_paged(view)
+        }
+        for at, buffer in zip(spans, self._read(list(spans.values())), strict=True):
+            view = views.pop(at)
+            lent[at] = _lent(
+                cells[at], tensors.view(buffer, view.layout, view.offset % ALIGNMENT_BYTES)
+            )
+        paged: dict[int, torch.Tensor] = {}
+        checks: list[Callable[[], None]] = []
+        for at, view in views.items():
+            layout = view.layout
+            if not layout.elements:
+                lent[at] = _lent(cells[at], tensors.view(tensors.allocate(layout), layout))
+                continue
+            pager, paged[at] = view.pager(self._paging_budget(view, len(views), stack))
+            stack.callback(pager.close)
+            checks.append(pager.check)
+            # A rule reads with Python's lock held, so it must never get paged memory.
+            is_read = at in defined.rule.indices or layout.elements <= _RULE_ELEMENTS_MAX
+            lent[at] = _lent(cells[at], paged[at].clone() if is_read else _stand_in(layout))
+            pager.check()
+
+        def run(operands: Sequence[torch.Tensor], scalars: Sequence[int | float]) -> Results:
+            try:
+                return kernel.run(
+                    [paged.get(at, each) for at, each in enumerate(operands)], scalars
+                )
+            finally:
+                for check in checks:
+                    check()
+
+        return _running(defined, run) if paged else defined, lent
+
+    def _is_paged(self, view: StoredView) -> bool:
+        return view.layout.span_bytes > self._span_bytes_max and view.can_page()
+
+    def _paging_budget(self, view: StoredView, count: int, stack: contextlib.ExitStack) -> int:
+        heap = self._heap
+        budget_bytes = min(heap.quota_left_bytes // (4 * count), view.paging_bytes)
+        while budget_bytes > PAGING_BYTES_MIN:
+            with contextlib.suppress(errors.QuotaExceeded):
+                heap.make_room(budget_bytes, is_optional=True)
+                break
+            budget_bytes //= 2
+        budget_bytes = max(budget_bytes, PAGING_BYTES_MIN)
+        self._charge(budget_bytes)
+        stack.callback(self._discharge)
+        return budget_bytes
+
+    def _read(self, wanted: Sequence[Stretches]) -> list[torch.Tensor]:
+        if wanted and self._current.keys() != set(wanted):
+            self.finish()
+            self._charge(sum(each.size_bytes for each in set(wanted)))
+            for each in dict.fromkeys(wanted):
+                self._current[each] = self._take_ahead(each) or Read(each, self._host.offload)
+                self._admissions[each.reader].spent_bytes += each.cost_bytes
+            if not all(self._admissions[each.reader].group.is_small for each in wanted):
+                self.on_read()
+        for each in wanted:
+            if not self._current[each].is_done():
+                raise Reading(self._current[each].is_done)
+        return [self._current[each].result() for each in wanted]
+
+    def _take_ahead(self, stretches: Stretches) -> Read | None:
+        if stretches not in self._ahead:
+            return None
+        self._ahead_bytes -= stretches.size_bytes
+        self._host.room.change(-stretches.size_bytes)
+        return self._ahead.pop(stretches)[0]
+
+    def _charge(self, size_bytes: int) -> None:
+        self._heap.make_room(size_bytes)
+        self._heap.other_bytes += size_bytes
+        self._charged_bytes += size_bytes
+
+    def _discharge(self) -> None:
+        self._heap.other_bytes -= self._charged_bytes
+        self._charged_bytes = 0
+
+    def _admit(self, cell: Cell, size_bytes: int) -> None:
+        """Move a field into the cache when that pays. A call that needs much of it waits."""
+        admission, now = self._admissions[self._heap.on_disk[cell]], self._host.now()
+        group = admission.group
+        if not group.fits:
+            return
+        worth_bytes = _ADMITTED_SHARE * group.size_bytes
+        should_wait = group.is_small or size_bytes >= worth_bytes
+        while True:
+            if admission.loading is None:
+                is_worth = should_wait or admission.spent_bytes >= worth_bytes
+                # At its first use, another session may have it there already.
+                if admission.retry_at is not None and not (is_worth and now >= admission.retry_at):
+                    return
+                admission.retry_at = float("inf") if is_worth else now
+                admission.spent_bytes = 0
+                load = functools.partial(group.load, may_read=is_worth)
+                admission.loading = self._host.offload(load)
+            if not admission.loading.done():
+                if should_wait:
+                    raise Reading(admission.loading.done)
+                return
+            loaded, admission.loading = admission.loading.result(), None
+            if loaded:
+                self._heap.move_from_disk(loaded)
+                return
+            if admission.retry_at == float("inf"):
+                admission.retry_at = now + _RETRY_S
+                return
 
 
-def _lose(name: str) -> NoReturn:
-    raise ObjectLost(
-        f"its copy of dataset {name!r} was damaged while it was open. Reopen the site and the "
-        "dataset, which is then repaired from another copy"
-    )
+def _checked(cell: Cell, layout: Layout, offset: object) -> int:
+    if type(offset) is not int or not fits(layout, offset, cell.size_bytes):
+        raise errors.OperationFailed("a view lies outside its storage")
+    return offset if layout.elements else 0
+
+
+def _lent(cell: Cell, tensor: torch.Tensor) -> Cell:
+    return _Lent(tensor, None, cell.label, cell.size_bytes, writable=False)
+
+
+def _stand_in(layout: Layout) -> torch.Tensor:
+    """For the label rule, which takes no more than the shape from it."""
+    return torch.zeros((), dtype=tensors.DTYPES[layout.dtype], device="cpu").expand(layout.shape)
+
+
+def _running(defined: Runnable, run: Callable[..., Results]) -> Runnable:
+    kernel = copy.copy(defined.kernel)
+    kernel.run = run
+    return dataclasses.replace(defined, kernel=kernel)

@@ -1,8 +1,9 @@
 """Turns a registered plan into a program: the same instructions, with frees and fused runs."""
 
 import functools
+import itertools
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from farpoint.errors import ProtocolError
 from farpoint.site.compiler import Runner, compile_block
@@ -27,6 +28,7 @@ _SPREAD_SENDS_MAX = 16
 """Credit is checked between pieces, so a session may pass it by this many of them."""
 _KEPT_UPLOADS_MAX, _KEPT_BYTES_MAX = 8, 4 * KIB
 _COMPILED_MAX = 512
+_APART_MAX = 4
 _INSTRUCTION_BYTES = 512
 
 
@@ -56,6 +58,8 @@ class Fused:
     """For inputs with `input_layouts`."""
     parts: list["Item"] | None = None
     """What runs in its place, once its labels have needed a value that it computes."""
+    apart: dict[tuple[int, ...], list["Item"]] = field(default_factory=dict)
+    """What runs in its place while these of its inputs are on disk."""
 
 
 @dataclass(slots=True)
@@ -404,8 +408,24 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
 def split(fused: Fused, step: int) -> list[Item]:
     """The same work in two blocks, so that this step's operands are inputs of the second."""
     at = next(at for at, item in enumerate(fused.one_by_one) if item is fused.calls[step])
+    return _split_at(fused, [at])
+
+
+def apart_from(fused: Fused, slots: tuple[int, ...]) -> list[Item]:
+    """The same work, with each call that reads one of these slots on its own."""
+    if slots not in fused.apart:
+        if len(fused.apart) >= _APART_MAX:
+            fused.apart.clear()
+        calls = ((at, each) for at, each in enumerate(fused.one_by_one) if type(each) is ins.Call)
+        reads = [at for at, call in calls if not set(slots).isdisjoint(call.operands)]
+        fused.apart[slots] = _split_at(fused, [edge for at in reads for edge in (at, at + 1)])
+    return fused.apart[slots]
+
+
+def _split_at(fused: Fused, edges: Sequence[int]) -> list[Item]:
     parts: list[Item] = []
-    for items in (fused.one_by_one[:at], fused.one_by_one[at:]):
+    for start, stop in itertools.pairwise([0, *edges, None]):
+        items = fused.one_by_one[start:stop]
         is_long = sum(isinstance(item, ins.Call) for item in items) >= _BLOCK_STEPS_MIN
         parts += [_fuse(items, fused.definitions, fused.held_count)] if is_long else items
     return parts

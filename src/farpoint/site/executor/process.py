@@ -31,6 +31,7 @@ from farpoint.site.memory.ledger import Ledger
 from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.memory.share_folder import ShareFolder
 from farpoint.site.memory.shares import Shares
+from farpoint.site.policy import withdrawals
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.grants import Grants
@@ -77,7 +78,13 @@ class _Process:
             grants=Grants(catalogue),
             budgets=Budgets(catalogue),
             audit=Audit(config.state, catalogue),
-            store=Store(config.stores, config.run_dir, config.researcher_disk_bytes),
+            store=Store(
+                config.stores,
+                config.run_dir,
+                catalogue,
+                config.researcher_disk_bytes,
+                config.cache_bytes,
+            ),
             shares=Shares(ShareFolder(config.run_dir, ledger, config.session_memory_bytes)),
         )
         self._executor = Executor(self.host, run_queue.clock_for_this_thread())
@@ -211,7 +218,7 @@ def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> 
         process = _Process(config, slot, pipe)
         if is_first:
             recover_policy(config.state, process.host.catalogue, process.host.audit)
-            process.host.store.recover()
+            withdrawals.recover(process.host.store)
     except SetupError as error:
         _refuse_to_start(pipe, error)
     process.report(orders.Ready())

@@ -43,12 +43,8 @@ class Replies:
         destinations: list[orders.Destination],
         description: bytes,
         value: memoryview | Failure,
-        may_change: bool = False,
     ) -> Iterator[Callable[[], bool]]:
-        """The door gets each piece once, however many sites it goes to.
-
-        Bytes that `may_change`, as a mapped file's can, are copied before the check for damage.
-        """
+        """The door gets each piece once, however many sites it goes to."""
         data, failure = (frames.NO_BYTES, value) if isinstance(value, Failure) else (value, None)
         first, stream = destinations[0], self._stream
         parcel = frames.Parcel(
@@ -68,7 +64,7 @@ class Replies:
             parcel.start, piece = start, data[start : start + VALUE_PIECE_BYTES]
             lead = frames.lead(parcel, len(piece))
             self.undrained_bytes += (len(lead) + len(piece)) * len(destinations)
-            self._host.report(transfer, lead, bytes(piece) if may_change else piece)
+            self._host.report(transfer, lead, piece)
 
     def room(self) -> Iterator[Callable[[], bool]]:
         """Waits while the door holds too much that it could not yet deliver."""

@@ -8,17 +8,18 @@ from typing import Any, TypeVar
 import torch
 
 from farpoint import errors
-from farpoint.site.executor.heap import Frame, Heap
+from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Interpreter
-from farpoint.site.executor.opened_datasets import OpenedDatasets
 from farpoint.site.executor.revocations import Revocations
+from farpoint.site.executor.withdrawn_values import LOST, WithdrawnValues
 from farpoint.site.memory.share_folder import charge_of
 from farpoint.site.memory.shares import Snapshot
 from farpoint.site.orders import Begin
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.labels import Label
 from farpoint.site.store import StaleStamp, Timing
+from farpoint.site.store.reader import StoredView
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits, tensors
 from farpoint.wire.layout import Layout
@@ -38,6 +39,9 @@ class ShapesUndecided(BaseException):
         self.label = label
 
 
+_View = torch.Tensor | StoredView
+
+
 class Requests:
     def __init__(
         self, host: Host, begin: Begin, gate: Gate, heap: Heap, interpreter: Interpreter
@@ -46,7 +50,7 @@ class Requests:
         """Whether disk work of this session's is under way."""
         self.received_at = 0.0
         """When the door got the batch that is running."""
-        self.datasets = OpenedDatasets()
+        self.withdrawn = WithdrawnValues(host, heap)
         self._host = host
         self._researcher = begin.researcher
         self._other_sessions = begin.other_sessions
@@ -62,10 +66,10 @@ class Requests:
     ) -> Waiting[memoryview]:
         """A value's bytes, if the gate lets it go there. They are valid until the next write."""
         (cell,) = self._interpreter.ready(frame, [key])
-        tensor = cell.view(layout, offset)
         size_bytes = layout.elements * layout.item_bytes
         if size_bytes > limits.VALUE_BYTES_MAX:
             raise errors.QuotaExceeded(f"one value may have {limits.VALUE_BYTES_MAX} bytes at most")
+        tensor, layout = self._interpreter.datasets.value(cell, layout, offset)
         if not layout.is_dense:
             self._heap.make_room(size_bytes)
         label = cell.label
@@ -92,7 +96,6 @@ class Requests:
 
     def end(self) -> None:
         """Put the session's exact sums in the audit log, in place of its allowances."""
-        self.datasets = OpenedDatasets()
         if self.revocations.has_watched:
             self._host.offload(functools.partial(self._host.audit.end_stream, self._stream))
 
@@ -116,10 +119,13 @@ class Requests:
 
     def tick(self, now: float) -> None:
         """Take back datasets whose grants are gone, and the charge for expired shares."""
-        self.datasets.tick()
         self.revocations.tick()
         while self._shares and self._shares[0][0] <= now:
             self._heap.shared_bytes -= heapq.heappop(self._shares)[1]
+
+    def _watch(self, key: int, cell: Cell) -> None:
+        self.revocations.watch(key, cell)
+        self.withdrawn.watch(cell.label)
 
     def _on_disk(self, work: Callable[[], T]) -> Waiting[T]:
         """The stream waits meanwhile, so operands need no copy. Other sessions go on."""
@@ -136,22 +142,26 @@ class Requests:
             del future
         return outcome
 
-    def _views(self, fields: list[ins.Field]) -> list[tuple[torch.Tensor, Label, int, Layout]]:
+    def _views(self, fields: list[ins.Field]) -> list[tuple[_View, Label, int, Layout]]:
         cells = self._interpreter.ready(self._heap.cells, [field.operand for field in fields])
+        view = self._interpreter.datasets.view
         return [
-            (cell.view(field.layout, field.offset), cell.label, field.offset, field.layout)
+            (view(cell, field.layout, field.offset), cell.label, field.offset, field.layout)
             for cell, field in zip(cells, fields, strict=True)
         ]
 
     def _open(self, request: ins.Open) -> Waiting[tuple[list[str], list[Layout | None]]]:
-        fields, watch = yield from self._on_disk(lambda: self._gate.open(request.name))
-        cells = [
-            self.revocations.watch(key, self._heap.put_mapped(key, tensor, label))
-            for key, (tensor, label) in enumerate(fields.values(), request.first_result)
-        ]
-        if watch:
-            self.datasets.add(request.name, watch, cells)
-        return list(fields), [cell.layout for cell in cells]
+        stored, labels = yield from self._on_disk(
+            lambda: self._gate.open(request.name, request.revision)
+        )
+        fields = stored.description.fields
+        for key, field in enumerate(fields, request.first_result):
+            if field in labels:
+                self._watch(key, self._heap.put_field(key, stored.readers[field], labels[field]))
+            else:
+                self._heap.blank(self._heap.cells, key).failure = LOST
+        self._interpreter.datasets.add(stored.groups())
+        return list(fields), list(fields.values())
 
     def _write(self, write: ins.Save | ins.Delete) -> Waiting[bool]:
         """False if the client must ask again, with a fresh stamp."""
@@ -176,7 +186,7 @@ class Requests:
         fields: Any = dict(zip(save.fields, self._views(list(save.fields.values())), strict=True))
 
         def still_wanted() -> bool:
-            self.datasets.check()
+            self._gate.require_records(label for _, label, _, _ in fields.values())
             return not self._interpreter.is_ended
 
         yield from self._on_disk(
@@ -197,11 +207,19 @@ class Requests:
 
         def write() -> str:
             snapshot = Snapshot(to, kept, self._gate.pack(label, offset, layout, to))
-            value = tensor if kept == layout else tensors.allocate(kept).copy_(tensor)
+            if isinstance(tensor, StoredView):
+                value = tensor.copy(kept)
+            else:
+                value = tensor if kept == layout else tensors.allocate(kept).copy_(tensor)
             expires_at = self._host.now() + share.lifetime_s
-            return self._host.shares.put(
-                snapshot, tensors.memory(value), expires_at, self._researcher
-            )
+            shares = self._host.shares
+            token = shares.put(snapshot, tensors.memory(value), expires_at, self._researcher)
+            try:
+                self._gate.require_records([label])
+            except errors.ObjectLost:
+                shares.remove(token)
+                raise
+            return token
 
         token = yield from self._on_disk(write)
         self._heap.shared_bytes += charge_bytes
@@ -217,7 +235,7 @@ class Requests:
 
         tensor, layout, label = yield from self._on_disk(read)
         self._heap.make_room(layout.span_bytes)
-        self.revocations.watch(
+        self._watch(
             adopt.result, self._heap.put(self._heap.cells, adopt.result, tensor, layout, label)
         )
         return layout

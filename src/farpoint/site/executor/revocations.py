@@ -35,6 +35,8 @@ class Revocations:
         for sources, label in list(self._unannounced.items()):
             if denial := self._gate.revoked(label):
                 del self._unannounced[sources]
-                if any(sources & cell.label.sources for cell in self._heap.cells.values()):
+                # The pointers of a deleted dataset raise `ObjectLost` when they are used.
+                needs = (sources & cell.label.sources for cell in self._heap.cells.values())
+                if isinstance(denial, AccessDenied) and any(needs):
                     found = denial
         return found

@@ -7,7 +7,7 @@ disk or the door, so a session that waits gives up its executor.
 import functools
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import msgspec
 
@@ -18,7 +18,9 @@ from farpoint.site.executor.definitions import Defined, define
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Awaited, Interpreter, SessionEnded
+from farpoint.site.executor.opened_datasets import Reading
 from farpoint.site.executor.plans import Fused, Intake, Item, Landing, Plan, Spread, build_plan
+from farpoint.site.executor.read_ahead import ReadAhead
 from farpoint.site.executor.replies import Replies
 from farpoint.site.executor.requests import Requests, ShapesUndecided, StoreRequest, Wait, Waiting
 from farpoint.site.kernels.internals import trim_tensor_memory
@@ -80,7 +82,7 @@ class Session:
         config = host.config
         self.heap = Heap(config.name, host.room, config.session_memory_bytes)
         self.arrivals = Arrivals(self.heap, config.name, host.room)
-        self.replies = Replies(replace(host, report=self._report_unless_damaged), begin)
+        self.replies = Replies(host, begin)
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
         gate = Gate(
             config.name, begin.researcher, begin.stream, host.grants, host.audit, host.store
@@ -90,6 +92,13 @@ class Session:
         self._replay_frame: Frame = {}
         self._plans: dict[int, Plan] = {}
         self._batches: deque[tuple[msgspec.Raw, int, float]] = deque()
+        self._datasets = self._interpreter.datasets
+        self._ahead = ReadAhead(
+            host, self._datasets, self.heap, self._scope.definitions, self._plans
+        )
+        self._datasets.on_read = self._read_ahead
+        self._running_batch: tuple[int, Sequence[ins.Instruction]] = (0, ())
+        """With the position at which it starts."""
         self._consumed_bytes = 0
         self._failures = 0
         self._refusal: Failure | None = None
@@ -110,6 +119,7 @@ class Session:
         command = _decode_command(encoded)
         if isinstance(command, ins.Batch):
             self._batches.append((command.instructions.copy(), len(encoded), received_at))
+            self._ahead.add(self._batches[-1][0], self.position)
             return
         self._consumed_bytes += len(encoded)
         if isinstance(command, ins.Cancel):
@@ -120,6 +130,7 @@ class Session:
     def run(self, slice_end: float) -> None:
         """Execute until that time, or until the stream must wait."""
         self._slice_end = slice_end
+        self.requests.withdrawn.look(self._replay_frame.values())
         try:
             self.can_go_on = next(self._steps)
         except SessionEnded:
@@ -139,6 +150,12 @@ class Session:
         self.replies.flush(*books, force=force or self.can_go_on == self._has_batches)
 
     def tick(self, now: float, *, is_running: bool) -> None:
+        if not is_running:
+            self.requests.withdrawn.look(self._replay_frame.values())
+            self._ahead.tick(now)
+        self._datasets.tick(
+            is_idle=not is_running and self.can_go_on == self._has_batches and not self._batches
+        )
         self.requests.tick(now)
         self.arrivals.give_back_room()
         is_busy = is_running or self.requests.is_on_disk
@@ -149,6 +166,8 @@ class Session:
         """Free everything. A second call changes nothing."""
         self._interpreter.is_ended = True
         self._drop_replay_frame()
+        self._ahead.stop()
+        self._datasets.clear()
         self.heap.clear()
         self._plans.clear()
         self._batches.clear()
@@ -157,9 +176,8 @@ class Session:
         if not self._steps.gi_running:  # type: ignore[attr-defined]
             self._steps.close()
 
-    def _report_unless_damaged(self, report: orders.Report, *tail: bytes | memoryview) -> None:
-        self.requests.datasets.check()
-        self._host.report(report, *tail)
+    def _read_ahead(self) -> None:
+        self._ahead.follow(self.position, *self._running_batch, (each[0] for each in self._batches))
 
     def _has_batches(self) -> bool:
         return bool(self._batches)
@@ -204,7 +222,9 @@ class Session:
             self._check_object_count()
             self._is_refusal_reported = False
             encoded, size_bytes, self.requests.received_at = self._batches.popleft()
-            yield from self._execute(_decode_instructions(encoded), self._scope)
+            self._running_batch = self.position, _decode_instructions(encoded)
+            yield from self._execute(self._running_batch[1], self._scope)
+            self._running_batch = self.position, ()
             self._consumed_bytes += size_bytes
             del encoded
 
@@ -249,9 +269,12 @@ class Session:
                     break
                 except Awaited as awaited:
                     wait: Wait = functools.partial(_have_come, awaited.cells)
+                except Reading as reading:
+                    wait = reading.is_done
                 except NoRoomYet:
                     wait = self._has_its_answer
                 yield wait
+                del wait
             self.position += is_stream
         if dropped:
             self._drop(dropped, scope)
@@ -285,7 +308,7 @@ class Session:
         return self._call(call, scope, (yield from self.requests.decide_on_shapes(label)))
 
     def _other(self, item: Item, scope: _Scope) -> Waiting[None]:
-        """An instruction that raises `Awaited` or `NoRoomYet` is tried again."""
+        """An instruction that raises `Awaited`, `Reading` or `NoRoomYet` is tried again."""
         match item:
             case ins.Upload():
                 self._upload(scope.frame, item)
@@ -328,6 +351,7 @@ class Session:
         except Exception as error:
             failure = self._failure_of(error, type(request).__name__.lower())
             self.replies.add(Answer(request.request, failure))
+        self._datasets.finish()
 
     def _failure_of(self, error: Exception, name: str) -> Failure:
         """For all but calls, whose errors are Farpoint's own and quote no values."""
@@ -343,8 +367,6 @@ class Session:
         yield from self.replies.room()
         first, allowed = spread.sends[0], []
         where = (first.operand, spread.layout, scope.resolve(first.offset))
-        cell = scope.frame.get(first.operand)
-        is_mapped = cell is not None and not cell.writable
         for send in spread.sends:
             to = orders.Destination(send.site, send.stream, scope.first_ticket + send.ticket)
             try:
@@ -354,7 +376,8 @@ class Session:
                 failure = self._failure_of(error, f"the transfer to {send.site}")
                 yield from self.replies.transfer([to], spread.description, failure)
         if allowed:
-            yield from self.replies.transfer(allowed, spread.description, data, is_mapped)
+            yield from self.replies.transfer(allowed, spread.description, data)
+        self._datasets.finish()
 
     def _allot(self, frame: Frame, key: int, layout: Layout, name: str) -> Cell:
         """A charged cell with no value yet, or a poisoned one if the quota has no room."""
@@ -405,10 +428,11 @@ class Session:
                 (cell,) = self._interpreter.ready(frame, [item.operand])
                 if not cell.label.is_open:
                     raise errors.ReleaseRefused("a generator's state must be an open value")
-                generator.install().set_state(cell.view(_GENERATOR_LAYOUT, 0))
+                generator.install().set_state(self._datasets.value(cell, _GENERATOR_LAYOUT, 0)[0])
             generator.failure = None
         except Exception as error:
             generator.failure = self._failure_of(error, "seeding")
+        self._datasets.finish()
 
     def _register(self, register: ins.Register) -> None:
         self._free([register.result])

@@ -29,9 +29,13 @@ def charge_of(size_bytes: int) -> int:
     return size_bytes + _OVERHEAD_BYTES
 
 
+def shares_in(run_dir: Path) -> Path:
+    return run_dir / "shares"
+
+
 class ShareFolder:
     def __init__(self, run_dir: Path, ledger: Ledger, owner_quota_bytes: int) -> None:
-        self._folder, self._totals = run_dir / "shares", run_dir / "shared-bytes"
+        self._folder, self._totals = shares_in(run_dir), run_dir / "shared-bytes"
         for folder in (self._folder, self._totals):
             folder.mkdir(mode=0o700, exist_ok=True)
         self._entries = ledger.reserved
@@ -65,7 +69,7 @@ class ShareFolder:
         return match is not None and int(match[1]) > now * 1000
 
     def sweep(self, now: float) -> None:
-        """Adopters keep their mappings, which their own sessions pay for."""
+        """Adopters keep their copies, which their own sessions pay for."""
         for path in self._folder.iterdir():
             if not self.is_live(path.stem, now):
                 path.unlink(missing_ok=True)

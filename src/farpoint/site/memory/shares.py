@@ -1,17 +1,21 @@
-"""Shared objects: immutable snapshots that any executor of the site can map copy-on-write."""
+"""Shared objects: immutable snapshots of which any executor of the site can take a checked copy."""
+
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 import torch
+import xxhash
 
 from farpoint import errors
-from farpoint.site.memory.share_folder import ShareFolder
+from farpoint.site.memory.share_folder import ShareFolder, shares_in
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
-from farpoint.wire.limits import MIB
 
-_MAP_BYTES_MIN = MIB
-"""Smaller values are copied, since a process may have only so many mappings."""
-_EXPIRED = "the token has expired, or is from before a restart"
+_GONE = "the token has expired, is from before a restart, or held records since withdrawn"
+_DAMAGED = "the shared value was damaged on the site's disk: share it again"
+_DIGEST_BYTES = 16
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -27,27 +31,60 @@ class Shares:
     def put(self, snapshot: Snapshot, value: memoryview, expires_at: float, owner: str) -> str:
         token = self._folder.new_token(expires_at, value.nbytes, owner)
         value_path, about_path = self._folder.paths(token)
+        about = msgspec.msgpack.encode((snapshot, xxhash.xxh3_128_digest(value)))
         try:
+            # First, so that no value is ever on disk without the label that says what it holds.
+            draft = about_path.with_suffix(".draft")
+            draft.write_bytes(_digest(token, about) + about)
+            draft.replace(about_path)
             with value_path.open("r+b") as file:
                 file.write(value)
-            about_path.write_bytes(msgspec.msgpack.encode(snapshot))
         except OSError:
-            value_path.unlink(missing_ok=True)
+            self.remove(token)
             raise
         return token
 
+    def remove(self, token: str) -> None:
+        for path in self._folder.paths(token):
+            path.unlink(missing_ok=True)
+
     def take(self, token: str, researcher: str, now: float) -> tuple[Snapshot, torch.Tensor]:
         if not self._folder.is_live(token, now):
-            raise errors.ObjectLost(_EXPIRED)
+            raise errors.ObjectLost(_GONE)
         value_path, about_path = self._folder.paths(token)
         try:
-            snapshot = msgspec.msgpack.decode(about_path.read_bytes(), type=Snapshot)
+            snapshot, checksum = _read_about(about_path)
             if snapshot.to != researcher:
                 raise errors.AccessDenied("the token is for another researcher")
-            layout = snapshot.layout
-            if layout.span_bytes < _MAP_BYTES_MIN:
-                return snapshot, tensors.from_bytes(layout, value_path.read_bytes())
-            mapped = torch.from_file(str(value_path), False, layout.span_bytes, dtype=torch.uint8)
-        except (FileNotFoundError, RuntimeError):
-            raise errors.ObjectLost(_EXPIRED) from None
-        return snapshot, tensors.view(mapped, layout)
+            tensor = tensors.allocate(snapshot.layout)
+            memory = tensors.memory(tensor)
+            with value_path.open("rb") as file:
+                is_whole = file.readinto(memory) == len(memory)
+        except FileNotFoundError:
+            raise errors.ObjectLost(_GONE) from None
+        if not is_whole or xxhash.xxh3_128_digest(memory) != checksum:
+            raise errors.ObjectLost(_DAMAGED)
+        return snapshot, tensor
+
+
+def remove_shares(run_dir: Path, must_go: Callable[[bytes], bool]) -> None:
+    """Those for whose label that is true, and those whose label is damaged."""
+    for about_path in shares_in(run_dir).glob("*.about"):
+        with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(errors.ObjectLost):
+                if not must_go(_read_about(about_path)[0].label):
+                    continue
+            about_path.with_suffix(".value").unlink(missing_ok=True)
+            about_path.unlink()
+
+
+def _read_about(path: Path) -> tuple[Snapshot, bytes]:
+    """With the checksum of the value."""
+    content = path.read_bytes()
+    if content[:_DIGEST_BYTES] != _digest(path.stem, about := content[_DIGEST_BYTES:]):
+        raise errors.ObjectLost(_DAMAGED)
+    return msgspec.msgpack.decode(about, type=tuple[Snapshot, bytes])
+
+
+def _digest(token: str, about: bytes) -> bytes:
+    return xxhash.xxh3_128_digest(token.encode() + about)

@@ -8,6 +8,7 @@ import functools
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple, NoReturn
 
+from msgspec.structs import replace
 from torch import Tensor
 
 from farpoint.errors import AccessDenied, FarpointError, ReleaseRefused
@@ -15,7 +16,9 @@ from farpoint.site.policy.audit import Audit, EventKind
 from farpoint.site.policy.grants import Grant, Grants
 from farpoint.site.policy.labels import Kind, Label, Source, encoding
 from farpoint.site.policy.labels.label import FORMS_CACHED_MAX, Form, interned, of_field
-from farpoint.site.store import Description, Store, Stored, Timing, Watch
+from farpoint.site.policy.withdrawals import Withdrawals, erase_taken, lost
+from farpoint.site.store import Description, Store, Timing
+from farpoint.site.store.reader import Stored, StoredView
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import DatasetInfo
@@ -69,34 +72,34 @@ class Gate:
         # The log's disk may have taken any time, and a steward may have acted meanwhile.
         self._check_release(label.form, size_bytes, destination)
 
-    def revoked(self, label: Label) -> AccessDenied | None:
+    def revoked(self, label: Label) -> FarpointError | None:
         """The error for a value whose researcher has lost a grant that it needs."""
         try:
             for source in _terms(label.form).sources:
                 self._covering(source, fresh=False)
         except AccessDenied as error:
-            return error
+            return lost("this value") if Withdrawals(self._store).takes(label) else error
         return None
 
-    def open(self, name: str) -> tuple[dict[str, tuple[Tensor, Label]], Watch | None]:
+    def open(self, name: str, revision: str | None = None) -> tuple[Stored, dict[str, Label]]:
+        """A saved field that held records since withdrawn has no label."""
         try:
-            # Opening may read the whole dataset, so a stranger is turned away before that.
+            # Opening may copy the dataset to an empty folder, so a stranger is turned away first.
             found = self._store.describe(name)
             if found.owner != self._researcher and not self._grant_on(found):
                 raise Store.unavailable(name)
-            stored = self._store.open(name)
-            labels = self._labels(stored)
+            stored = self._store.open(name, revision)
+            labels = self._labels(stored.description)
         except AccessDenied as error:
             self._refuse(error, [name], 0, "")
-        size_bytes = sum(tensor.nbytes for tensor in stored.fields.values())
+        size_bytes = sum(each.layout.span_bytes for each in stored.readers.values())
         self._record("open", [name, *_datasets(labels.values())], size_bytes)
-        fields = {field: (tensor, labels[field]) for field, tensor in stored.fields.items()}
-        return fields, stored.watch
+        return stored, labels
 
     def save(
         self,
         name: str,
-        fields: Mapping[str, tuple[Tensor, Label, int, Layout]],
+        fields: Mapping[str, tuple[Tensor | StoredView, Label, int, Layout]],
         overwrite: bool,
         still_wanted: Callable[[], bool],
         timing: Timing | None = None,
@@ -108,8 +111,9 @@ class Gate:
             for field, (_, label, offset, layout) in fields.items()
         }
         tensors = {field: tensor for field, (tensor, *_) in fields.items()}
+        self.require_records(labels.values())
         sources = self._require_grants(labels.values(), "")
-        self._store.save(
+        saved = self._store.save(
             name,
             tensors,
             owner=self._researcher,
@@ -118,7 +122,16 @@ class Gate:
             still_wanted=still_wanted,
             timing=timing,
         )
-        self._record("save", [name, *sources], sum(item.nbytes for item in tensors.values()))
+        if sources:
+            erase_taken(self._store, saved, Withdrawals(self._store))
+        self._record(
+            "save", [name, *sources], sum(each.span_bytes for each in saved.fields.values())
+        )
+
+    def require_records(self, labels: Iterable[Label]) -> None:
+        """Raises if a value holds records that have been withdrawn or deleted."""
+        if any(map(Withdrawals(self._store).takes, set(labels))):
+            raise lost("the value")
 
     def delete(self, name: str, timing: Timing | None = None) -> None:
         try:
@@ -132,11 +145,17 @@ class Gate:
         found = []
         for item in self._store.list_for(self._researcher, self._grants.datasets(self._researcher)):
             if item.owner == self._researcher:
-                found.append(DatasetInfo(item.name, item.fields, item.owner))
+                info = DatasetInfo(item.name, item.fields, item.owner)
             elif grant := self._grant_on(item):
                 terms = (grant.release, grant.min_records, grant.expires)
                 described = dict.fromkeys(item.fields, FieldDescription()) | item.descriptions
-                found.append(DatasetInfo(item.name, item.fields, None, *terms, described))
+                info = DatasetInfo(item.name, item.fields, None, *terms, described)
+            else:
+                continue
+            ids = item.records.ranges()
+            found.append(
+                replace(info, import_id=item.version, record_ids=ids, revision=item.revision)
+            )
         return found
 
     def pack(self, label: Label, offset: int, layout: Layout, to: str) -> bytes:
@@ -149,20 +168,25 @@ class Gate:
     def unpack(self, packed: bytes) -> Label:
         """Adoption. From here on the adopter's own grants apply."""
         label = encoding.decode(packed)[_SHARED]
+        self.require_records([label])
         if sources := self._require_grants([label], ""):
             self._record("adopt", sources, 0)
         return self._on_own_terms(label)
 
-    def _labels(self, dataset: Stored) -> dict[str, Label]:
+    def _labels(self, dataset: Description) -> dict[str, Label]:
         if dataset.owner == self._researcher:
             saved = encoding.decode(dataset.provenance)
-            return {field: self._on_own_terms(saved[field]) for field in dataset.fields}
+            gone = {*dataset.erased, *Withdrawals(self._store).fields_taken(dataset)}
+            if not (kept := [field for field in dataset.fields if field not in gone]):
+                raise lost(f"the save {dataset.name!r}")
+            return {field: self._on_own_terms(saved[field]) for field in kept}
         grant = self._grant_on(dataset)
         if grant is None:
             raise Store.unavailable(dataset.name)
-        source = Source(dataset.name, grant.min_records, dataset.version)
+        withdrawals = len(dataset.records.withdrawals)
+        source = Source(dataset.name, grant.min_records, dataset.version, withdrawals)
         return {
-            field: of_field(source, field, item.shape[0], item.nbytes // item.shape[0])
+            field: of_field(source, field, item.shape[0], item.span_bytes // item.shape[0])
             for field, item in dataset.fields.items()
         }
 
@@ -170,12 +194,12 @@ class Gate:
         if not label.form.sources:
             return label
         sources = frozenset(
-            Source(item.dataset, self._covering(item, fresh=False).min_records, item.version)
+            replace(item, min_records=self._covering(item, fresh=False).min_records)
             for item in _terms(label.form).sources
         )
         return Label(interned(label.form.but(sources=sources)), label.rows)
 
-    def _grant_on(self, dataset: Description | Stored) -> Grant | None:
+    def _grant_on(self, dataset: Description) -> Grant | None:
         grant = self._grants.find(dataset.name, self._researcher, fresh=True)
         return (
             grant if grant and dataset.owner is None and grant.version == dataset.version else None

@@ -9,7 +9,7 @@ import functools
 import math
 import os
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import TYPE_CHECKING
 
 from farpoint.accounting import cost_of
@@ -28,6 +28,8 @@ if TYPE_CHECKING:
     import torch
 
     from farpoint.site.store import Description, Store, Writer
+
+_IDS_LOGGED_MAX = 100
 
 
 class Steward:
@@ -51,7 +53,7 @@ class Steward:
         # Imported late: revoking and the stop switch must not wait for PyTorch to load.
         from farpoint.site.store import Store
 
-        return Store(self._config.stores, self._config.run_dir)
+        return Store(self._config.stores, self._config.run_dir, self.catalogue)
 
     def add_dataset(
         self,
@@ -65,6 +67,13 @@ class Steward:
             for field, tensor in fields.items():
                 writer.write(field, tensor)
 
+    def append(self, name: str, fields: Mapping[str, "torch.Tensor"]) -> range:
+        """Add records to an import. It gives their ids."""
+        with self.importing(name, self.store.layouts(fields), append=True) as writer:
+            for field, tensor in fields.items():
+                writer.write(field, tensor)
+        return writer.record_ids
+
     @contextlib.contextmanager
     def importing(
         self,
@@ -72,32 +81,63 @@ class Steward:
         layouts: Mapping[str, Layout],
         overwrite: bool = False,
         descriptions: Mapping[str, FieldDescription] | None = None,
+        append: bool = False,
     ) -> Iterator["Writer"]:
         """Stream protected data in. Overwriting moves the grants; a new dataset has none."""
+        size_bytes = sum(layout.elements * layout.item_bytes for layout in layouts.values())
+        if append:
+            if overwrite:
+                raise SetupError("appending and overwriting exclude each other: choose one")
+            self.import_named(name)
+            with self.store.appender(name, layouts, descriptions) as writer:
+                yield writer
+            ids = writer.record_ids
+            self._record("append", "", [name], f"records {ids[0]} to {ids[-1]}", size_bytes)
+            return
         with self.store.writer(
             name, layouts, owner=None, overwrite=overwrite, descriptions=descriptions
         ) as writer:
             yield writer
             try:
                 self.store.describe(name)
+            except ObjectLost:
+                pass
             except AccessDenied:
                 # An interrupted deletion may have left grants on this name.
                 self._revoke_all(name)
-        size_bytes = sum(layout.elements * layout.item_bytes for layout in layouts.values())
-        records = next(iter(layouts.values())).shape[0]
-        self._record("import", "", [name], f"{records} records", size_bytes)
-        self.grants.carry_over(name, self._describe(name).version)
+        self._record("import", "", [name], f"{len(writer.record_ids)} records", size_bytes)
+        self.grants.carry_over(name, writer.description.version)
+        if overwrite:
+            self._purge()
+
+    def withdraw(
+        self, name: str, ids: Collection[int], version: str | None = None
+    ) -> list["Description"]:
+        """Erase records from an import and from all that holds them. It gives those saves.
+
+        With a `version`, it is refused if the import has been replaced since the ids were chosen.
+        """
+        self.store.withdraw(name, version or self.import_named(name).version, ids)
+        try:
+            return self._purge()
+        finally:
+            listed = ", ".join(map(str, sorted(ids)[:_IDS_LOGGED_MAX]))
+            self._record("withdraw", "", [name], f"{len(set(ids))} records, ids {listed}")
 
     def delete_dataset(self, name: str) -> None:
-        """Delete an import or any researcher's save, and every grant on it."""
+        """Delete an import or any researcher's save, with its grants and copies of its records."""
         try:
             owner = self._describe(name).owner
-        except ObjectLost:
-            owner = None
+        except (ObjectLost, OperationFailed):
+            owner = entry.owner if (entry := self.store.entry(name)) else None
         # The data first: on a full disk, that is what makes room to write the rest.
         self.store.delete(name, owner=owner)
-        self._revoke_all(name)
-        self._record("delete", owner or "", [name])
+        try:
+            if owner is None:
+                self._purge()
+        finally:
+            self._revoke_all(name)
+            self._record("delete", owner or "", [name])
 
     def grant(
         self,
@@ -110,7 +150,7 @@ class Steward:
     ) -> Grant:
         """Give a grant or change one. `expires` is a Unix time, or infinity for never."""
         check_name("researcher", researcher)
-        version = self._import_named(dataset).version
+        version = self.import_named(dataset).version
         earlier = grant_on_record(self.catalogue, dataset, researcher)
         grant = terms.revised(
             dataset,
@@ -143,7 +183,7 @@ class Steward:
         """Let all of a dataset's researchers together spend this many default budgets."""
         if not 0 <= budgets < math.inf:
             raise SetupError(f"the cap must be a number of budgets, 0 or more, not {budgets}")
-        self._import_named(dataset)
+        self.import_named(dataset)
         self._record("cap", "", [dataset], f"{budgets:g} default budgets for all researchers")
         self.budgets.set_cap(dataset, budgets)
 
@@ -180,11 +220,23 @@ class Steward:
         except OperationFailed as error:
             raise OperationFailed(f"it has taken effect, but is not logged: {error}") from error
 
-    def _import_named(self, name: str) -> "Description":
+    def import_named(self, name: str) -> "Description":
         found = self._describe(name)
         if owner := found.owner:
-            raise SetupError(f"{name!r} is {owner}'s own save: only imports can be granted")
+            raise SetupError(f"{name!r} is {owner}'s own save: this is only for imports")
         return found
+
+    def _purge(self) -> list["Description"]:
+        # Imported late, since labels need PyTorch.
+        from farpoint.site.policy.withdrawals import purge
+
+        _outwait_cached_grants()
+        # It sweeps what dead writers left, but passes over a dataset that it cannot mend.
+        self.store.recover()
+        saves = purge(self.store, self._config.run_dir, self.store.list())
+        for save in saves:
+            self._record("erase", save.owner or "", [save.name], "it held records that are gone")
+        return saves
 
     def _describe(self, name: str) -> "Description":
         try:

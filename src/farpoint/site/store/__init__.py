@@ -1,10 +1,19 @@
-"""A site's datasets on disk: atomic, checksummed, and kept on every one of its folders."""
+"""A site's datasets on disk: atomic, checksummed, and kept on every one of its folders.
 
-from farpoint.site.store._head import Description
+store                    the public operations; `quota`, `index` and `order` serve saves
+manifest, records        what a dataset is made of, and its records' lasting ids
+blocks, writer, segment  a segment's layout and checksums; writing one; reading one
+copies, entries, folder  the rules that keep the folders and the catalogue alike
+erasure, migration       withdrawing bytes; leaving format 1
+repair, scrub            mending copies from each other
+reader, cache, pager     an open dataset. `reader` is public, and apart because it loads PyTorch
+"""
+
+from farpoint.site.store._entries import Entry
+from farpoint.site.store._manifest import Description
 from farpoint.site.store._order import StaleStamp, Timing
 from farpoint.site.store._scrub import Scrubber
-from farpoint.site.store._store import Store, Stored
-from farpoint.site.store._watch import Watch
+from farpoint.site.store._store import Store
 from farpoint.site.store._writer import Writer
 
-__all__ = ["Description", "Scrubber", "StaleStamp", "Store", "Stored", "Timing", "Watch", "Writer"]
+__all__ = ["Description", "Entry", "Scrubber", "StaleStamp", "Store", "Timing", "Writer"]

@@ -1,201 +1,270 @@
 """The copies of one dataset, one in each folder, and the rules that keep them alike.
 
-- The mark (head or deletion) with the highest generation in any folder is the truth. The
-  generation is in the file's name, so even a damaged head keeps older versions from returning,
-  and a deletion is an empty file, which fits on a full disk.
-- A version's data is synced in every folder before its head appears in any.
+- The truth is the highest generation among the folders' marks (manifests and deletions) and the
+  catalogue's entry. The generation is in a mark's name, so even a damaged manifest keeps older
+  ones from returning, and a deletion is an empty file, which fits on a full disk.
+- Segments are synced in every folder before their manifest appears in any, and the manifest in
+  every folder before the catalogue names it. So a manifest that is newer than the entry is whole.
+- A withdrawal goes the other way: it counts once the entry has it, and the manifest follows. That
+  finishes an interrupted one, and repeats it on folders that come back old.
 - Nothing is answered from a mark, and nothing older is removed, until every folder has synced it.
 
-The head lock guards the marks and is held briefly. The data lock, taken first, is held while
-data is verified or replaced, so listing datasets never waits for a verification.
+The manifest lock guards the marks and every write to a segment that is in place. The data lock,
+taken first, is held while a whole segment is copied, so listing datasets never waits for that.
 """
 
 import contextlib
-import errno
 import hashlib
-import itertools
 import logging
-import os
 import re
+import secrets
 import time
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
-from farpoint.site.durable import make_directory, opened, sync_directory
-from farpoint.site.store._chunks import (
-    CHUNK_BYTES,
-    SEGMENT_BYTES,
-    Checksummer,
-    Checksums,
-    bypass_cache,
-    checksum_of,
-    read_chunks,
-    segments_in,
+from farpoint.site.catalogue import Catalogue
+from farpoint.site.durable import sync_directory
+from farpoint.site.store import _migration
+from farpoint.site.store._chunks import raise_unless_damage
+from farpoint.site.store._entries import Entry, keys_in, read_entry, write_entry
+from farpoint.site.store._erasure import Spans, cut, punch_holes, spans_of
+from farpoint.site.store._folder import (
+    MARK,
+    Folder,
+    Incoming,
+    deletion_name,
+    manifest_name,
+    names_in,
+    segment_name,
+    touch_durably,
 )
-from farpoint.site.store._folder import Folder, Incoming, names_in
-from farpoint.site.store._head import Description, Head, decode, encode, place
-from farpoint.site.store._watch import Condemned
+from farpoint.site.store._manifest import Description, Extent, Manifest, decode, encode
+from farpoint.site.store._records import Records
+from farpoint.site.store._segment import Segment
+from farpoint.site.store._writer import SegmentWriter
 
 _KEY = re.compile(r"[0-9a-f]{64}")
-_MARK = re.compile(r"([0-9]{20})\.(head|deleted)")
-_READERS_A_COPY = 4
+_GENERATION_GAP = 1 << 20
+"""Erasures count up by one in between, so that repeating one on an old copy cannot promote it."""
 _log = logging.getLogger(__name__)
 
 
-class Copies:
-    def __init__(self, folders: Sequence[Folder], key: str) -> None:
-        self.key = key
-        self._folders = folders
-        self._directories = [folder.datasets / key for folder in folders]
+@dataclass(frozen=True)
+class Disks:
+    folders: Sequence[Folder]
+    catalogue: Catalogue
 
-    def head_lock(self) -> contextlib.AbstractContextManager[None]:
+    def every_dataset(self) -> list["Copies"]:
+        """Deleted ones too, in the order of their keys."""
+        keys = set(keys_in(self.catalogue))
+        for folder in self.folders:
+            keys.update(names_in(folder.datasets), _migration.earlier_keys(folder))
+        return [Copies(self, key) for key in sorted(filter(_KEY.fullmatch, keys))]
+
+
+class Copies:
+    def __init__(self, disks: Disks, key: str) -> None:
+        self.key = key
+        self.folders = disks.folders
+        self._catalogue = disks.catalogue
+        self._directories = [folder.datasets / key for folder in disks.folders]
+
+    def manifest_lock(self) -> contextlib.AbstractContextManager[None]:
         return self._lock(1)
 
     def data_lock(self) -> contextlib.AbstractContextManager[None]:
         return self._lock(2)
 
     def owner_lock(self) -> contextlib.AbstractContextManager[None]:
-        """For the key of an owner's name. It is taken between the data lock and the head lock."""
+        """For the key of an owner's name. It is taken between the other two."""
         return self._lock(3)
 
     @contextlib.contextmanager
     def _lock(self, kind: int) -> Iterator[None]:
         # In every folder, because any one of them may be swapped for an empty disk.
         with contextlib.ExitStack() as held:
-            for folder in self._folders:
+            for folder in self.folders:
                 held.enter_context(folder.lock(int(self.key[:15], 16) * 4 + kind))
             yield
 
-    def newest(self) -> Head | None:
-        """The current head, or None if there is no such dataset. Needs the head lock."""
-        return self._head_of(self._newest_mark())
+    def entry(self) -> Entry | None:
+        return read_entry(self._catalogue, self.key)
 
-    def settle(self) -> Head | None:
-        """Like `newest`, after bringing every folder's marks up to date."""
+    def paths_of(self, segment: str) -> list[Path]:
+        return [directory / segment_name(segment) for directory in self._directories]
+
+    def newest(self) -> Manifest | None:
+        """The newest manifest in the folders, unless a deletion is newer. It changes nothing."""
         mark = self._newest_mark()
-        head = self._head_of(mark)
-        if mark is None:
-            self._remove_all_but(set())
-        elif head is None:
-            self._mark_deleted(mark)
-        else:
-            for folder, directory in zip(self._folders, self._directories, strict=True):
-                if self._read_head(directory / mark) != head:
-                    _log.warning("repairing %s", directory / mark)
-                    with _staged(folder, encode(head)) as staged:
-                        staged.move_to(directory / mark)
-                    sync_directory(directory)
-            self._remove_all_but({mark, _data_name(head.description)})
-        return head
-
-    def commit(
-        self,
-        description: Description,
-        data: Sequence[Incoming],
-        checksums: Checksums,
-        still_wanted: Callable[[], bool],
-    ) -> None:
-        """Make synced data the current version. Needs both locks."""
-        head = Head(self._next_generation(), description, checksums)
-        mark, content = f"{head.generation:020}.head", encode(head)
-        with contextlib.ExitStack() as stack:
-            try:
-                heads = [stack.enter_context(_staged(folder, content)) for folder in self._folders]
-                self._move_all(data, _data_name(description))
-                if not still_wanted():
-                    raise LeaseExpired("the session ended before the save was committed")
-                self._move_all(heads, mark)
-            except BaseException:
-                self._roll_back(mark, _data_name(description))
-                raise
-        # The save is durable. The next look at this dataset removes whatever this could not.
-        with contextlib.suppress(OSError):
-            self._remove_all_but({mark, _data_name(description)}, is_synced=True)
-
-    def delete(self) -> None:
-        """Needs both locks."""
-        self._mark_deleted(f"{self._next_generation():020}.deleted")
-
-    def data_paths(self, head: Head) -> list[Path]:
-        return [directory / _data_name(head.description) for directory in self._directories]
-
-    def verify_and_repair(self, head: Head, condemned: Condemned) -> None:
-        """Read every copy of the data, and replace each bad one. Needs the data lock."""
-        paths, (_, size_bytes) = self.data_paths(head), place(head.description.fields)
-        suspects = set(filter(condemned.has, paths))
-        damaged: set[Path] = set()
-
-        def verify(segment: int, path: Path) -> None:
-            # The cache reads ahead, but it may hold good pages over a disk that was found rotten.
-            is_cached = path not in suspects
-            if path not in damaged and not is_intact(path, head, size_bytes, segment, is_cached):
-                damaged.add(path)
-            elif path != paths[0]:
-                # Sessions map the first copy, so only its pages are worth their room.
-                with contextlib.suppress(OSError), opened(path) as copy:
-                    start = segment * SEGMENT_BYTES
-                    os.posix_fadvise(copy, start, SEGMENT_BYTES, os.POSIX_FADV_DONTNEED)
-
-        jobs = list(itertools.product(segments_in(size_bytes), paths))
-        if size_bytes <= CHUNK_BYTES:
-            list(itertools.starmap(verify, jobs))
-        else:
-            with ThreadPoolExecutor(_READERS_A_COPY * len(paths)) as readers:
-                list(readers.map(verify, *zip(*jobs, strict=True)))
-        for path in damaged:
-            condemned.add(path)
-        for path in suspects - damaged:
-            condemned.pardon(path)
-        intact = [path not in damaged for path in paths]
-        if not any(intact):
-            raise ObjectLost(
-                f"every copy of dataset {head.description.name!r} is damaged or missing: "
-                "restore it from a backup, or import or save it again"
-            )
-        for folder, path, good in zip(self._folders, paths, intact, strict=True):
-            if not good:
-                _log.warning("repairing %s", path)
-                path.unlink(missing_ok=True)  # The disk may not have room for both.
-                _copy_data(paths[intact.index(True)], folder, path, head)
-        # A writer that was killed between its renames and its syncs left them undone.
-        self._sync()
-
-    def _head_of(self, mark: str | None) -> Head | None:
         if mark is None or mark.endswith(".deleted"):
             return None
         for directory in self._directories:
-            if head := self._read_head(directory / mark):
-                return head
+            if manifest := _read_manifest(directory / mark):
+                return manifest
         raise ObjectLost(
-            "every copy of the dataset's description is damaged: "
+            "every copy of the dataset's manifest is damaged: "
             "ask the steward to restore it from a backup or to delete it"
         )
 
+    def settle(self) -> Manifest | None:
+        """The truth, once every folder and the catalogue have it. Needs the manifest lock."""
+        _migration.migrate(self.folders, self.key)
+        entry, generation = self.entry(), int((self._newest_mark() or "0")[:20])
+        if entry and entry.version is None and entry.generation >= generation:
+            self._mark_deleted(entry.generation)
+            return None
+        manifest = self.newest()
+        if entry and entry.generation > generation and not _is_of(entry, manifest):
+            # What the folders hold was replaced or deleted, and must not linger.
+            self._remove_all_but(set())
+            raise _old_disks(entry)
+        if manifest is None:
+            if generation:
+                self._mark_deleted(generation)
+                self._catch_up(Entry(generation))
+            else:
+                self._remove_all_but(set())
+            return None
+        self._spread(manifest)
+        if entry and _is_of(entry, manifest):
+            manifest = self._withdraw(manifest, entry.records)
+            if manifest.description.records.added < entry.records.added:
+                raise _old_disks(entry)
+        if entry is None or entry.generation < manifest.generation:
+            self._catch_up(Entry.of(manifest))
+        return manifest
+
+    def commit(
+        self, manifest: Manifest, segment: str, data: Sequence[Incoming], wanted: Callable[[], bool]
+    ) -> Manifest:
+        """Make this manifest, with one new and synced segment, the truth. Needs its lock."""
+        manifest = replace(manifest, generation=self._next_generation())
+        self._publish(manifest, segment, data, wanted)
+        try:
+            write_entry(self._catalogue, self.key, Entry.of(manifest))
+        except OperationFailed as error:
+            raise OperationFailed(f"the dataset is written, but not confirmed: {error}") from error
+        # It is durable. The next look at this dataset removes whatever this could not.
+        with contextlib.suppress(OSError):
+            self._tidy(manifest, is_synced=True)
+        return manifest
+
+    def delete(self) -> None:
+        """Needs both locks. The files go first: on a full disk, that makes room for the entry."""
+        generation = self._next_generation()
+        self._mark_deleted(generation)
+        _migration.remove_earlier(self.folders, self.key)
+        write_entry(self._catalogue, self.key, Entry(generation), urgent=True)
+
+    def withdraw(self, manifest: Manifest, ids: Sequence[int]) -> Manifest:
+        """Needs both locks."""
+        old = manifest.description.records
+        records = replace(old, withdrawals=(*old.withdrawals, tuple(ids)))
+        entry = replace(Entry.of(manifest), records=records)
+        write_entry(self._catalogue, self.key, entry, urgent=True)
+        return self._withdraw(manifest, records)
+
+    def erase(self, old: Manifest, spans: Mapping[str, Spans], new: Description) -> Manifest:
+        """Take these bytes out of the fields, and off the disks. Needs the manifest lock."""
+        segment = secrets.token_hex(16)
+        result = cut(old, spans, segment, lambda extent: self._read(old, extent))
+        manifest = replace(result.manifest, generation=old.generation + 1, description=new)
+        with contextlib.ExitStack() as stack:
+            files = []
+            if result.runs:
+                files = [stack.enter_context(folder.incoming()) for folder in self.folders]
+                writer = SegmentWriter(result.runs, manifest.segments[segment], files)
+                stack.callback(writer.close)
+                for run, content in zip(result.runs, result.contents, strict=True):
+                    writer.write(run.offset, memoryview(content))
+                writer.finish()
+            self._publish(manifest, segment, files, lambda: True)
+        self._tidy(manifest, is_synced=True)
+        return manifest
+
+    def punch_holes(self, manifest: Manifest) -> None:
+        """Needs the manifest lock."""
+        regions: dict[str, list[tuple[int, int]]] = {}
+        for segment, offset, size_bytes in manifest.holes:
+            regions.setdefault(segment, []).append((offset, size_bytes))
+        for segment, found in regions.items():
+            for path in self.paths_of(segment):
+                punch_holes(path, found)
+
+    def _withdraw(self, manifest: Manifest, records: Records) -> Manifest:
+        """Carry out those of the catalogue's withdrawals that the manifest lacks."""
+        old = manifest.description
+        done = len(old.records.withdrawals)
+        if len(records.withdrawals) <= done:
+            return manifest
+        records = replace(records, added=old.records.added)
+        rows = records.rows_withdrawn_since(done)
+        spans = {
+            field: spans_of(rows, layout.span_bytes // max(layout.shape[0], 1))
+            for field, layout in old.fields.items()
+        }
+        return self.erase(manifest, spans, old.with_records(records))
+
+    def _read(self, manifest: Manifest, extent: Extent) -> bytes:
+        paths, content = self.paths_of(extent.run.segment), bytearray(extent.end - extent.start)
+        segment = Segment(manifest.description.name, paths, lambda *_: None)
+        segment.read(extent.run, extent.start, memoryview(content))
+        return bytes(content)
+
+    def _catch_up(self, entry: Entry) -> None:
+        """The folders hold the truth, so reading goes on even if the catalogue's disk is full."""
+        try:
+            write_entry(self._catalogue, self.key, entry)
+        except OperationFailed as error:
+            _log.error("%s", error)
+
+    def _spread(self, manifest: Manifest) -> None:
+        name = manifest_name(manifest.generation)
+        for folder, directory in zip(self.folders, self._directories, strict=True):
+            if _read_manifest(directory / name) != manifest:
+                _log.warning("repairing %s", directory / name)
+                # First, since nothing will show later that this folder was old.
+                self._sync()
+                self.punch_holes(manifest)
+                with folder.staged(encode(manifest)) as staged:
+                    staged.move_to(directory / name)
+                sync_directory(directory)
+        self._tidy(manifest)
+
+    def _publish(
+        self, manifest: Manifest, segment: str, data: Sequence[Incoming], wanted: Callable[[], bool]
+    ) -> None:
+        mark, content = manifest_name(manifest.generation), encode(manifest)
+        with contextlib.ExitStack() as stack:
+            try:
+                staged = [stack.enter_context(folder.staged(content)) for folder in self.folders]
+                if data:
+                    self._move_all(data, segment_name(segment))
+                if not wanted():
+                    raise LeaseExpired("the session ended before the save was committed")
+                self._move_all(staged, mark)
+            except BaseException:
+                self._roll_back(mark, segment_name(segment))
+                raise
+
     def _newest_mark(self) -> str | None:
         names = (name for directory in self._directories for name in names_in(directory))
-        return max(filter(_MARK.fullmatch, names), default=None)
+        return max(filter(MARK.fullmatch, names), default=None)
 
     def _next_generation(self) -> int:
+        entry = self.entry()
+        newest = max(int((self._newest_mark() or "0")[:20]), entry.generation if entry else 0)
         # The clock only breaks ties with a disk that was away and holds a mark unseen here.
-        return max(int((self._newest_mark() or "0")[:20]) + 1, time.time_ns())
+        return max(newest + _GENERATION_GAP, time.time_ns())
 
-    def _read_head(self, path: Path) -> Head | None:
-        try:
-            head = decode(path.read_bytes())
-        except OSError as error:
-            _raise_unless_damage(error)
-            return None
-        return head if head and head.generation == int(path.stem) else None
-
-    def _mark_deleted(self, mark: str) -> None:
+    def _mark_deleted(self, generation: int) -> None:
         for directory in self._directories:
-            if not (directory / mark).exists():
-                make_directory(directory)
-                (directory / mark).touch(0o600)
-                sync_directory(directory)
-        self._remove_all_but({mark})
+            touch_durably(directory / deletion_name(generation))
+        self._remove_all_but({deletion_name(generation)})
 
     def _move_all(self, files: Sequence[Incoming], name: str) -> None:
         for file, directory in zip(files, self._directories, strict=True):
@@ -219,73 +288,60 @@ class Copies:
                 (directory / data_name).unlink(missing_ok=True)
                 directory.rmdir()
 
-    def _remove_all_but(self, kept: set[str], is_synced: bool = False) -> None:
-        stale = [
+    def _tidy(self, manifest: Manifest, is_synced: bool = False) -> None:
+        """An older manifest goes last, as the sign that there may be holes left to punch."""
+        kept = {manifest_name(manifest.generation), *map(segment_name, manifest.segments)}
+        if stale := self._all_but(kept):
+            if not is_synced:
+                self._sync()
+            self.punch_holes(manifest)
+            self._remove(stale, is_durable=bool(manifest.holes or manifest.description.erased))
+
+    def _remove_all_but(self, kept: set[str]) -> None:
+        if stale := self._all_but(kept):
+            self._sync()
+            self._remove(stale, is_durable=True)
+
+    def _all_but(self, kept: set[str]) -> list[Path]:
+        return [
             directory / name
             for directory in self._directories
             for name in names_in(directory)
-            if name not in kept and (_MARK.fullmatch(name) or name.endswith(".data"))
+            if name not in kept and (MARK.fullmatch(name) or name.endswith(".data"))
         ]
-        if stale and kept and not is_synced:
-            self._sync()
-        for path in stale:
+
+    def _remove(self, paths: Sequence[Path], is_durable: bool) -> None:
+        for path in paths:
             path.unlink(missing_ok=True)
+        if is_durable:
+            self._sync()
 
     def _sync(self) -> None:
         for directory in self._directories:
-            sync_directory(directory)
+            with contextlib.suppress(FileNotFoundError):
+                sync_directory(directory)
 
 
 def key_of(name: str) -> str:
     return hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()
 
 
-def every_dataset(folders: Sequence[Folder]) -> list[Copies]:
-    """Deleted ones too."""
-    keys = {key for folder in folders for key in names_in(folder.datasets)}
-    return [Copies(folders, key) for key in filter(_KEY.fullmatch, keys)]
+def _is_of(entry: Entry, manifest: Manifest | None) -> bool:
+    return manifest is not None and manifest.description.version == entry.version
 
 
-def _data_name(description: Description) -> str:
-    return f"{description.version}.data"
+def _old_disks(entry: Entry) -> ObjectLost:
+    return ObjectLost(
+        f"every store folder is older than the site's catalogue, and lacks the newest data of "
+        f"{entry.name!r}: the steward must put back a current copy of any one store, or else "
+        "the dataset must be deleted, or saved or imported again"
+    )
 
 
-@contextlib.contextmanager
-def _staged(folder: Folder, content: bytes) -> Iterator[Incoming]:
-    with folder.incoming() as file:
-        file.write(0, content)
-        file.finish(len(content))
-        yield file
-
-
-def _raise_unless_damage(error: OSError) -> None:
-    """Running out of descriptors, or a wrong permission, says nothing about the copy."""
-    if error.errno not in (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN):
-        raise error
-
-
-def is_intact(path: Path, head: Head, size_bytes: int, segment: int, is_cached: bool) -> bool:
-    """Whether one segment of a copy is, as the page cache has it or as the disk has."""
+def _read_manifest(path: Path) -> Manifest | None:
     try:
-        with opened(path) as copy:
-            if not is_cached:
-                bypass_cache(copy)
-            if os.fstat(copy).st_size != size_bytes:
-                return False
-            return checksum_of(copy, segment) == head.checksums.get(segment)
+        manifest = decode(path.read_bytes())
     except OSError as error:
-        _raise_unless_damage(error)
-        return False
-
-
-def _copy_data(source: Path, folder: Folder, target: Path, head: Head) -> None:
-    summer, (_, size_bytes) = Checksummer(), place(head.description.fields)
-    with opened(source) as good, folder.incoming() as file:
-        for segment in head.checksums:
-            for offset, chunk in read_chunks(good, segment):
-                if summer.add(offset, chunk):
-                    file.write(offset, chunk)
-        if summer.checksums() != head.checksums:
-            raise ObjectLost(f"the last copy of {head.description.name!r} failed while being read")
-        file.finish(size_bytes)
-        file.move_to(target)
+        raise_unless_damage(error)
+        return None
+    return manifest if manifest and manifest.generation == int(path.stem) else None

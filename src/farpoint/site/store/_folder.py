@@ -1,10 +1,10 @@
 """One of a store's folders, usually a disk of its own.
 
-    format-1/lock                                  locked by byte range, one byte a lock
-    format-1/incoming/<random>                     being written, and locked by its writer
-    format-1/datasets/<key>/<version>.data         the fields, end to end
-    format-1/datasets/<key>/<generation>.head      commits a version
-    format-1/datasets/<key>/<generation>.deleted   commits a deletion
+    format-2/lock                                   locked by byte range, one byte a lock
+    format-2/incoming/<random>                      being written, and locked by its writer
+    format-2/datasets/<key>/<segment>.data          one import's, append's or save's bytes
+    format-2/datasets/<key>/<generation>.manifest   commits a revision
+    format-2/datasets/<key>/<generation>.deleted    commits a deletion
 
 The key is a hash of the dataset's name, so a name never acts as a path.
 """
@@ -12,17 +12,20 @@ The key is a hash of the dataset's name, so a name never acts as a path.
 import contextlib
 import fcntl
 import os
+import re
 import secrets
 import struct
 from collections.abc import Iterator
 from pathlib import Path
 
 from farpoint.errors import SetupError
-from farpoint.site.durable import make_directory, opened
-from farpoint.site.store._chunks import Chunk, bypass_cache
+from farpoint.site.durable import make_directory, opened, sync_directory
+from farpoint.site.store._chunks import Chunk, bypass_cache, write_all
 
-FORMAT = "format-1"
+FORMAT = "format-2"
+_EARLIER_FORMAT = "format-1"
 _INCOMING_LOCK = 0
+MARK = re.compile(r"[0-9]{20}\.(manifest|deleted)")
 
 
 class Incoming:
@@ -38,9 +41,7 @@ class Incoming:
         bypass_cache(self._descriptor)
 
     def write(self, offset: int, content: Chunk) -> None:
-        view, done = memoryview(content), 0
-        while done < len(view):
-            done += os.pwrite(self._descriptor, view[done:], offset + done)
+        write_all(self._descriptor, offset, content)
 
     def finish(self, size_bytes: int) -> None:
         os.ftruncate(self._descriptor, size_bytes)
@@ -60,13 +61,14 @@ class Incoming:
 class Folder:
     def __init__(self, path: Path) -> None:
         for other in path.glob("format-*"):
-            if other.name != FORMAT:
+            if other.name not in (FORMAT, _EARLIER_FORMAT):
                 raise SetupError(
                     f"the store in {path} is in {other.name}, and this release reads {FORMAT}: "
                     "upgrade Farpoint"
                 )
         self.root = path / FORMAT
         self.datasets = self.root / "datasets"
+        self.earlier = path / _EARLIER_FORMAT
         self._incoming = self.root / "incoming"
         self._lock_path = self.root / "lock"
 
@@ -90,6 +92,14 @@ class Folder:
             make_directory(self._incoming)
             return contextlib.closing(Incoming(self._incoming / secrets.token_hex(16)))
 
+    @contextlib.contextmanager
+    def staged(self, content: bytes) -> Iterator[Incoming]:
+        """A small file, synced and ready to be moved into place."""
+        with self.incoming() as file:
+            file.write(0, content)
+            file.finish(len(content))
+            yield file
+
     def sweep_incoming(self) -> None:
         """Remove what dead writers left. An import may be running while the site starts."""
         with self.lock(_INCOMING_LOCK):
@@ -105,3 +115,23 @@ def names_in(directory: Path) -> list[str]:
         return os.listdir(directory)
     except FileNotFoundError:
         return []
+
+
+def manifest_name(generation: int) -> str:
+    return f"{generation:020}.manifest"
+
+
+def deletion_name(generation: int) -> str:
+    return f"{generation:020}.deleted"
+
+
+def segment_name(segment: str) -> str:
+    return f"{segment}.data"
+
+
+def touch_durably(path: Path) -> None:
+    """An empty file needs no free block."""
+    if not path.exists():
+        make_directory(path.parent)
+        path.touch(0o600)
+        sync_directory(path.parent)

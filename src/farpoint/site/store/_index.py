@@ -1,22 +1,22 @@
 """Which datasets each researcher may own, so that their saves and lists need not read everyone's.
 
-The heads are the truth, and this is rebuilt from them at each start. An entry is made before its
-commit and removed after its replacement, so a crash can leave one too many but never one too few.
-Callers that change it hold the dataset's head lock.
+The manifests are the truth, and this is rebuilt from them at each start. An entry is made before
+its commit and removed after its replacement, so a crash can leave one too many but never too few.
+Callers that change it hold the dataset's manifest lock.
 """
 
 import contextlib
-from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
-from farpoint.site.store._copies import Copies, every_dataset, key_of
-from farpoint.site.store._folder import Folder, names_in
-from farpoint.site.store._head import Description, place
+from farpoint.site.store._blocks import place_fields
+from farpoint.site.store._copies import key_of
+from farpoint.site.store._folder import names_in
+from farpoint.site.store._manifest import Description
 
 _FILES_OVERHEAD_BYTES = 12 * 1024
-"""A block each for a dataset's directory, and the ends of its head and its data."""
+"""A block each for a dataset's directory, and the ends of its manifest and its data."""
 
 
 class Index:
@@ -46,13 +46,6 @@ class Index:
         names = (name.split("-") for name in names_in(self._folder / key_of(owner)))
         return [(key, int(charge)) for key, charge, _ in names]
 
-    def candidates(self, folders: Sequence[Folder], owner: str) -> list[Copies]:
-        """All of the owner's datasets, and perhaps others."""
-        entries = self.entries(owner)
-        if entries is None:
-            return every_dataset(folders)
-        return [Copies(folders, key) for key in dict(entries)]
-
     def _entry(self, description: Description) -> Path:
         name = f"{key_of(description.name)}-{charge_bytes(description)}-{description.version}"
         return self._folder / key_of(description.owner or "") / name
@@ -60,5 +53,5 @@ class Index:
 
 def charge_bytes(description: Description) -> int:
     """What a dataset takes of each folder."""
-    _, data_bytes = place(description.fields)
-    return data_bytes + len(msgspec.json.encode(description)) + _FILES_OVERHEAD_BYTES
+    runs, data_bytes = place_fields(description.version, description.fields)
+    return data_bytes + len(msgspec.json.encode((description, runs))) + _FILES_OVERHEAD_BYTES

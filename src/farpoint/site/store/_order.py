@@ -35,7 +35,7 @@ class StaleStamp(Exception):
 
 
 class WriteOrder:
-    """Its callers hold the dataset's head lock. A steward's writes have no timing, and pass."""
+    """Its callers hold the dataset's manifest lock. A steward's writes have no timing, and pass."""
 
     def __init__(self, run_dir: Path) -> None:
         self._folder = run_dir / "written"

@@ -2,20 +2,19 @@
 
 import contextlib
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 from farpoint.errors import ObjectLost, QuotaExceeded
-from farpoint.site.store._copies import Copies, key_of
-from farpoint.site.store._folder import Folder
-from farpoint.site.store._head import Description
+from farpoint.site.store._copies import Copies, Disks, key_of
 from farpoint.site.store._index import Index, charge_bytes
+from farpoint.site.store._manifest import Description
 
 _DEFAULT_SHARE_OF_DISK = 0.1
 
 
 class Quota:
-    def __init__(self, folders: Sequence[Folder], index: Index, limit_bytes: int | None) -> None:
-        self._folders = folders
+    def __init__(self, disks: Disks, index: Index, limit_bytes: int | None) -> None:
+        self._disks = disks
         self._index = index
         self._limit_bytes = limit_bytes
 
@@ -39,17 +38,24 @@ class Quota:
     @contextlib.contextmanager
     def admitting(self, new: Description) -> Iterator[None]:
         """Check, and keep the owner's other saves from committing meanwhile."""
-        with Copies(self._folders, key_of(new.owner or new.name)).owner_lock():
+        with Copies(self._disks, key_of(new.owner or new.name)).owner_lock():
             self.check(new)
             yield
 
+    def candidates(self, owner: str) -> list[Copies]:
+        """All of the owner's datasets, and perhaps others."""
+        entries = self._index.entries(owner)
+        if entries is None:
+            return self._disks.every_dataset()
+        return [Copies(self._disks, key) for key in dict(entries)]
+
     def _saves_of(self, owner: str) -> Iterator[Description]:
-        # No head locks: only a commit hides a head, and the owner lock keeps out those that count.
-        for copies in self._index.candidates(self._folders, owner):
+        # No manifest locks: only a commit hides one, and the owner lock keeps out the owner's.
+        for copies in self.candidates(owner):
             with contextlib.suppress(ObjectLost):
-                if (head := copies.newest()) and head.description.owner == owner:
-                    yield head.description
+                if (found := copies.newest()) and found.description.owner == owner:
+                    yield found.description
 
     def _default_bytes(self) -> int:
-        smallest_bytes = min(shutil.disk_usage(folder.root).total for folder in self._folders)
-        return int(smallest_bytes * _DEFAULT_SHARE_OF_DISK)
+        sizes = [shutil.disk_usage(folder.root).total for folder in self._disks.folders]
+        return int(min(sizes) * _DEFAULT_SHARE_OF_DISK)

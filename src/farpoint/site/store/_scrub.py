@@ -29,7 +29,7 @@ _log = logging.getLogger(__name__)
 class _Progress(msgspec.Struct):
     due_at: float
     key: str = ""
-    segment: int = 0
+    step: int = 0
 
 
 class Scrubber:
@@ -51,12 +51,14 @@ class Scrubber:
     def steps(self) -> Iterator[float]:
         """Finish one pass. Each item is a time to rest."""
         if not self._path.exists():
+            # A folder that came back empty should not wait an hour for its copies.
+            self._store.restore()
             self._note(_Progress(time.monotonic() + REST_S))
         progress = msgspec.json.decode(self._path.read_bytes(), type=_Progress)
         yield max(progress.due_at - time.monotonic(), 0)
         began = time.monotonic()
-        for key, segment in self._store.scrub(progress.key, progress.segment):
-            self._note(_Progress(progress.due_at, key, segment + 1))
+        for key, step in self._store.scrub(progress.key, progress.step):
+            self._note(_Progress(progress.due_at, key, step + 1))
             yield (time.monotonic() - began) * _REST_PER_WORK
             began = time.monotonic()
         self._note(_Progress(time.monotonic() + REST_S))

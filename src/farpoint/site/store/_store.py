@@ -1,72 +1,66 @@
-"""The store's public operations: who may do what, and mapping data into memory."""
+"""The store's public operations, and who may do which."""
 
 import builtins
 import contextlib
-import dataclasses
 import logging
-import mmap
-import os
 import secrets
-import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from farpoint.errors import AccessDenied, ObjectLost, OperationFailed, SetupError
-from farpoint.site.durable import opened
-from farpoint.site.store._chunks import segments_in
-from farpoint.site.store._copies import Copies, every_dataset, is_intact, key_of
-from farpoint.site.store._folder import Folder
-from farpoint.site.store._head import Description, Head, check, contiguous, place
+from msgspec.structs import replace
+
+from farpoint.errors import AccessDenied, FarpointError, ObjectLost, OperationFailed, SetupError
+from farpoint.site.catalogue import Catalogue
+from farpoint.site.store import _migration, _repair
+from farpoint.site.store._blocks import place_fields
+from farpoint.site.store._cache import Cache
+from farpoint.site.store._copies import Copies, Disks, key_of
+from farpoint.site.store._entries import Entry
+from farpoint.site.store._folder import Folder, Incoming
 from farpoint.site.store._index import Index
+from farpoint.site.store._manifest import (
+    Description,
+    Manifest,
+    appended,
+    check,
+    contiguous,
+    whole_runs,
+    with_ids,
+)
 from farpoint.site.store._order import Timing, WriteOrder
 from farpoint.site.store._quota import Quota
-from farpoint.site.store._watch import Condemned, Watch
-from farpoint.site.store._writer import Writer
+from farpoint.site.store._writer import SegmentWriter, Writer
 from farpoint.wire.descriptions import FieldDescription, checked
 from farpoint.wire.layout import Layout
 
 if TYPE_CHECKING:
-    import torch
+    from farpoint.site.store._tensors import Values
+    from farpoint.site.store.reader import Stored
 
-_VERIFICATIONS_MAX = 3
 _log = logging.getLogger(__name__)
-
-
-@dataclasses.dataclass(frozen=True)
-class Stored:
-    """An open dataset. Its memory is read-only: a write to a field kills the process."""
-
-    name: str
-    version: str
-    owner: str | None
-    provenance: bytes
-    fields: dict[str, "torch.Tensor"]
-    watch: Watch | None
-    """On the mapped file, if the fields have any bytes."""
-
-
-class _Mapping(mmap.mmap):
-    watch: Watch
 
 
 class Store:
     """Safe for any number of threads and processes, whether or not the site is running."""
 
     def __init__(
-        self, folders: Sequence[Path], run_dir: Path, researcher_disk_bytes: int | None = None
+        self,
+        folders: Sequence[Path],
+        run_dir: Path,
+        catalogue: Catalogue,
+        researcher_disk_bytes: int | None = None,
+        cache_bytes: int = 0,
     ) -> None:
         # Sorted, so that every process takes the folders' locks in one order.
         paths = sorted({folder.resolve() for folder in folders})
         if not paths or len(paths) != len(folders):
             raise SetupError("a store needs at least one folder, and each folder only once")
-        self._folders = [Folder(path) for path in paths]
+        self._disks = Disks([Folder(path) for path in paths], catalogue)
         self._index = Index(run_dir)
-        self._quota = Quota(self._folders, self._index, researcher_disk_bytes)
-        self._verified = run_dir / "verified"
-        self._condemned = Condemned(run_dir)
+        self._quota = Quota(self._disks, self._index, researcher_disk_bytes)
         self._order = WriteOrder(run_dir)
-        self._mappings: weakref.WeakValueDictionary[Path, _Mapping] = weakref.WeakValueDictionary()
+        self._cache = Cache(run_dir, cache_bytes)
 
     @staticmethod
     def unavailable(name: str) -> AccessDenied:
@@ -76,21 +70,30 @@ class Store:
             "check the name, or ask the site's steward for a grant"
         )
 
+    @staticmethod
+    def layouts(fields: Mapping[str, "Values"]) -> dict[str, Layout]:
+        """The layouts in which these tensors would be stored."""
+        from farpoint.site.store import _tensors
+
+        return _tensors.layouts(fields)
+
     def save(
         self,
         name: str,
-        fields: Mapping[str, "torch.Tensor"],
+        fields: Mapping[str, "Values"],
         *,
         owner: str | None,
         provenance: bytes = b"",
         overwrite: bool = False,
         still_wanted: Callable[[], bool] = lambda: True,
         timing: Timing | None = None,
-    ) -> None:
+    ) -> Description:
         """Return once every folder has the new version on disk.
 
         A save or delete with a `timing` is refused if it might undo a later one.
         """
+        from farpoint.site.store import _tensors
+
         with self.writer(
             name,
             self.layouts(fields),
@@ -100,15 +103,10 @@ class Store:
             still_wanted=still_wanted,
             timing=timing,
         ) as writer:
-            for field, tensor in fields.items():
-                writer.write(field, tensor)
-
-    @staticmethod
-    def layouts(fields: Mapping[str, "torch.Tensor"]) -> dict[str, Layout]:
-        """The layouts in which these tensors would be stored."""
-        from farpoint.site.store import _tensors
-
-        return _tensors.layouts(fields)
+            for field, values in fields.items():
+                for piece in _tensors.tensors_in(values):
+                    writer.write(field, piece)
+        return writer.description
 
     @contextlib.contextmanager
     def writer(
@@ -124,65 +122,120 @@ class Store:
         descriptions: Mapping[str, FieldDescription] | None = None,
     ) -> Iterator[Writer]:
         """Stream a dataset in. Leaving the block cleanly commits it; an error leaves nothing."""
-        fields = {key: contiguous(each.dtype, each.shape) for key, each in layouts.items()}
-        described = checked(descriptions or {}, fields)
-        description = Description(name, secrets.token_hex(16), owner, provenance, fields, described)
-        check(description)
+        new = _description(name, layouts, owner, provenance, descriptions)
         copies = self._copies(name)
-        with _disk_errors("save", name), contextlib.ExitStack() as stack:
-            with copies.head_lock():
-                self._check_replaceable(copies, description, overwrite)
+        with _disk_errors("save", name):
+            with copies.manifest_lock():
+                _check_replaceable(copies, new, overwrite)
                 self._order.check(name, timing)
-            self._quota.check(description)
-            for folder in self._folders:
-                folder.sweep_incoming()
-            files = [stack.enter_context(folder.incoming()) for folder in self._folders]
-            writer = stack.enter_context(contextlib.closing(Writer(fields, files)))
-            yield writer
-            checksums = writer.finish()
-            with copies.data_lock(), self._quota.admitting(description), copies.head_lock():
-                old = self._check_replaceable(copies, description, overwrite)
-                self._order.check(name, timing)
-                self._order.note(name, timing)
-                self._index.add(description)
-                copies.commit(description, files, checksums, still_wanted)
-                if old:
-                    self._index.remove(old.description)
+            self._quota.check(new)
+            with self._segment(new) as (writer, manifest, files):
+                yield writer
+                writer.finish()
+                with copies.data_lock(), self._quota.admitting(new), copies.manifest_lock():
+                    old = _check_replaceable(copies, new, overwrite)
+                    self._order.check(name, timing)
+                    self._order.note(name, timing)
+                    self._index.add(new)
+                    copies.commit(manifest, new.version, files, still_wanted)
+                    if old:
+                        self._index.remove(old)
+        writer.record_ids = range(new.records.added)
 
-    def open(self, name: str) -> Stored:
-        """Map a dataset. The first call of a run reads every copy; check the grant before it."""
-        from farpoint.site.store import _tensors
+    @contextlib.contextmanager
+    def appender(
+        self,
+        name: str,
+        layouts: Mapping[str, Layout],
+        descriptions: Mapping[str, FieldDescription] | None = None,
+    ) -> Iterator[Writer]:
+        """Like `writer`, for more records of an import. `descriptions` replace those it has."""
+        part, copies = _description(name, layouts, None, b"", descriptions), self._copies(name)
+        with _disk_errors("append to", name):
+            before = self._current(copies, name)
+            with self._segment(part) as (writer, manifest, files):
+                appended(before, manifest)
+                yield writer
+                writer.finish()
+                with copies.data_lock(), copies.manifest_lock():
+                    old = copies.settle()
+                    if old is None or old.description.version != before.description.version:
+                        raise OperationFailed(f"{name!r} was replaced or deleted meanwhile")
+                    new = copies.commit(appended(old, manifest), part.version, files, lambda: True)
+        writer.description = new.description
+        writer.record_ids = range(old.description.records.added, new.description.records.added)
+
+    def withdraw(self, name: str, version: str, ids: Collection[int]) -> Description:
+        """Take records out of that version of an import, and off every disk."""
+        copies = self._copies(name)
+        with _disk_errors("withdraw from", name), copies.data_lock(), copies.manifest_lock():
+            manifest = copies.settle()
+            if manifest is None or manifest.description.version != version:
+                raise OperationFailed(f"{name!r} was replaced or deleted meanwhile")
+            records = manifest.description.records
+            if unknown := [each for each in ids if not 0 <= each < records.added]:
+                raise SetupError(f"{name!r} has no record with id {unknown[0]}: check the ids")
+            if len(new := set(ids).difference(records.withdrawn)) == records.count:
+                raise SetupError(f"that is every record of {name!r}: delete the dataset instead")
+            if new:
+                manifest = copies.withdraw(manifest, sorted(new))
+        return manifest.description
+
+    def erase(self, save: Description, fields: Collection[str]) -> None:
+        """Take these fields of a save off every disk, unless the save has been replaced."""
+        copies = self._copies(save.name)
+        with _disk_errors("erase", save.name), copies.manifest_lock():
+            manifest = copies.settle()
+            if manifest is None or (old := manifest.description).version != save.version:
+                return
+            if new := [field for field in fields if field not in old.erased]:
+                spans = {field: [(0, old.fields[field].span_bytes)] for field in new}
+                copies.erase(manifest, spans, replace(old, erased=(*old.erased, *new)))
+
+    def open(self, name: str, revision: str | None = None) -> "Stored":
+        """It reads no data, unless a folder lacks its copy. Check the grant before it."""
+        from farpoint.site.store.reader import FieldReader, Stored
 
         copies = self._copies(name)
-        with _disk_errors("open", name), copies.data_lock():
-            head = self._current(copies, name)
-            found = head.description
-            offsets, size_bytes = place(found.fields)
-            verified = self._verify_once(copies, head)
-            path = copies.data_paths(head)[0]
-            mapping = self._map(path, verified, size_bytes) if size_bytes else None
-        fields = {
-            key: _tensors.mapped(mapping, offsets[key], each) for key, each in found.fields.items()
+        with _disk_errors("open", name):
+            _repair.restore(copies, self._current(copies, name))
+            with copies.manifest_lock():
+                if (manifest := copies.settle()) is None:
+                    raise self.unavailable(name)
+                found, segments = manifest.description, _repair.segments_of(copies, manifest)
+                if found.owner is not None:
+                    # Pointers to a save outlive its replacement or deletion.
+                    for segment in segments.values():
+                        segment.hold()
+        found = found if revision is None else found.as_of(revision)
+        erased = set(found.erased)
+        readers = {
+            field: FieldReader(layout, manifest.extents[field], segments)
+            for field, layout in found.fields.items()
+            if field not in erased
         }
-        watch = mapping.watch if mapping else None
-        return Stored(name, found.version, found.owner, found.provenance, fields, watch)
+        return Stored(found, readers, self._cache)
 
     def describe(self, name: str) -> Description:
         with _disk_errors("look up", name):
             return self._current(self._copies(name), name).description
 
+    def entry(self, name: str) -> Entry | None:
+        """What the catalogue has on a dataset. It is quick, and takes no lock."""
+        return self._copies(name).entry()
+
     def delete(self, name: str, *, owner: str | None, timing: Timing | None = None) -> None:
         copies = self._copies(name)
-        with _disk_errors("delete", name), copies.data_lock(), copies.head_lock():
+        with _disk_errors("delete", name), copies.data_lock(), copies.manifest_lock():
             try:
-                head = copies.newest()
-                if head is None or head.description.owner != owner:
+                exists, found_owner, old = _standing(copies)
+                if not exists or found_owner != owner:
                     raise self.unavailable(name)
-            except ObjectLost:
+            except (ObjectLost, OSError):
                 # Whose it was is lost too, so only the steward may clear it away.
                 if owner is not None:
                     raise
-                head = None
+                old = None
             self._order.check(name, timing)
             # Deleting is the cure for a full disk, so it cannot wait for room.
             try:
@@ -192,12 +245,15 @@ class Store:
                 self._order.note(name, timing)
             else:
                 copies.delete()
-            if head:
-                self._index.remove(head.description)
+            if old:
+                self._index.remove(old)
 
-    def recover(self) -> None:
-        """Sweep what crashes left, and bring the folders' marks into line. Reads no data."""
-        for folder in self._folders:
+    def recover(self) -> Sequence[Description]:
+        """Sweep what crashes left, migrate format 1, and bring the folders into line.
+
+        It gives what `list` would. Only a migration reads data.
+        """
+        for folder in self._disks.folders:
             try:
                 folder.sweep_incoming()
             except OSError as error:
@@ -205,29 +261,40 @@ class Store:
                     f"cannot use the store {folder.root.parent} ({error.strerror}): mend its disk "
                     "and permissions, or correct `stores`"
                 ) from error
-        found = self.list()
-        # No session has begun, so nothing else adds to the index. Without it, all is read.
+        found = self._describe_all(self._disks.every_dataset(), is_thorough=True)
+        for folder in self._disks.folders:
+            _migration.remove_remains(folder)
+        # Saves add their own entries meanwhile. Without the index, all is read.
         with contextlib.suppress(OSError):
             for description in found:
                 self._index.add(description)
             self._index.mark_complete()
+        return found
 
-    def scrub(self, first_key: str = "", first_segment: int = 0) -> Iterator[tuple[str, int]]:
+    def restore(self) -> None:
+        """Copy to each folder every segment that it lacks."""
+        for copies, manifest in self._each_manifest(""):
+            with _logging_errors(copies):
+                _repair.restore(copies, manifest)
+
+    def scrub(self, first_key: str = "", first_step: int = 0) -> Iterator[tuple[str, int]]:
         """Read the disks themselves, and repair what has rotted.
 
-        It yields a dataset's key and a segment's number after each, holding no lock.
+        Now and then it yields a dataset's key and the step that it has reached, holding no lock.
         """
-        for copies in sorted(every_dataset(self._folders), key=lambda each: each.key):
-            try:
-                if copies.key >= first_key:
-                    yield from self._scrub(copies, first_segment if copies.key == first_key else 0)
-            except (ObjectLost, OSError) as error:
-                _log.error("could not scrub dataset %s: %s", copies.key, error)
+        for copies, manifest in self._each_manifest(first_key):
+            with _logging_errors(copies):
+                # The steward may have restored it from a backup since the start.
+                self._index.add(manifest.description)
+                _repair.restore(copies, manifest)
+                skipped = first_step if copies.key == first_key else 0
+                for step in _repair.scrub(copies, manifest, skipped):
+                    yield copies.key, step
 
     def list(self) -> list[Description]:
         """Every dataset, in name order. One that is lost is logged, and fails when opened."""
         with _disk_errors("list", "the store"):
-            return self._describe_all(every_dataset(self._folders))
+            return self._describe_all(self._disks.every_dataset())
 
     def list_for(self, owner: str, names: Iterable[str]) -> Sequence[Description]:
         """Like `list`, for an owner's saves and those of `names` that exist."""
@@ -235,106 +302,105 @@ class Store:
             named = {copies.key: copies for copies in map(self._copies, names)}
             # A listing could miss both entries of a dataset that is being replaced.
             with self._copies(owner).owner_lock():
-                owned = {each.key: each for each in self._index.candidates(self._folders, owner)}
+                owned = {each.key: each for each in self._quota.candidates(owner)}
             found = self._describe_all((owned | named).values())
         return [each for each in found if each.owner == owner or key_of(each.name) in named]
 
-    def _describe_all(self, datasets: Iterable[Copies]) -> builtins.list[Description]:
+    @contextlib.contextmanager
+    def _segment(self, new: Description) -> Iterator[tuple[Writer, Manifest, Sequence[Incoming]]]:
+        """A writer for a segment named after `new`, a manifest of that alone, and its files."""
+        runs, size_bytes = place_fields(new.version, new.fields)
+        with contextlib.ExitStack() as stack:
+            for folder in self._disks.folders:
+                folder.sweep_incoming()
+            files = [stack.enter_context(folder.incoming()) for folder in self._disks.folders]
+            segment = stack.enter_context(
+                contextlib.closing(SegmentWriter(runs, size_bytes, files))
+            )
+            manifest = Manifest(0, new, whole_runs(new.fields, runs), {new.version: size_bytes})
+            yield Writer(new, runs, segment), manifest, files
+
+    def _each_manifest(self, first_key: str) -> Iterator[tuple[Copies, Manifest]]:
+        for copies in self._disks.every_dataset():
+            manifest = None
+            if copies.key >= first_key:
+                with _logging_errors(copies), copies.manifest_lock():
+                    manifest = copies.settle()
+            if manifest:
+                yield copies, manifest
+
+    def _describe_all(
+        self, datasets: Iterable[Copies], is_thorough: bool = False
+    ) -> builtins.list[Description]:
+        """`is_thorough` also erases withdrawn bytes from a segment that was put back on its own."""
         found = []
         for copies in datasets:
-            try:
-                with copies.head_lock():
-                    head = copies.settle()
-            except ObjectLost:
-                _log.error("every copy of the head of dataset %s is damaged", copies.key)
-                continue
-            if head:
-                found.append(head.description)
+            tolerated = (OSError, FarpointError) if is_thorough else (ObjectLost,)
+            with _logging_errors(copies, tolerated), copies.manifest_lock():
+                if manifest := copies.settle():
+                    found.append(manifest.description)
+                    if is_thorough:
+                        copies.punch_holes(manifest)
         return sorted(found, key=lambda description: description.name)
 
     def _copies(self, name: str) -> Copies:
-        return Copies(self._folders, key_of(name))
+        return Copies(self._disks, key_of(name))
 
-    def _current(self, copies: Copies, name: str) -> Head:
-        with copies.head_lock():
-            head = copies.settle()
-        if head is None:
+    def _current(self, copies: Copies, name: str) -> Manifest:
+        with copies.manifest_lock():
+            manifest = copies.settle()
+        if manifest is None:
             raise self.unavailable(name)
-        return head
+        return manifest
 
-    def _check_replaceable(self, copies: Copies, new: Description, overwrite: bool) -> Head | None:
-        head = copies.newest()
-        if head and head.description.owner != new.owner:
-            raise AccessDenied(f"the name {new.name!r} is taken by someone else: choose another")
-        if head and not overwrite:
-            raise OperationFailed(
-                f"dataset {new.name!r} exists already: choose another name, or ask to overwrite it"
-            )
-        return head
 
-    def _scrub(self, copies: Copies, first_segment: int) -> Iterator[tuple[str, int]]:
-        with copies.head_lock():
-            head = copies.settle()
-            if head is None:
-                return
-            # The steward may have restored it from a backup since the start.
-            self._index.add(head.description)
-        paths, (_, size_bytes) = copies.data_paths(head), place(head.description.fields)
-        for segment in segments_in(size_bytes)[first_segment:]:
-            if bad := [p for p in paths if not is_intact(p, head, size_bytes, segment, False)]:
-                for path in bad:
-                    self._condemned.add(path)
-                with copies.data_lock():
-                    with copies.head_lock():
-                        is_current = copies.newest() == head
-                    if is_current:
-                        self._verify_once(copies, head)
-                return
-            yield copies.key, segment
+def _description(
+    name: str,
+    layouts: Mapping[str, Layout],
+    owner: str | None,
+    provenance: bytes,
+    descriptions: Mapping[str, FieldDescription] | None,
+) -> Description:
+    fields = {key: contiguous(each.dtype, each.shape) for key, each in layouts.items()}
+    described = checked(descriptions or {}, fields)
+    description = Description(name, secrets.token_hex(16), owner, provenance, fields, described)
+    check(description)
+    return with_ids(description)
 
-    def _verify_once(self, copies: Copies, head: Head) -> os.stat_result:
-        """Verify unless this run has and no copy was touched since. Gives the first's status."""
-        note, paths = self._verified / copies.key, copies.data_paths(head)
-        before = _statuses(paths)
-        if before[0] and not any(map(self._condemned.has, paths)):
-            with contextlib.suppress(FileNotFoundError):
-                if note.read_bytes() == _fingerprint(paths, before):
-                    return before[0]
-        for _ in range(_VERIFICATIONS_MAX):
-            copies.verify_and_repair(head, self._condemned)
-            after = _statuses(paths)
-            # A copy that changed while it was read, or was repaired, is read again.
-            if after[0] and _fingerprint(paths, after) == _fingerprint(paths, before):
-                # A stopped site has no run folder. A missing note only costs a verification.
-                with contextlib.suppress(OSError):
-                    self._verified.mkdir(0o700, exist_ok=True)
-                    note.write_bytes(_fingerprint(paths, after))
-                return after[0]
-            before = after
+
+def _standing(copies: Copies) -> tuple[bool, str | None, Description | None]:
+    """Whether the name is taken, by which owner, and with what. That last may be lost."""
+    try:
+        manifest = copies.settle()
+    except ObjectLost:
+        if not (entry := copies.entry()) or entry.version is None:
+            raise
+        return True, entry.owner, None
+    if manifest is None:
+        return False, None, None
+    return True, manifest.description.owner, manifest.description
+
+
+def _check_replaceable(copies: Copies, new: Description, overwrite: bool) -> Description | None:
+    exists, owner, old = _standing(copies)
+    if exists and owner != new.owner:
+        raise AccessDenied(f"the name {new.name!r} is taken by someone else: choose another")
+    if exists and not overwrite:
         raise OperationFailed(
-            f"the files of {head.description.name!r} keep changing: the steward must stop "
-            "whatever else writes to the store"
+            f"dataset {new.name!r} exists already: choose another name, or ask to overwrite it"
         )
-
-    def _map(self, path: Path, verified: os.stat_result, size_bytes: int) -> _Mapping:
-        """One mapping holds all the fields, because a process may have only so many mappings."""
-        identity = self._condemned.note_of(path, verified)
-        mapping = self._mappings.get(identity)
-        if mapping is None:
-            with opened(path) as descriptor:
-                mapping = _Mapping(descriptor, size_bytes, access=mmap.ACCESS_READ)
-                mapping.watch = Watch(descriptor, verified, identity)
-            self._mappings[identity] = mapping
-        return mapping
+    return old
 
 
-def _statuses(paths: Sequence[Path]) -> list[os.stat_result | None]:
-    return [path.stat() if path.exists() else None for path in paths]
-
-
-def _fingerprint(paths: Sequence[Path], statuses: Sequence[os.stat_result | None]) -> bytes:
-    marks = [each and (each.st_ino, each.st_size, each.st_ctime_ns) for each in statuses]
-    return repr((list(map(str, paths)), marks)).encode()
+@contextlib.contextmanager
+def _logging_errors(
+    copies: Copies, kinds: tuple[type[Exception], ...] = (OSError, FarpointError)
+) -> Iterator[None]:
+    """One dataset's trouble must not keep the store from seeing to the others."""
+    try:
+        yield
+    except kinds as error:
+        _log.error("dataset %s: %s", copies.key, error)
 
 
 @contextlib.contextmanager

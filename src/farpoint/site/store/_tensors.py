@@ -6,16 +6,17 @@ It is imported on first use, so that a steward who lists, grants or deletes neve
 import mmap
 import warnings
 from collections.abc import Iterator, Mapping
+from typing import Protocol, runtime_checkable
 
 import torch
 
 from farpoint.errors import OperationFailed
 from farpoint.site.store._chunks import CHUNK_BYTES
-from farpoint.site.store._head import contiguous
+from farpoint.site.store._manifest import contiguous
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, memory
 
-__all__ = ["DTYPES", "layouts", "mapped", "pieces"]
+__all__ = ["DTYPES", "Values", "layouts", "mapped", "pieces", "tensors_in"]
 
 _NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
@@ -23,14 +24,37 @@ _NAMES = {dtype: name for name, dtype in DTYPES.items()}
 warnings.filterwarnings("ignore", "The given buffer is not writable", UserWarning)
 
 
-def layouts(fields: Mapping[str, torch.Tensor]) -> dict[str, Layout]:
-    for field, tensor in fields.items():
-        is_plain = isinstance(tensor, torch.Tensor) and tensor.layout == torch.strided
-        if not (is_plain and tensor.is_cpu and tensor.dtype in _NAMES):
-            raise OperationFailed(
-                f"field {field!r} must be a dense CPU tensor of one of {', '.join(DTYPES)}"
-            )
-    return {key: contiguous(_NAMES[each.dtype], tuple(each.shape)) for key, each in fields.items()}
+@runtime_checkable
+class Streamed(Protocol):
+    """Values that need not all be in memory at once."""
+
+    @property
+    def layout(self) -> Layout: ...
+
+    def pieces(self) -> Iterator[torch.Tensor]:
+        """The elements in row-major order."""
+
+
+Values = torch.Tensor | Streamed
+
+
+def layouts(fields: Mapping[str, Values]) -> dict[str, Layout]:
+    return {field: _layout(field, values) for field, values in fields.items()}
+
+
+def _layout(field: str, values: Values) -> Layout:
+    if isinstance(values, torch.Tensor):
+        if values.layout == torch.strided and values.is_cpu and values.dtype in _NAMES:
+            return contiguous(_NAMES[values.dtype], tuple(values.shape))
+    elif isinstance(values, Streamed):
+        return contiguous(values.layout.dtype, values.layout.shape)
+    raise OperationFailed(
+        f"field {field!r} must be a dense CPU tensor of one of {', '.join(DTYPES)}"
+    )
+
+
+def tensors_in(values: Values) -> Iterator[torch.Tensor]:
+    return iter([values]) if isinstance(values, torch.Tensor) else values.pieces()
 
 
 def pieces(values: torch.Tensor) -> Iterator[memoryview]:
@@ -45,7 +69,7 @@ def pieces(values: torch.Tensor) -> Iterator[memoryview]:
             yield from pieces(values[start : start + rows] if rows else values[start])
 
 
-def mapped(mapping: mmap.mmap | None, offset_bytes: int, layout: Layout) -> torch.Tensor:
+def mapped(mapping: mmap.mmap, offset_bytes: int, layout: Layout) -> torch.Tensor:
     dtype = DTYPES[layout.dtype]
     if layout.elements == 0:
         return torch.empty(layout.shape, dtype=dtype, device="cpu")

@@ -1,15 +1,15 @@
-"""Writes one version's data to every folder, in bounded memory."""
+"""Writes a segment to every folder, in bounded memory."""
 
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TYPE_CHECKING
 
 from farpoint.errors import OperationFailed
-from farpoint.site.store._chunks import CHUNK_BYTES, ZEROS, Checksummer, Checksums, new_buffer
+from farpoint.site.store._blocks import Checksummer, Run
+from farpoint.site.store._chunks import CHUNK_BYTES, ZEROS, is_zero, new_buffer
 from farpoint.site.store._folder import Incoming
-from farpoint.site.store._head import place
-from farpoint.wire.layout import Layout
+from farpoint.site.store._manifest import Description
 
 if TYPE_CHECKING:
     import torch
@@ -18,7 +18,7 @@ _CHUNKS_IN_FLIGHT = 6
 _STREAMED_BYTES_MIN = 4 * CHUNK_BYTES
 
 
-class _Disks:
+class _Streams:
     """A large file goes to all disks at once and past the page cache, while the next chunks fill.
 
     Through the cache, it would push out the scans that sessions are reading.
@@ -65,55 +65,31 @@ class _Disks:
         return buffer
 
 
-class Writer:
-    """Takes the fields in their declared order, each as any number of pieces in row-major order."""
+class SegmentWriter:
+    """Takes the runs' bytes in order. What is skipped is zeros."""
 
-    def __init__(self, fields: Mapping[str, Layout], files: Sequence[Incoming]) -> None:
-        from farpoint.site.store import _tensors
-
-        self._tensors = _tensors
-        self._fields = fields
-        self._offsets, self._size_bytes = place(fields)
-        self._disks = _Disks(files, self._size_bytes)
-        self._written_bytes = dict.fromkeys(fields, 0)
-        self._checksummer = Checksummer()
+    def __init__(self, runs: Sequence[Run], size_bytes: int, files: Sequence[Incoming]) -> None:
+        self._table_offset, self._size_bytes = runs[0].checksums_offset, size_bytes
+        self._streams = _Streams(files, size_bytes)
+        self._checksummer = Checksummer(runs)
         self._chunk = new_buffer()
         self._chunk_offset = self._filled_bytes = 0
 
-    def write(self, field: str, values: "torch.Tensor") -> None:
-        """Append elements to a field: a record, several, or part of one."""
-        dtype = self._fields[field].dtype
-        if values.dtype != self._tensors.DTYPES[dtype]:
-            raise OperationFailed(f"field {field!r} holds {dtype}, not {values.dtype}")
-        if elements := values.numel():
-            self._skip_to(self._claim(field, elements))
-            for piece in self._tensors.pieces(values):
-                self._append(piece)
+    def write(self, offset: int, content: memoryview) -> None:
+        self._skip_to(offset)
+        self._append(content)
 
-    def write_zeros(self, field: str, elements: int) -> None:
-        """Append zeros, which take neither time nor disk space."""
-        self._claim(field, elements)
-
-    def finish(self) -> Checksums:
-        """Sync the data and return its checksums."""
-        for field, layout in self._fields.items():
-            if self._written_bytes[field] != layout.span_bytes:
-                raise OperationFailed(f"field {field!r} got fewer values than its shape holds")
-        self._skip_to(self._size_bytes)
+    def finish(self) -> None:
+        """Add the checksums, and sync."""
+        self._skip_to(self._table_offset)
+        self._checksummer.add(self._chunk_offset, self._chunk[: self._filled_bytes])
+        self._append(self._checksummer.table())
         self._emit()
-        self._disks.finish(self._size_bytes)
-        return self._checksummer.checksums()
+        self._streams.finish(self._size_bytes)
 
     def close(self) -> None:
         """Returns once no thread is using the files."""
-        self._disks.close()
-
-    def _claim(self, field: str, elements: int) -> int:
-        layout, written = self._fields[field], self._written_bytes[field]
-        if not 0 <= elements * layout.item_bytes <= layout.span_bytes - written:
-            raise OperationFailed(f"field {field!r} got more values than its shape holds")
-        self._written_bytes[field] += elements * layout.item_bytes
-        return self._offsets[field] + written
+        self._streams.close()
 
     def _skip_to(self, offset: int) -> None:
         if offset < self._chunk_offset + self._filled_bytes:
@@ -133,6 +109,53 @@ class Writer:
 
     def _emit(self) -> None:
         offset, size_bytes = self._chunk_offset, self._filled_bytes
-        if self._checksummer.add(offset, self._chunk[:size_bytes]):
-            self._chunk = self._disks.write(offset, self._chunk, size_bytes)
+        if not is_zero(self._chunk[:size_bytes]):
+            # From the copy, which is what the disks get even if the source changes meanwhile.
+            self._checksummer.add(offset, self._chunk[:size_bytes])
+            self._chunk = self._streams.write(offset, self._chunk, size_bytes)
         self._chunk_offset, self._filled_bytes = offset + CHUNK_BYTES, 0
+
+
+class Writer:
+    """Takes the fields in their declared order, each as any number of pieces in row-major order."""
+
+    def __init__(self, description: Description, runs: Sequence[Run], to: SegmentWriter) -> None:
+        from farpoint.site.store import _tensors
+
+        self.description = description
+        """Once it is committed: of the whole dataset."""
+        self.record_ids = range(0)
+        """Once it is committed: the lasting ids of an import's new records."""
+        self._tensors = _tensors
+        self._fields = description.fields
+        self._offsets = {field: run.offset for field, run in zip(self._fields, runs, strict=True)}
+        self._segment = to
+        self._written_bytes = dict.fromkeys(self._fields, 0)
+
+    def write(self, field: str, values: "torch.Tensor") -> None:
+        """Append elements to a field: a record, several, or part of one."""
+        dtype = self._fields[field].dtype
+        if values.dtype != self._tensors.DTYPES[dtype]:
+            raise OperationFailed(f"field {field!r} holds {dtype}, not {values.dtype}")
+        if elements := values.numel():
+            offset = self._claim(field, elements)
+            for piece in self._tensors.pieces(values):
+                self._segment.write(offset, piece)
+                offset += len(piece)
+
+    def write_zeros(self, field: str, elements: int) -> None:
+        """Append zeros, which take hardly any time or disk space."""
+        self._claim(field, elements)
+
+    def finish(self) -> None:
+        for field, layout in self._fields.items():
+            if self._written_bytes[field] != layout.span_bytes:
+                raise OperationFailed(f"field {field!r} got fewer values than its shape holds")
+        self._segment.finish()
+
+    def _claim(self, field: str, elements: int) -> int:
+        layout, written = self._fields[field], self._written_bytes[field]
+        if not 0 <= elements * layout.item_bytes <= layout.span_bytes - written:
+            raise OperationFailed(f"field {field!r} got more values than its shape holds")
+        self._written_bytes[field] += elements * layout.item_bytes
+        return self._offsets[field] + written

@@ -1,0 +1,45 @@
+"""Poisons a session's values once the steward has withdrawn or deleted records that they hold."""
+
+import math
+from collections.abc import Iterable
+
+from farpoint.errors import ObjectLost
+from farpoint.site.executor.heap import Cell, Heap
+from farpoint.site.executor.host import Host
+from farpoint.site.policy.grants import STALE_SECONDS_MAX
+from farpoint.site.policy.labels import Label
+from farpoint.site.policy.withdrawals import Withdrawals, lost
+from farpoint.wire.replies import Failure
+
+LOST = Failure.of(ObjectLost, str(lost("this value")))
+
+
+class WithdrawnValues:
+    def __init__(self, host: Host, heap: Heap) -> None:
+        self._host, self._heap = host, heap
+        self._seen: dict[str, tuple[str | None, int] | None] = {}
+        """For each import that values come from: its version and withdrawals at the last look."""
+        self._looked_at = -math.inf
+
+    def watch(self, label: Label) -> None:
+        """For each value that a dataset, a save or a token gives. It may be out of date already."""
+        for source in label.sources:
+            if self._seen.get(source.dataset) != (source.version, source.withdrawals):
+                self._looked_at = -math.inf
+            self._seen[source.dataset] = source.version, source.withdrawals
+
+    def look(self, others: Iterable[Cell]) -> None:
+        """Call it only between kernels. `others` are cells that have no id."""
+        if not self._seen or (now := self._host.now()) - self._looked_at < STALE_SECONDS_MAX:
+            return
+        self._looked_at, store = now, self._host.store
+        entries = {dataset: store.entry(dataset) for dataset in self._seen}
+        found = {
+            dataset: (entry.version, len(entry.records.withdrawals)) if entry else None
+            for dataset, entry in entries.items()
+        }
+        if found != self._seen:
+            self._seen, withdrawals = found, Withdrawals(store)
+            for cell in (*self._heap.cells.values(), *others):
+                if cell.layout and withdrawals.takes(cell.label):
+                    self._heap.poison(cell, LOST)

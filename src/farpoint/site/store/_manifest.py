@@ -1,0 +1,181 @@
+"""The manifest: the small, checksummed file that says which bytes make up a dataset."""
+
+import functools
+from collections.abc import Iterator, Mapping, Sequence
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from farpoint.errors import ObjectLost, OperationFailed, QuotaExceeded, SetupError
+from farpoint.site.store._blocks import Run
+from farpoint.site.store._records import Records
+from farpoint.wire.descriptions import FieldDescription
+from farpoint.wire.layout import Layout
+from farpoint.wire.limits import FIELDS_MAX, NAME_CHARACTERS_MAX
+
+FIELD_CHARACTERS_MAX = 1024
+
+
+class Description(msgspec.Struct, frozen=True):
+    """What is known of a dataset without reading its data. Owner None is a steward's import."""
+
+    name: str
+    version: str
+    """Names one import or save. Appends and withdrawals keep it, so grants go by it."""
+    owner: str | None
+    provenance: bytes
+    fields: dict[str, Layout]
+    descriptions: dict[str, FieldDescription] = {}
+    records: Records = Records()
+    """An import's. A save's fields need have no axis in common."""
+    erased: tuple[str, ...] = ()
+    """A save's fields that held records which the steward has since withdrawn or deleted."""
+
+    @property
+    def revision(self) -> str:
+        """Names exactly these records of this version."""
+        return f"{self.version}-{self.records.added}-{self.records.count}"
+
+    def with_records(self, records: Records) -> "Description":
+        count = records.count
+        fields = {
+            field: contiguous(each.dtype, (count, *each.shape[1:]))
+            for field, each in self.fields.items()
+        }
+        return replace(self, fields=fields, records=records)
+
+    def as_of(self, revision: str) -> "Description":
+        """An earlier revision's rows are the first of today's, unless one has been withdrawn."""
+        if revision == self.revision:
+            return self
+        added = "".join(revision.split("-")[1:2])
+        if added.isdecimal() and len(added) < 20 and 0 < int(added) < self.records.added:
+            earlier = self.with_records(replace(self.records, added=int(added)))
+            if earlier.revision == revision:
+                return earlier
+        raise ObjectLost(
+            f"that revision of dataset {self.name!r} is gone, because the steward has withdrawn "
+            "some of its records or replaced it: open the dataset without a revision"
+        )
+
+
+class Extent(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Bytes of a run. A field is its extents end to end, whatever the shapes of its records."""
+
+    run: Run
+    start: int
+    end: int
+
+    @property
+    def blocks(self) -> range:
+        return self.run.blocks_over(self.start, self.end)
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    generation: int
+    description: Description
+    extents: dict[str, list[Extent]]
+    segments: dict[str, int]
+    """The size of each one's file."""
+    holes: list[tuple[str, int, int]] = []
+    """The segment, offset and size of what was withdrawn, which every copy must have erased."""
+
+    def all_extents(self) -> Iterator[Extent]:
+        for extents in self.extents.values():
+            yield from extents
+
+    def uses(self, run: Run, block: int) -> bool:
+        return any(each.run == run and block in each.blocks for each in self.all_extents())
+
+
+def whole_runs(fields: Mapping[str, Layout], runs: Sequence[Run]) -> dict[str, list[Extent]]:
+    return {
+        field: [Extent(run, 0, run.size_bytes)] if run.size_bytes else []
+        for field, run in zip(fields, runs, strict=True)
+    }
+
+
+@functools.lru_cache(maxsize=1024)
+def contiguous(dtype: str, shape: tuple[int, ...]) -> Layout:
+    """One object for all the fields of a shape, so that their sizes are worked out once."""
+    return Layout.contiguous(dtype, shape)
+
+
+def encode(manifest: Manifest) -> bytes:
+    body = msgspec.json.encode(manifest)
+    return xxhash.xxh3_128_hexdigest(body).encode() + b"\n" + body
+
+
+def checked_body(content: bytes) -> bytes | None:
+    checksum, _, body = content.partition(b"\n")
+    return body if checksum == xxhash.xxh3_128_hexdigest(body).encode() else None
+
+
+# One request reads the same manifest several times, and it may have thousands of fields.
+@functools.lru_cache(maxsize=2)
+def decode(content: bytes) -> Manifest | None:
+    """The manifest, or None if it is damaged."""
+    if (body := checked_body(content)) is None:
+        return None
+    manifest = msgspec.json.decode(body, type=Manifest)
+    fields = manifest.description.fields
+    fields.update({field: contiguous(each.dtype, each.shape) for field, each in fields.items()})
+    return manifest
+
+
+def check(description: Description) -> None:
+    """Refuse what the store does not hold."""
+    fields = description.fields
+    _check_name("dataset", description.name, NAME_CHARACTERS_MAX)
+    if not fields:
+        raise OperationFailed("a dataset needs at least one field")
+    if len(fields) > FIELDS_MAX:
+        raise QuotaExceeded(f"{len(fields)} fields are over the limit of {FIELDS_MAX} a dataset")
+    for field in fields:
+        _check_name("field", field, FIELD_CHARACTERS_MAX)
+    lengths = {layout.shape[:1] for layout in fields.values()}
+    if description.owner is None and (len(lengths) > 1 or lengths & {(), (0,)}):
+        shapes = ", ".join(f"{field!r} is {list(each.shape)}" for field, each in fields.items())
+        raise OperationFailed(
+            f"axis 0 of every field must hold the same records, at least one, but {shapes}"
+        )
+
+
+def with_ids(description: Description) -> Description:
+    """A new import's records get their row numbers for ids."""
+    if description.owner is not None:
+        return description
+    return replace(description, records=Records(next(iter(description.fields.values())).shape[0]))
+
+
+def appended(old: Manifest, part: Manifest) -> Manifest:
+    """An import with the records of `part` after its own."""
+    before, more = old.description, part.description
+    if before.owner is not None:
+        raise SetupError(f"{before.name!r} is {before.owner}'s own save: only imports can grow")
+    if (has := _record_types(before)) != (gets := _record_types(more)):
+        raise SetupError(
+            f"a record of {before.name!r} has {', '.join(has)}, but the new ones have "
+            f"{', '.join(gets)}: give the same fields, types and shapes"
+        )
+    records = replace(before.records, added=before.records.added + more.records.added)
+    described = {**before.descriptions, **more.descriptions}
+    return replace(
+        old,
+        description=replace(before.with_records(records), descriptions=described),
+        extents={field: [*found, *part.extents[field]] for field, found in old.extents.items()},
+        segments=old.segments | part.segments,
+    )
+
+
+def _record_types(description: Description) -> list[str]:
+    fields = sorted(description.fields.items())
+    return [f"{field!r} {each.dtype} {list(each.shape[1:])}" for field, each in fields]
+
+
+def _check_name(kind: str, name: str, characters_max: int) -> None:
+    if not (isinstance(name, str) and 0 < len(name) <= characters_max and name.isprintable()):
+        raise OperationFailed(
+            f"a {kind} name must be 1 to {characters_max} printable characters, not {name!r:.80}"
+        )

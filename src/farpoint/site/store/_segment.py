@@ -1,0 +1,158 @@
+"""Reads a segment from its copies. No byte is handed on until its block's checksum has matched."""
+
+import contextlib
+import mmap
+import os
+import threading
+import weakref
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from farpoint.errors import ObjectLost
+from farpoint.site.durable import opened
+from farpoint.site.store._blocks import CHECKSUM_BYTES, Run, bad_blocks
+from farpoint.site.store._chunks import bypass_cache, new_buffer, raise_unless_damage
+from farpoint.wire.limits import MIB
+
+_STRIPE_BYTES = 64 * MIB
+"""The copies take turns, so that every disk works and the page cache holds no byte twice."""
+
+Repair = Callable[[Path, Run, int, bytes, bytes], None]
+"""Takes a bad copy, a run, a block, and that block's true bytes and checksum."""
+
+
+class Segment:
+    """Safe for any number of threads. Once read, it stays readable if its files are removed."""
+
+    def __init__(self, dataset: str, paths: Sequence[Path], repair: Repair) -> None:
+        self._dataset = dataset
+        self._paths = paths
+        self._repair = repair
+        self._descriptors: dict[Path, int] = {}
+        self._lock = threading.Lock()
+        weakref.finalize(self, _close_all, self._descriptors)
+
+    def hold(self) -> None:
+        for path in self._paths:
+            self._descriptor(path)
+
+    def read(self, run: Run, start: int, into: memoryview) -> None:
+        """Fill `into` from that byte of the run."""
+        end, size_bytes = start + len(into), run.block_bytes
+        whole = range(
+            -(-start // size_bytes), run.blocks if end == run.size_bytes else end // size_bytes
+        )
+        low, high = run.bytes_of(whole)
+        if not whole:
+            self._read_part(run, start, into)
+            return
+        self._read_blocks(run, whole, into[low - start : high - start])
+        if start < low:
+            self._read_part(run, start, into[: low - start])
+        if high < end:
+            self._read_part(run, high, into[high - start :])
+
+    def scrub(self, run: Run, blocks: range) -> None:
+        """Read these blocks from each disk itself, and repair them. Raises if one is beyond it."""
+        lost = None
+        for path in self._paths:
+            for block in _bad_on_disk(path, run, blocks):
+                try:
+                    self._recover(run, block, path)
+                except ObjectLost as error:
+                    lost = str(error)
+        if lost:
+            raise ObjectLost(lost)
+
+    def _read_part(self, run: Run, start: int, into: memoryview) -> None:
+        blocks = run.blocks_over(start, start + len(into))
+        low, high = run.bytes_of(blocks)
+        content = memoryview(bytearray(high - low))
+        self._read_blocks(run, blocks, content)
+        into[:] = content[start - low : start - low + len(into)]
+
+    def _read_blocks(self, run: Run, blocks: range, into: memoryview) -> None:
+        stripe = (run.offset + blocks.start * run.block_bytes) // _STRIPE_BYTES
+        path = self._paths[stripe % len(self._paths)]
+        for block in self._try(path, run, blocks, into)[0]:
+            content = self._recover(run, block, path)
+            start = (block - blocks.start) * run.block_bytes
+            into[start : start + len(content)] = content
+
+    def _try(
+        self, path: Path, run: Run, blocks: range, into: memoryview
+    ) -> tuple[Sequence[int], bytes]:
+        """The blocks that are bad in this copy, and the checksums that it has."""
+        (offset, size_bytes), (table, table_bytes) = run.regions_of(blocks)
+        if (descriptor := self._descriptor(path)) is None:
+            return blocks, b""
+        try:
+            checksums = os.pread(descriptor, table_bytes, table)
+            done_bytes = os.preadv(descriptor, [into], offset)
+        except OSError as error:
+            raise_unless_damage(error)
+            return blocks, b""
+        if (done_bytes, len(checksums)) != (size_bytes, table_bytes):
+            return blocks, b""
+        return bad_blocks(run, blocks, into, checksums), checksums
+
+    def _recover(self, run: Run, block: int, bad: Path) -> bytes:
+        """A block from any copy that has it, which is then written over the bad one."""
+        blocks = range(block, block + 1)
+        content = bytearray(run.regions_of(blocks)[0][1])
+        for path in sorted(self._paths, key=lambda each: each == bad):
+            self._reopen(path)
+            failed, checksum = self._try(path, run, blocks, memoryview(content))
+            if not failed:
+                self._repair(bad, run, block, bytes(content), checksum)
+                return bytes(content)
+        raise ObjectLost(
+            f"a part of dataset {self._dataset!r} has been withdrawn, or is damaged or missing in "
+            "every copy: open the dataset again, and if that does not help, ask the steward to "
+            "restore it from a backup"
+        )
+
+    def _descriptor(self, path: Path) -> int | None:
+        if path not in self._descriptors:
+            self._reopen(path)
+        return self._descriptors.get(path)
+
+    def _reopen(self, path: Path) -> None:
+        """The file may have been replaced. Other threads may be using the descriptor's number."""
+        try:
+            with opened(path) as fresh, self._lock:
+                # Reading ahead would fetch many times the bytes that a gather needs.
+                os.posix_fadvise(fresh, 0, 0, os.POSIX_FADV_RANDOM)
+                if path in self._descriptors:
+                    os.dup2(fresh, self._descriptors[path], inheritable=False)
+                else:
+                    self._descriptors[path] = os.dup(fresh)
+        except OSError as error:
+            raise_unless_damage(error)
+
+
+def _close_all(descriptors: dict[Path, int]) -> None:
+    for descriptor in descriptors.values():
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+
+
+def _bad_on_disk(path: Path, run: Run, blocks: range) -> Sequence[int]:
+    """The page cache may hold good pages over a disk that has rotted."""
+    data, table = run.regions_of(blocks)
+    try:
+        with opened(path) as descriptor:
+            bypass_cache(descriptor)
+            content, checksums = _read_aligned(descriptor, *data), _read_aligned(descriptor, *table)
+    except OSError as error:
+        raise_unless_damage(error)
+        return blocks
+    if (len(content), len(checksums)) != (data[1], len(blocks) * CHECKSUM_BYTES):
+        return blocks
+    return bad_blocks(run, blocks, content, checksums)
+
+
+def _read_aligned(descriptor: int, offset: int, size_bytes: int) -> memoryview:
+    before = offset % mmap.PAGESIZE
+    buffer = new_buffer(before + size_bytes + -(before + size_bytes) % mmap.PAGESIZE)
+    return buffer[: os.preadv(descriptor, [buffer], offset - before)][before : before + size_bytes]

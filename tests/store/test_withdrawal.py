@@ -1,0 +1,216 @@
+"""What researchers and files see of a steward's appends, withdrawals and deletions."""
+
+import itertools
+import shutil
+
+import pytest
+import torch
+import torch.nn.functional as F
+
+import farpoint as fp
+from farpoint import cli
+from farpoint.cli.records import map_file
+from farpoint.site.policy.steward import Steward
+from tests.store.helpers import files_holding
+
+SITE = "site-00"
+_numbers = itertools.count()
+
+
+@pytest.fixture(scope="module", params=["cached", "on disk"])
+def cluster(request):
+    settings = {} if request.param == "cached" else {"cache_bytes": 1}
+    with fp.LocalCluster(1, rtt_ms=0, **settings) as running:
+        yield running
+
+
+@pytest.fixture
+def site(cluster):
+    with cluster.connect() as session:
+        yield session.sites[SITE]
+
+
+@pytest.fixture
+def chest(cluster):
+    """The name and the values of a new import."""
+    number = next(_numbers)
+    values = torch.randn(60, 8, generator=torch.Generator().manual_seed(100 + number))
+    cluster.add_dataset(SITE, name := f"chest-{number}", fields_of(values))
+    cluster.grant(SITE, name, release="aggregates")
+    return name, values
+
+
+def fields_of(values):
+    return {"x": values, "y": (values[:, 0] > 0).long()}
+
+
+def has_sum_of(pointer, values):
+    return torch.equal(pointer.sum(0).cpu(), values.sum(0))
+
+
+def is_lost(pointer):
+    with pytest.raises(fp.ObjectLost, match="withdrawn"):
+        pointer.sum().item()
+    return True
+
+
+def steward(cluster, *words):
+    with pytest.raises(SystemExit) as exit_:
+        cli.main(["site", *map(str, words), "--config", str(cluster.config_path(SITE))])
+    return exit_.value.code
+
+
+def test_an_append_leaves_pointers_grants_and_revisions_as_they_were(cluster, site, chest):
+    name, values = chest
+    before, x, more = site.datasets()[name], site.dataset(name)["x"], values[:15] + 1
+    assert cluster.append(SITE, name, fields_of(more)) == range(60, 75)
+    after = site.datasets()[name]
+    assert (after.import_id, after.record_ids) == (before.import_id, [(0, 75)])
+    assert has_sum_of(x, values)
+    assert has_sum_of(site.dataset(name, revision=before.revision)["x"], values)
+    assert has_sum_of(site.dataset(name)["x"], torch.cat([values, more]))
+    cluster.withdraw(SITE, name, [70])
+    assert has_sum_of(x, values)
+    with pytest.raises(fp.ObjectLost):
+        site.dataset(name, revision=after.revision)
+
+
+def test_a_withdrawal_takes_what_held_the_record_and_nothing_else(cluster, site, chest):
+    name, values = chest
+    x = site.dataset(name)["x"]
+    with_it, without, mean = x[5:30] * 1, x[30:] * 1, x.mean(0)
+    site.save(f"{name}/with", {"x": with_it, "turned": x.T})
+    site.save(f"{name}/without", {"x": without})
+    site.save(f"{name}/mixed", {"one": x[7], "mean": mean})
+    opened = site.dataset(f"{name}/with")["x"]
+    site.save(f"{name}/second hand", {"x": opened})
+    tokens = [fp.share(each) for each in (with_it, without)]
+    assert len(files_holding(cluster.root, values[7])) == 9
+
+    cluster.withdraw(SITE, name, [7])
+
+    assert not files_holding(cluster.root, values[7])
+    assert all(map(is_lost, (x, with_it, opened, site.dataset(f"{name}/mixed")["one"])))
+    for lost in ("with", "second hand"):
+        with pytest.raises(fp.ObjectLost, match="withdrawn"):
+            site.dataset(f"{name}/{lost}")
+    with pytest.raises(fp.ObjectLost):
+        site.save(f"{name}/late", {"x": with_it})
+    with cluster.connect() as other:
+        with pytest.raises(fp.ObjectLost):
+            other.adopt(tokens[0])
+        assert has_sum_of(other.adopt(tokens[1]), values[30:])
+    for kept in (without, site.dataset(f"{name}/without")["x"]):
+        assert has_sum_of(kept, values[30:])
+    for kept in (mean, site.dataset(f"{name}/mixed")["mean"]):
+        assert torch.equal(kept.cpu(), values.mean(0))
+    assert site.datasets()[name].record_ids == [(0, 7), (8, 60)]
+    assert has_sum_of(site.dataset(name)["x"], torch.cat([values[:7], values[8:]]))
+
+
+def test_saves_are_judged_by_the_row_numbers_of_their_own_time(cluster, site, chest):
+    name, values = chest
+    site.save(f"{name}/early", {"x": site.dataset(name)["x"][20:40]})
+    cluster.withdraw(SITE, name, [0, 1])
+    site.save(f"{name}/late", {"x": site.dataset(name)["x"][20:40]})
+    site.save(f"{name}/late again", site.dataset(f"{name}/late"))
+    cluster.withdraw(SITE, name, [21])
+    assert has_sum_of(site.dataset(f"{name}/late again")["x"], values[22:42])
+    cluster.withdraw(SITE, name, [41])
+    assert not files_holding(cluster.root, values[21]) + files_holding(cluster.root, values[41])
+
+
+@pytest.mark.parametrize("act", ["delete", "overwrite"])
+def test_a_deletion_or_a_new_import_takes_the_records_from_saves_too(cluster, site, chest, act):
+    name, values = chest
+    x = site.dataset(name)["x"]
+    site.save(f"{name}/split", {"x": x[:40]})
+    site.save(f"{name}/mean", {"x": x.mean(0)})
+    fp.share(x[:20])
+    if act == "delete":
+        assert steward(cluster, "delete", name, "--yes") == 0
+    else:
+        Steward(cluster.config(SITE)).add_dataset(name, fields_of(values + 1), overwrite=True)
+    assert not files_holding(cluster.root, values[7])
+    assert len(files_holding(cluster.root, values.mean(0))) == 2
+    assert is_lost(x)
+    with pytest.raises(fp.ObjectLost):
+        site.dataset(f"{name}/split")
+    site.delete(f"{name}/split")
+
+
+def test_the_command_withdraws_by_name_id_or_row(cluster, site, chest, tmp_path, capsys):
+    name, _ = chest
+    names, path = [f'p, "{number // 2}"' for number in range(60)], tmp_path / "map.csv"
+    with map_file(path) as records:
+        records.write("an earlier import", names, range(60)[::-1])
+    assert steward(cluster, "withdraw", name, names[4], "--map", path, "--yes") == 1
+    with map_file(path) as records:
+        records.write(site.datasets()[name].import_id, names, range(60))
+    for wrong in ([], [names[4], "nobody", "--map", path], ["--row", 60], ["--id", 60], ["p"]):
+        assert steward(cluster, "withdraw", name, *wrong, "--yes") == 1
+    assert site.datasets()[name].record_ids == [(0, 60)]
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes())
+    assert steward(cluster, "withdraw", name, names[4], "--map", path, "--yes") == 0
+    assert steward(cluster, "withdraw", name, "--id", 10, "--row", 10, "--yes") == 0
+    assert site.datasets()[name].record_ids == [(0, 4), (6, 10), (11, 12), (13, 60)]
+    assert "Withdrew 2 from" in capsys.readouterr().out
+    assert not [
+        each for each in cluster.root.rglob("*") if each.is_file() and b'p, "' in each.read_bytes()
+    ]
+
+
+def trainer(session, name, **settings):
+    torch.manual_seed(0)
+    return fp.Trainer(
+        session,
+        torch.nn.Linear(8, 2),
+        name,
+        loss=lambda net, batch: F.cross_entropy(net(batch["x"]), batch["y"]),
+        optimizer=lambda net: torch.optim.SGD(net.parameters(), 0.1),
+        batch_size=16,
+        **settings,
+    )
+
+
+@pytest.mark.parametrize("place", ["researcher", "sites"])
+def test_training_carries_on_through_an_append_and_resumes_after_a_withdrawal(
+    cluster, chest, tmp_path, place
+):
+    name, values = chest
+    checkpoint = {"checkpoint": str(tmp_path / "run"), "checkpoint_at": place}
+    with cluster.connect() as session:
+        undisturbed, live = trainer(session, name), trainer(session, name, **checkpoint)
+        undisturbed.fit(16, progress=False)
+        live.fit(6, progress=False)
+        cluster.append(SITE, name, fields_of(values[:20] + 1))
+        live.fit(12, progress=False)
+        resumed = trainer(session, name, **checkpoint)
+        resumed.fit(16, progress=False)
+        assert torch.equal(resumed.model().weight, undisturbed.model().weight)
+        cluster.withdraw(SITE, name, [7])
+        assert not files_holding(cluster.root, values[7])
+        resumed = trainer(session, name, **checkpoint)
+        assert torch.equal(resumed.model().weight, undisturbed.model().weight)
+        resumed.fit(24, progress=False)
+        assert resumed.step == 24
+
+
+def test_stores_that_come_back_old_lose_the_records_again_before_the_site_answers(
+    cluster, chest, tmp_path
+):
+    name, values = chest
+    stores = cluster.config(SITE).stores
+    with cluster.connect() as session:
+        site = session.sites[SITE]
+        site.save(f"{name}/split", {"x": site.dataset(name)["x"][:40]})
+        shutil.copytree(stores[0], tmp_path / "backup")
+        cluster.withdraw(SITE, name, [7])
+        cluster.kill(SITE)
+        for store in stores:
+            shutil.rmtree(store)
+            shutil.copytree(tmp_path / "backup", store)
+        cluster.restart(SITE)
+        assert not files_holding(cluster.root, values[7])
+        session.reopen(site)
+        assert has_sum_of(site.dataset(name)["x"], torch.cat([values[:7], values[8:]]))
