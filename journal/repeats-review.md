@@ -53,5 +53,4 @@ pointers and their views now carry PyTorch's mark, over real zeros.
 - A daemon thread that is inside an operation at exit aborts the process. So does one that uses only CPU tensors.
 - `torch.compile` of a function on pointers raised now and then, only without the module and after other tracing. The cause was not found.
 - Under a mode, the CPU's results for some conjugated tensors differ from its own without one. A site gives the latter.
-- An in-place `_foreach` call may write to an inference tensor outside that mode, where the CPU raises.
 - Not tried: running out of memory inside the module, ARM, and calls from finalizers during Python's shutdown.

@@ -43,6 +43,16 @@ def test_a_write_to_a_list_raises_each_version(matches, name, mode):
     matches(program)
 
 
+@pytest.mark.parametrize("name", LIST_WRITES)
+def test_a_list_write_refuses_an_inference_tensor_outside_that_mode(device, name):
+    for where in ("cpu", device):
+        with torch.inference_mode():
+            x = torch.ones(3, device=where)
+            LIST_WRITES[name](x)
+        with pytest.raises(RuntimeError, match="Inplace update to inference tensor"):
+            LIST_WRITES[name](x)
+
+
 def test_a_view_follows_a_list_write_to_its_base(matches):
     def program(device):
         leaf = torch.randn(3).to(device).requires_grad_()

@@ -88,8 +88,13 @@ for _overload in _MODELLED:
 
 
 def _write_list(overload: Any, *args: Any, **kwargs: Any) -> None:
-    """Autograd leaves these versions to the CPU kernel's inner calls, which a site makes."""
-    pytorch.increment_versions(kwargs.get("out", args[0]))
+    """Autograd leaves these versions, and their check, to the CPU kernel's inner calls."""
+    written = kwargs.get("out", args[0])
+    if not torch.is_inference_mode_enabled() and any(map(torch.Tensor.is_inference, written)):
+        raise errors.OperationFailed(
+            "Inplace update to inference tensor outside InferenceMode is not allowed: clone it"
+        )
+    pytorch.increment_versions(written)
     calls.run(overload, *args, **kwargs)
 
 
