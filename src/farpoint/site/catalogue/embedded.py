@@ -183,7 +183,8 @@ class Embedded:
             ends = [mirror.end for mirror in mirrors]
             if starts_epoch or state.get(_WRITTEN) != written:
                 changes = {**changes, _WRITTEN: written, epoch_key(generation): os.urandom(8)}
-        record = encode(Commit(generation, secrets.randbits(63) | 1 << 63, parent, changes))
+        commit_id = secrets.randbits(63) | 1 << 63
+        record = encode(Commit(generation, commit_id, parent, msgspec.msgpack.encode(changes)))
         # All are written before any is synced, so that a revocation waits for no slow disk.
         for mirror, end in zip(mirrors, ends, strict=True):
             with _noting(failures, mirror):

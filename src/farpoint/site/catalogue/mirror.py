@@ -15,11 +15,9 @@ import struct
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
 import xxhash
 
 from farpoint.errors import SetupError
-from farpoint.site.catalogue.interface import Changes
 from farpoint.site.catalogue.state import Commit
 from farpoint.site.durable import make_directory, opened, sync_directory
 
@@ -32,12 +30,10 @@ _CHECKSUM_BYTES = 8
 _FIELDS = struct.Struct("<IQQQ")
 """The size of the changes, then the commit's generation, id and parent."""
 _HEADER_BYTES = _CHECKSUM_BYTES + _FIELDS.size
-_decode_changes = msgspec.msgpack.Decoder(Changes).decode
 
 
 def encode(commit: Commit) -> bytes:
-    changes = msgspec.msgpack.encode(commit.changes)
-    checked = _FIELDS.pack(len(changes), *commit[:3]) + changes
+    checked = _FIELDS.pack(len(commit.changes), *commit[:3]) + commit.changes
     return xxhash.xxh3_64_digest(checked) + checked
 
 
@@ -149,12 +145,12 @@ def _commit_at(file: int, offset: int) -> tuple[Commit, bytes, int] | None:
     changes = os.pread(file, size_bytes, offset + _HEADER_BYTES)
     if xxhash.xxh3_64_digest(header[_CHECKSUM_BYTES:] + changes) != header[:_CHECKSUM_BYTES]:
         return None
-    commit = Commit(generation, commit_id, parent, _decode_changes(changes))
+    commit = Commit(generation, commit_id, parent, changes)
     return commit, header, _HEADER_BYTES + size_bytes
 
 
 def _watermark(generation: int) -> bytes:
-    return encode(Commit(generation, 0, 0, {}))
+    return encode(Commit(generation, 0, 0, b"watermark"))
 
 
 def _write_all(file: int, offset: int, content: bytes) -> None:

@@ -10,10 +10,14 @@ import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import msgspec
+
 from farpoint.site.catalogue.interface import Changes
 
 EPOCHS = "catalogue/epoch/"
 _EMPTY_ID = 1
+_decode_changes = msgspec.msgpack.Decoder(Changes).decode
+_decode_items = msgspec.msgpack.Decoder(dict[str, bytes]).decode
 
 
 class Commit(NamedTuple):
@@ -22,7 +26,8 @@ class Commit(NamedTuple):
     generation: int
     id: int
     parent: int
-    changes: Changes
+    changes: bytes
+    """Left encoded, since every mirror gives the same commit and only one is applied."""
 
 
 def epoch_key(generation: int) -> str:
@@ -47,17 +52,21 @@ class State:
         return {key: self._items[key] for key in matching}
 
     def apply(self, commit: Commit) -> None:
-        for key, value in commit.changes.items():
+        self.generation, self.id = commit.generation, commit.id
+        if not commit.parent:
+            self._items = _decode_items(commit.changes)
+            self._keys = sorted(self._items)
+            return
+        for key, value in _decode_changes(commit.changes).items():
             if value is not None:
                 if key not in self._items:
                     bisect.insort(self._keys, key)
                 self._items[key] = value
             elif self._items.pop(key, None) is not None:
                 del self._keys[bisect.bisect_left(self._keys, key)]
-        self.generation, self.id = commit.generation, commit.id
 
     def snapshot(self) -> Commit:
-        return Commit(self.generation, self.id, 0, {key: self._items[key] for key in self._keys})
+        return Commit(self.generation, self.id, 0, msgspec.msgpack.encode(self._items))
 
     def precedes(self, later: "State") -> bool:
         """Whether `later` is this state, or was reached from it."""
