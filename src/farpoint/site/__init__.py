@@ -4,6 +4,7 @@
 `executor/`  runs sessions; `orders` are the messages between it and the door
 `kernels/`   checked calls of PyTorch's kernels, and `compiler/` for runs of them
 `policy/`    what may leave the site
+`catalogue/` the one record of what the site holds and allows, mirrored to every folder
 `memory/`    quotas, allocation and shared objects
 `store/`     datasets and saves on disk; `durable` has the file operations
 """
