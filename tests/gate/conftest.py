@@ -1,3 +1,4 @@
+import monai
 import pytest
 import torch
 
@@ -24,3 +25,10 @@ def local_ward():
     torch.manual_seed(0)
     with LocalWard() as ward:
         yield ward
+
+
+@pytest.fixture
+def without_meta_tensors():
+    monai.data.set_track_meta(False)
+    yield
+    monai.data.set_track_meta(True)

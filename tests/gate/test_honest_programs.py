@@ -7,14 +7,10 @@ import torch
 from tests.gate.honest import EXACT, PROGRAMS
 from tests.gate.wards import PlainWard
 
-pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
-
-
-@pytest.fixture(autouse=True)
-def plain_tensors():
-    monai.data.set_track_meta(False)
-    yield
-    monai.data.set_track_meta(True)
+pytestmark = [
+    pytest.mark.filterwarnings("ignore::UserWarning"),
+    pytest.mark.usefixtures("without_meta_tensors"),
+]
 
 
 @pytest.mark.parametrize("name", PROGRAMS)

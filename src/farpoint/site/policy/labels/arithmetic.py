@@ -4,7 +4,7 @@ import dataclasses
 import math
 from collections.abc import Callable, Sequence
 
-from farpoint.site.policy.labels import pooling, rows
+from farpoint.site.policy.labels import masks, pooling, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.flow import Axes, broadcast, flow, guess, summed
 from farpoint.site.policy.labels.label import OPEN, Kind, Role
@@ -89,7 +89,15 @@ def sample(call: RuleCall) -> Results:
 
 def _pointwise(call: RuleCall, views: Sequence[View]) -> Results:
     axes = range(len(call.shape))
-    return each(call, [broadcast(view, axes) for view in views], axes)
+    results = each(call, [broadcast(view, axes) for view in views], axes)
+    if not masks.is_repeated_column(views):
+        return results
+    return [
+        view.with_form(role=Role.COLUMN)
+        if view and len(view.factors) == 1 and view.elements > view.factors[0].length
+        else view
+        for view in results
+    ]
 
 
 def elementwise(call: RuleCall) -> Results:
@@ -178,8 +186,7 @@ def product(result: str, **factors: str) -> RuleFunction:
         found = flow(call, operands, result, call.shape, Role.DATA)
         for view, names in operands:
             free = [result.index(names[axis]) for axis in view.varying if names[axis] in result]
-            if view.kind is Kind.OPEN and free and found.role is Role.SUMMARY:
-                # Each row of a chosen matrix, such as a graph's, may pick a record of its own.
+            if free and found.role is Role.SUMMARY and _picks_records(call, view):
                 picked = guess(call, [view for view, _ in operands], call.shape, Role.DATA)
                 found = scattered(call.trace, picked, free, call.name)
         if not (biases := call.tensors(*factors)):
@@ -189,6 +196,15 @@ def product(result: str, **factors: str) -> RuleFunction:
         return _pointwise(adding, [found, *biases])
 
     return rule
+
+
+def _picks_records(call: RuleCall, matrix: View) -> bool:
+    """A row of a chosen matrix, such as a graph's, or a rare class's may pick a few records."""
+    is_count = all(view.role is Role.GROUPS for view in call.tensors())
+    if matrix.role is not Role.GROUPS or not matrix.factors or is_count:
+        return matrix.kind is Kind.OPEN
+    groups, axis = call.values(matrix.operand), matrix.factors[0].axis
+    return call.trace.ask(masks.has_small_group, groups, axis, matrix.form.min_records)
 
 
 def trilinear(call: RuleCall) -> Results:

@@ -141,7 +141,7 @@ def index(call: RuleCall) -> Results:
         is_blended, base = base.form.blended, base.but(shape=tuple(shape)).along(factors, call.name)
         if not base.factors and not (is_blended and chooser.is_mask):
             base = scattered(call.trace, base, (), call.name)
-    role = base.role if base.form.sources and base.role is not Role.SORTED else None
+    role = base.role if base.form.sources and base.role not in (Role.SORTED, Role.COLUMN) else None
     return each(
         call, [(base, names), *operands], plan.axes, None if pooling.rides([base]) else role
     )
@@ -204,7 +204,9 @@ def scatter(call: RuleCall) -> Results:
         adds = call.family == "scatter_add" or call.arguments.get("reduce") is not None
         return [_placed(call, values, [positions], axis, adds)]
     every = range(len(base.shape))
-    return each(call, [(view, every) for view in call.tensors()], every)
+    is_one_hot = base.kind is Kind.OPEN and not values and positions.role is Role.RAW
+    role = Role.GROUPS if is_one_hot else None
+    return each(call, [(view, every) for view in call.tensors()], every, role)
 
 
 def bincount(call: RuleCall) -> Results:

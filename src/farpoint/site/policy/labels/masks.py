@@ -15,6 +15,8 @@ Operands = Sequence[tuple[View, Sequence[Hashable]]]
 
 PRODUCTS = frozenset({"mul", "dot", "mv", "addmv", "mm", "addmm", "bmm"})
 CAUSE = "the mask in"
+_RAW = (Role.RAW, Role.COLUMN, Role.GROUPS)
+_WEIGHTED = ("binary_cross_entropy", "binary_cross_entropy_with_logits")
 _CONDITIONS = {"where": "condition", "masked_fill": "mask"}
 
 
@@ -30,6 +32,8 @@ def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, co
             return value
         keeps = call.family == "where" and branches[0].operand == call["self"].operand
         columns, are_counts = [condition], False
+    elif call.family in _WEIGHTED:
+        columns, are_counts = [view for view in columns if view is call["weight"]], False
     elif call.family in PRODUCTS and len(operands) > 1:
         are_counts = all(view in columns for view in held)
     else:
@@ -37,7 +41,8 @@ def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, co
     if not columns or (are_counts and all(view.dtype == "bool" for view in held)):
         return value
     tensors = [call.values(view.operand) for view in columns]
-    found = call.trace.compute(_kept, value.rows, count, keeps, are_counts, *tensors)
+    axes = tuple(map(_axis, columns))
+    found = call.trace.compute(_kept, value.rows, count, keeps, are_counts, axes, *tensors)
     # Counts beyond what is needed would each need their own memoised program.
     support = call.trace.ask(_support_up_to, found, value.rows, value.form.min_records)
     if support is None:
@@ -47,24 +52,49 @@ def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, co
     return Value(value.form.but(support=support, cause=cause if is_few else call.name), found)
 
 
+def _axis(view: View) -> int:
+    return view.factors[0].axis if view.factors else max(view.varying, default=0)
+
+
+def is_repeated_column(views: Sequence[View]) -> bool:
+    """Whether an elementwise result of these has one raw value for each record, like them."""
+    varying = [view for view in views if view.varying]
+    return bool(varying) and all(
+        len(view.factors) == 1
+        and (view.role is Role.COLUMN or (view.role in _RAW and view.varying == (_axis(view),)))
+        for view in varying
+    )
+
+
+def has_small_group(groups: Tensor, axis: int, needed: int) -> bool:
+    """Of a one-hot matrix whose records lie along this axis."""
+    sizes = groups.count_nonzero(axis)
+    return bool(((sizes > 0) & (sizes < needed)).any())
+
+
 def _is_column(view: View, names: Sequence[Hashable], name: Hashable, count: int) -> bool:
-    if view.operand < 0 or view.role is not (Role.DATA if view.kind is Kind.OPEN else Role.RAW):
+    if view.operand < 0 or view.role not in ((Role.DATA,) if view.kind is Kind.OPEN else _RAW):
         return False
     if count == 1:
         return view.kind is Kind.PARTIAL and not view.varying
-    axis = view.varying[0] if len(view.varying) == 1 else len(names)
+    axis = _axis(view) if len(view.varying) == 1 or view.role is Role.COLUMN else len(names)
     is_along = axis < len(names) and names[axis] == name and view.shape[axis] == count
     return is_along and view.kind in (Kind.OPEN, Kind.RECORDS)
 
 
 def _kept(
-    source: rows.Rows, count: int, keeps: bool, are_counts: bool, *masks: Tensor
+    source: rows.Rows,
+    count: int,
+    keeps: bool,
+    are_counts: bool,
+    axes: tuple[int, ...],
+    *masks: Tensor,
 ) -> rows.Rows:
     """A product of nothing but zeros and ones is a mask itself, and its sum is only a count."""
-    columns = []
-    for mask in masks:
-        steps = [step for size, step in zip(mask.shape, mask.stride(), strict=True) if size > 1]
-        columns.append(mask.as_strided((count,), (max(steps, default=0),)).tolist())
+    columns = [
+        mask.as_strided((count,), mask.stride()[axis : axis + 1] or (0,)).tolist()
+        for axis, mask in zip(axes, masks, strict=True)
+    ]
     if are_counts and all({0, 1}.issuperset(column) for column in columns):
         return source
     return rows.kept(source, [all(row) == keeps for row in zip(*columns, strict=True)])

@@ -16,6 +16,7 @@ from farpoint.site.policy.labels.view import Shape, View, derived
 
 UPDATES = frozenset({"add", "sub", "lerp", "addcmul", "addcdiv", "maximum", "minimum"})
 """The operations with which optimizers fold a batch into their state."""
+_PASSED_ON = {Role.SORTED: Role.DATA, Role.COLUMN: Role.RAW}
 _TRAINING = (Role.GRADIENT, Role.WEIGHTS)
 
 
@@ -49,7 +50,8 @@ def role_of(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     leading = [v for v in data if v.kind is Kind.RECORDS] or [v for v in data if v.rows] or data
     roles = {view.role for view in leading}
     if role is None or (role is Role.SUMMARY and roles == {Role.POSITIONS}):
-        return roles.pop() if len(roles) == 1 and Role.SORTED not in roles else Role.DATA
+        roles = {_PASSED_ON.get(each, each) for each in roles}
+        return roles.pop() if len(roles) == 1 else Role.DATA
     return role
 
 

@@ -40,7 +40,8 @@ def write(call: RuleCall, to: Destination, new: View) -> Value:
     form = new.form
     if new.factors:
         tiling, *peers = (geometry.tiling_of(layout, factor) for factor in new.factors)
-        role = Role.RAW if layout.dtype == "bool" and form.role is not Role.GRADIENT else form.role
+        is_mask = layout.dtype == "bool" and form.role not in (Role.GRADIENT, Role.COLUMN)
+        role = Role.RAW if is_mask else form.role
         # Code looks for infinite losses one by one, and their absence says nothing of a record.
         steers = call.family == "isinf" and new.elements == tiling.count
         form = form.but(tiling=tiling, peers=peers[0] if peers else None, role=role, steers=steers)
