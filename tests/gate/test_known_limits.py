@@ -1,4 +1,4 @@
-"""The examples of docs/threat-model.md work as it says. If one stops working, update that page."""
+"""The examples of docs/aggregates.md work as it says. If one stops working, update that page."""
 
 import torch
 from torch import nn
@@ -19,6 +19,11 @@ def test_a_mask_with_a_value_for_each_element_gives_a_scan(ward):
     top = (x[:, :1] == x[:, 0].max()).repeat(1, 16)
     scan = (x * top).sum(0).cpu()
     assert torch.equal(scan, SCANS[SCANS[:, 0].argmax()])
+
+
+def test_a_weight_of_zero_gives_a_scan(ward):
+    x = ward.data["x"]
+    assert torch.equal((x[:1].sum(0) + 0 * x[1:10].sum(0)).cpu(), SCANS[0])
 
 
 def test_a_step_size_of_zero_gives_a_scan(ward):
