@@ -36,7 +36,8 @@ the whole tensor, and tiles that had passed that step are put back.
 
 Both came from rare cases, in 2 of 2,927 and 7 of 3,366 programs. The suite's own 120 programs had
 passed, so each now has a test of its own. Products with a side of 1 failed some proofs and passed
-others, and were taken out of the recipes.
+others, and were taken out of the recipes. Most came back once the cause was found
+([private-sums.md](private-sums.md)).
 
 After the fixes, 18,402 programs of up to 40 calls showed no difference in outputs, inputs, generator
 state or the failing step. They ran on 1 to 3 threads, 3,188 of them with PyTorch and MKL held to

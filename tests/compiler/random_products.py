@@ -14,8 +14,8 @@ import torch
 from farpoint.site.compiler import compile_block, proof
 from tests.compiler import blocks
 
-SIDES = (4, 4, 8, 12, 16, 20, 28, 32, 36, 48, 52, 64, 100, 132, 256, 516, 1028)
-INNER = (2, 3, 4, 5, 8, 9, 17, 32, 63, 130, 191, 192, 193, 200, 256, 382, 384, 385, 577, 2000)
+SIDES = (1, 1, 1, 1, 3, 10, 4, 4, 8, 12, 16, 20, 28, 32, 36, 48, 52, 64, 100, 132, 256, 516, 1028)
+INNER = (1, 1, 2, 3, 4, 5, 8, 9, 17, 32, 63, 130, 191, 192, 193, 200, 256, 382, 384, 385, 577, 2000)
 
 
 def matrix(chance, batch, rows, columns):

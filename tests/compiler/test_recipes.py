@@ -84,6 +84,20 @@ def test_products_in_every_order_are_ours(shape):
         torch.set_num_threads(count)
 
 
+@pytest.mark.skipif(not tape.routine("sgemm_"), reason="this PyTorch has no MKL")
+@pytest.mark.parametrize(
+    "shape", [(1, 64, 128), (1, 128, 10), (128, 1, 64), (1, 1, 7), (1, 577, 3)]
+)
+def test_the_products_of_one_record_call_mkl_as_pytorch_does(shape, threads):  # noqa: F811
+    rows, inner, columns = shape
+    lefts = (torch.randn(rows, inner), torch.randn(inner, rows + 3)[:, :rows].t())
+    rights = (torch.randn(inner, columns + 3)[:, :columns], torch.randn(columns, inner).t())
+    bias = torch.randn(columns)
+    for left, right in itertools.product(lefts, rights):
+        found = opcodes(lambda a=left, b=right: [a @ b, torch.addmm(bias, a, b)])
+        assert found == ["gemm"] * 2
+
+
 @pytest.mark.parametrize("odd", [0.0, -0.0, 1e-30, 3e38, float("inf"), float("nan")])
 def test_large_and_batched_products_of_odd_values(odd, threads):  # noqa: F811
     left, right = torch.randn(4, 136, 256), -torch.rand(4, 200, 256).mT * 1e-20

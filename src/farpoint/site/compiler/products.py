@@ -36,8 +36,8 @@ def guesses(call: Call) -> Iterator[Recipe]:
     columns = right.layout.shape[-1]
     if (right.layout.shape, result.shape) != ((*batch, inner, columns), (*batch, rows, columns)):
         return
-    # With a side of 1 the strides are ambiguous, and PyTorch's choice changes the order of sums.
-    if min(rows, inner, columns) == 1:
+    # PyTorch may take one column for a transposed result, which changes the order of sums.
+    if columns == 1:
         return
     bias = arguments["self"] if call.packet == "addmm" else None
     if bias and (
@@ -49,7 +49,8 @@ def guesses(call: Call) -> Iterator[Recipe]:
     largest_bytes = call.largest_bytes
     is_small = multiplications <= SMALL_MULTIPLICATIONS_MAX and largest_bytes <= SMALL_BYTES_MAX
     fits = multiplications <= MULTIPLICATIONS_MAX and largest_bytes <= LARGE_BYTES_MAX
-    if tape.HAS_OWN_PRODUCT and fits and rows % _SIDE_UNIT == columns % _SIDE_UNIT == 0:
+    is_even = inner > 1 and rows % _SIDE_UNIT == columns % _SIDE_UNIT == 0
+    if tape.HAS_OWN_PRODUCT and fits and is_even:
         places = (call.to, left.place, right.place, (bias or left).place)
         shape = (batch[0] if batch else 1, rows, columns, inner)
         steps = (0, *left.layout.stride)[-3:] + (0, *right.layout.stride)[-3:]
@@ -82,6 +83,11 @@ def _through_blas(call: Call, left: Source, right: Source, bias: Source | None) 
     assert orders[0] and orders[1]
     (lda, transpose_a), (ldb, transpose_b) = orders[0], orders[1]
     (rows, inner), columns = left.layout.shape, right.layout.shape[1]
+    # A matrix of one line has no leading dimension. PyTorch passes these, and MKL heeds them.
+    if inner == 1 and not transpose_a:
+        lda = columns
+    if (inner if transpose_b else rows) == 1:
+        ldb = rows if transpose_b else inner
     shape = (columns, rows, inner, lda, ldb, transpose_a, transpose_b)
     parameters = (tape.routine("sgemm_"), *shape, bool(bias))
     product = Instruction("gemm", (call.to, right.place, left.place), parameters)

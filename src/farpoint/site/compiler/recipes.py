@@ -122,7 +122,7 @@ def _sum_rows(call: Call) -> Sequence[Instruction]:
         return ()
     rows, columns = layout.shape
     # PyTorch adds in another order the columns left over from blocks of four vectors or numbers.
-    if (columns % 32 and columns != 4) or rows * columns > SUM_ELEMENTS_MAX:
+    if (rows > 1 and columns % 32 and columns != 4) or rows * columns > SUM_ELEMENTS_MAX:
         return ()
     if not layout.is_contiguous() or call.destination.dtype != "float32":
         return ()
