@@ -126,6 +126,8 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     metrics_port: Annotated[int, msgspec.Meta(gt=0, le=PORT_MAX)] | None = None
     metrics_host: Annotated[str, msgspec.Meta(min_length=1)] = "127.0.0.1"
     """The metrics have no authentication, so only this machine may ask unless this is changed."""
+    keep_noise_keys: bool = False
+    """For tests: whoever reads the kept keys can take the noise off every private sum."""
     device: str = "cpu"
 
     def __post_init__(self) -> None:

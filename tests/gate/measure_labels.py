@@ -105,7 +105,7 @@ def measure_release(label):
     with tempfile.TemporaryDirectory() as folder:
         steward = steward_in(Path(folder))
         steward.grants.put(Grant(SOURCE.dataset, "ada", "aggregates"))
-        gate = Gate("site", "ada", "stream", steward.grants, steward.audit, None)
+        gate = Gate("site", "ada", "stream", steward.grants, steward.budgets, steward.audit, None)
         show("a release, with its audit", lambda _: gate.release(label, 4, "researcher"), 5000)
 
 

@@ -71,12 +71,11 @@ def test_without_a_grant_a_dataset_looks_absent(bob, name):
     assert name not in str(bob.sites[HERE].datasets())
 
 
-def test_a_plain_grant_lets_nothing_derived_leave(own_cluster, bob, name):
+def test_the_default_grant_gives_shapes_and_no_pointer(own_cluster, bob, name):
     own_cluster.grant(HERE, name, "bob")
-    x = bob.sites[HERE].dataset(name)["x"]
-    with pytest.raises(fp.ReleaseRefused, match="Ask the steward to allow aggregates"):
-        x.mean().item()
-    assert torch.ones_like(x).sum().item() == x.numel()
+    with pytest.raises(fp.AccessDenied, match="ask the steward for an aggregates grant"):
+        bob.sites[HERE].dataset(name)
+    assert bob.sites[HERE].datasets()[name].fields["x"].shape == PLAIN["x"].shape
 
 
 def test_one_record_never_leaves_and_no_grant_can_ask_for_only_one(own_cluster, bob, name):

@@ -17,7 +17,7 @@ import importlib
 import itertools
 import signal
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -45,6 +45,8 @@ _TABLE_PREFIX = 2
 _signal: Any = importlib.import_module("_signal")
 """Its public wrapper takes microseconds to try each handler as an enumeration's member."""
 _SIGNALS = sorted(map(int, signal.valid_signals()))
+
+_accumulating = threading.local()
 
 _table = (ctypes.c_void_p * 64)()
 _aside = (ctypes.c_void_p * 3 * _SLOTS)()
@@ -136,11 +138,41 @@ def deliver(held: list[int], frame: FrameType | None) -> None:
             deliver(held, frame)
 
 
+@contextlib.contextmanager
+def before_accumulating(visit: Callable[[torch.Tensor], None]) -> Iterator[None]:
+    """Each `backward` of this thread first shows `visit` the tensors whose `.grad` it may set."""
+    outer, _accumulating.visit = getattr(_accumulating, "visit", None), visit
+    try:
+        yield
+    finally:
+        _accumulating.visit = outer
+
+
+def _leaves(roots: Iterable[Any]) -> Iterator[torch.Tensor]:
+    edges = (
+        torch.autograd.graph.get_gradient_edge(root) if isinstance(root, torch.Tensor) else root
+        for root in roots
+    )
+    pending = [edge.node for edge in edges]
+    seen = set(pending)
+    while pending:
+        node = pending.pop()
+        if hasattr(node, "variable"):
+            yield node.variable
+        for following, _ in node.next_functions:
+            if following is not None and following not in seen:
+                seen.add(following)
+                pending.append(following)
+
+
 def on_the_calling_thread(run_backward: Callable[..., Any]) -> Callable[..., Any]:
     """Autograd has a worker for device 0 only, and the switch that avoids it is per thread."""
 
     @functools.wraps(run_backward)
     def run_here(*args: Any, **kwargs: Any) -> Any:
+        if kwargs.get("accumulate_grad") and (visit := getattr(_accumulating, "visit", None)):
+            for leaf in _leaves(args[0]):
+                visit(leaf)
         try:
             with (
                 holding_interrupts(lambda frame: frame.f_code is run_backward.__code__),

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from farpoint import errors
 from farpoint.client.open_sessions import Handle
 from farpoint.client.pointer import location_of, point_at
+from farpoint.client.private import PrivateDataset
 from farpoint.client.site_streams import REOPENED, SiteStreams
 from farpoint.client.transport import issue
 from farpoint.client.transport.storage import Place, Storage
@@ -70,6 +71,11 @@ class Site:
             for field, storage, layout in zip(answer.names, storages, answer.layouts, strict=True)
             if layout
         }
+
+    def private(self, name: str, revision: str | None = None) -> PrivateDataset:
+        """A dataset for sums over its records, which is all that a private grant allows."""
+        revision = None if revision is None else checked_name(revision)
+        return PrivateDataset(self.place(), checked_name(name), revision)
 
     def datasets(self) -> dict[str, DatasetInfo]:
         """The datasets that this researcher may open, by name, with their shapes and types."""

@@ -198,7 +198,39 @@ class Adopt(_Instruction, tag=17):
     result: int
 
 
-Request = Measure | Fetch | Mark | Save | Open | Catalogue | Delete | Share | Adopt
+class OpenPrivate(_Instruction, tag=25):
+    """Open a dataset for sums alone. The id `result` holds it, and none of its values."""
+
+    request: Count
+    name: Name
+    result: int
+    revision: Name | None = None
+
+
+class Sum(_Instruction, tag=26):
+    """Sum a function of one record over rows. It is answered once charged, before it runs.
+
+    The calls name slots: first the `fields`, then the `captured` ids, then intermediates.
+    """
+
+    request: Count
+    dataset: int
+    fields: list[Name]
+    captured: list[int]
+    copied: list[int]
+    """The captured slots that the function may write, since each record gets a copy."""
+    calls: list[Call]
+    output: int
+    """The slot of the vector that is summed."""
+    rows: bytes
+    """Little-endian, in 64 bits each."""
+    clip: float | None
+    noise: float
+    result: int
+
+
+DatasetRequest = Save | Open | OpenPrivate | Catalogue | Delete
+Request = Measure | Fetch | Mark | DatasetRequest | Share | Adopt | Sum
 Instruction = int | Define | Forget | Register | Replay | PlanInstruction | Request
 
 
@@ -238,10 +270,12 @@ def ids_named(instruction: Instruction) -> Sequence[int]:
             return [instruction.plan, *instruction.held, *instruction.passed]
         case Fetch() | Send() | LoadGenerator():
             return [instruction.operand]
-        case Upload() | Receive() | SaveGenerator() | Register() | Adopt():
+        case Upload() | Receive() | SaveGenerator() | Register() | Adopt() | OpenPrivate():
             return [instruction.result]
         case Save():
             return [field.operand for field in instruction.fields.values()]
+        case Sum():
+            return [instruction.dataset, *instruction.captured, instruction.result]
         case Share():
             return [instruction.field.operand]
     # A client holds a dataset's ids only once the site has executed its `Open`.

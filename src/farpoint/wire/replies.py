@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from farpoint import errors
+from farpoint import accounting, errors
 from farpoint.wire.builds import Build
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
@@ -44,6 +44,20 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return errors.error_of(known or (errors.FarpointError,), self.message + suffix)
 
 
+class Budget(msgspec.Struct, frozen=True):
+    """A private grant's. `spent` and `remaining` are costs: a pass costs 1 / noise²."""
+
+    epsilon: float
+    delta: float
+    spent: float
+    remaining: float
+    """It is less than the rest of `epsilon` once the dataset's cap on all researchers is near."""
+
+    @property
+    def spent_epsilon(self) -> float:
+        return accounting.epsilon_of(self.spent, self.delta)
+
+
 class DatasetInfo(msgspec.Struct, frozen=True):
     """A dataset that a researcher may open, and on what terms."""
 
@@ -63,6 +77,8 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     """An import's lasting record ids in row order, as the start and stop of each stretch."""
     revision: str = ""
     """Names exactly these records, for `site.dataset`."""
+    budget: Budget | None = None
+    """Under a private grant."""
 
 
 class Usage(msgspec.Struct, frozen=True):

@@ -83,7 +83,12 @@ class Runner:
         return results
 
     def bind(
-        self, inputs: list[Tensor], outputs: list[Tensor | None], changing: Sequence[int]
+        self,
+        inputs: list[Tensor],
+        outputs: list[Tensor | None],
+        changing: Sequence[int],
+        *,
+        may_detour: bool = True,
     ) -> Run:
         """A function for many runs, which gives the outputs that are new, with their positions.
 
@@ -104,7 +109,7 @@ class Runner:
         made = [(at, self._homes[block.outputs[at]].base) for at in new]
         passing = [FIRST_TENSOR + at for at in changing] + [first_output + at for at in new]
 
-        declined_max = DECLINED_SHARE_MAX * len(block.steps)
+        declined_max = DECLINED_SHARE_MAX * len(block.steps) if may_detour else math.inf
         detours: list[Run] = []
 
         def run(values: Values) -> list[tuple[int, Tensor]]:

@@ -10,7 +10,7 @@ from farpoint.wire.replies import Failure
 class Generator:
     _installed: ClassVar["Generator | None"] = None
 
-    def __init__(self, unseeded: Failure) -> None:
+    def __init__(self, unseeded: Failure | None) -> None:
         self.failure: Failure | None = unseeded
         self._state = torch.Generator().get_state()
 

@@ -182,7 +182,7 @@ class Interpreter:
                 return fused.one_by_one
         try:
             if fused.random:
-                self._draw()
+                self.draw()
             size_bytes = binding.runner.peak_bytes + binding.new_bytes + workspace_bytes
             heap.make_room(size_bytes, is_optional=True)
             answer = binding.rule.apply(binding.labels, values, binding.tensors)
@@ -237,7 +237,8 @@ class Interpreter:
         binding = self._heap.prepared[fused] = Binding(self._heap, frame, fused, fused.compiled)
         return binding if binding.gather() else None
 
-    def _draw(self) -> None:
+    def draw(self) -> None:
+        """Call it before anything draws from the session's generator."""
         if self.generator.failure:
             raise Poisoned(self.generator.failure)
         self.generator.install()
@@ -301,18 +302,18 @@ class Interpreter:
             if not cells[at].writable:
                 raise errors.AccessDenied("a dataset is read-only: clone the tensor first")
         if defined.random:
-            self._draw()
+            self.draw()
         heap.make_room(kernel.result_bytes)
         if layouts is None:
             assert release_shapes
             facts: Any = (labels, offsets, sizes, scalars, operands)
             release_shapes(defined.rule.shape_label(labels))
-            results: Any = self._run_large(defined, operands, scalars)
+            results: Any = self.run_large(defined, operands, scalars)
             self._put_measured(frame, keys, results, defined.rule.measured_labels(results, *facts))
         else:
             answer = defined.rule.apply(labels, offsets, sizes, scalars, operands)
             if defined.workspace:
-                results = self._run_large(defined, operands, scalars)
+                results = self.run_large(defined, operands, scalars)
             else:
                 results = self.unlocked(kernel.run, operands, scalars)
             at = 0
@@ -330,7 +331,7 @@ class Interpreter:
                 "protected values: call site.manual_seed before the next draw",
             )
 
-    def _run_large(
+    def run_large(
         self, defined: Runnable, operands: list[torch.Tensor], scalars: list[Any]
     ) -> Results:
         assert defined.workspace

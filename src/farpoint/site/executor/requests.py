@@ -2,7 +2,7 @@
 
 import functools
 import heapq
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 from typing import Any, TypeVar
 
 import torch
@@ -12,24 +12,25 @@ from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.executor.revocations import Revocations
+from farpoint.site.executor.sums import Sums
+from farpoint.site.executor.waiting import Waiting
 from farpoint.site.executor.withdrawn_values import LOST, WithdrawnValues
 from farpoint.site.memory.share_folder import charge_of
 from farpoint.site.memory.shares import Snapshot
 from farpoint.site.orders import Begin
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.labels import Label
+from farpoint.site.policy.privacy.admission import SumGate
+from farpoint.site.policy.privacy.records import Records
 from farpoint.site.store import StaleStamp, Timing
 from farpoint.site.store.reader import StoredView
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits, tensors
 from farpoint.wire.layout import Layout
-from farpoint.wire.replies import Answer, Failure, Usage
+from farpoint.wire.replies import Answer, DatasetInfo, Failure, Usage
 
 T = TypeVar("T")
-Wait = Callable[[], bool]
-"""What a session yields when it cannot go on: it is resumed once this is true."""
-Waiting = Generator[Wait, None, T]
-StoreRequest = ins.Save | ins.Open | ins.Catalogue | ins.Delete | ins.Share | ins.Adopt
+StoreRequest = ins.DatasetRequest | ins.Share | ins.Adopt
 
 
 class ShapesUndecided(BaseException):
@@ -58,6 +59,10 @@ class Requests:
         self._heap = heap
         self._interpreter = interpreter
         self.revocations = Revocations(gate, heap)
+        sum_gate = SumGate(gate, host.catalogue, host.audit, begin.researcher, host.config.state)
+        self.sums = Sums(
+            host, sum_gate, heap, interpreter, self.revocations, begin.threads, self._on_disk
+        )
         self._stream = begin.stream
         self._shares: list[tuple[float, int]] = []
 
@@ -96,7 +101,7 @@ class Requests:
 
     def end(self) -> None:
         """Put the session's exact sums in the audit log, in place of its allowances."""
-        if self.revocations.has_watched:
+        if self.revocations.has_watched or self.sums.has_opened:
             self._host.offload(functools.partial(self._host.audit.end_stream, self._stream))
 
     def answer(self, request: StoreRequest, objects: int) -> Waiting[Answer]:
@@ -107,6 +112,8 @@ class Requests:
                 answer.stamp = self._host.now()
             case ins.Open():
                 answer.names, answer.layouts = yield from self._open(request)
+            case ins.OpenPrivate():
+                answer.datasets = [(yield from self._open_private(request))]
             case ins.Catalogue():
                 answer.datasets = yield from self._on_disk(self._gate.catalogue)
                 answer.usage = Usage(objects, self._heap.held_bytes, 1)
@@ -120,6 +127,7 @@ class Requests:
     def tick(self, now: float) -> None:
         """Take back datasets whose grants are gone, and the charge for expired shares."""
         self.revocations.tick()
+        self.sums.tick()
         while self._shares and self._shares[0][0] <= now:
             self._heap.shared_bytes -= heapq.heappop(self._shares)[1]
 
@@ -162,6 +170,12 @@ class Requests:
                 self._heap.blank(self._heap.cells, key).failure = LOST
         self._interpreter.datasets.add(stored.groups())
         return list(fields), list(fields.values())
+
+    def _open_private(self, request: ins.OpenPrivate) -> Waiting[DatasetInfo]:
+        opening = functools.partial(self._gate.open_for_sums, request.name, request.revision)
+        stored, source, info = yield from self._on_disk(opening)
+        self.sums.open(request.result, Records(stored, source))
+        return info
 
     def _write(self, write: ins.Save | ins.Delete) -> Waiting[bool]:
         """False if the client must ask again, with a fresh stamp."""

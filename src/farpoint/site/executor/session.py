@@ -22,7 +22,8 @@ from farpoint.site.executor.opened_datasets import Reading
 from farpoint.site.executor.plans import Fused, Intake, Item, Landing, Plan, Spread, build_plan
 from farpoint.site.executor.read_ahead import ReadAhead
 from farpoint.site.executor.replies import Replies
-from farpoint.site.executor.requests import Requests, ShapesUndecided, StoreRequest, Wait, Waiting
+from farpoint.site.executor.requests import Requests, ShapesUndecided, StoreRequest
+from farpoint.site.executor.waiting import Wait, Waiting, at_once
 from farpoint.site.kernels.internals import trim_tensor_memory
 from farpoint.site.memory.reservations import NoRoomYet
 from farpoint.site.policy.gate import Gate
@@ -36,10 +37,6 @@ _decode_command: frames.Decoder[ins.Command] = frames.Decoder(ins.Command)
 _decode_instructions: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
 _FAILED_OBJECT_BYTES = 200
 _GENERATOR_LAYOUT = tensors.interned(Layout.contiguous("uint8", (limits.GENERATOR_STATE_BYTES,)))
-
-
-def _now() -> bool:
-    return True
 
 
 def _have_come(cells: list[Cell]) -> bool:
@@ -84,9 +81,8 @@ class Session:
         self.arrivals = Arrivals(self.heap, config.name, host.room)
         self.replies = Replies(host, begin)
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
-        gate = Gate(
-            config.name, begin.researcher, begin.stream, host.grants, host.audit, host.store
-        )
+        policy = (host.grants, host.budgets, host.audit)
+        gate = Gate(config.name, begin.researcher, begin.stream, *policy, host.store)
         self.requests = Requests(host, begin, gate, self.heap, self._interpreter)
         self._scope = _Scope(self.heap.cells, {})
         self._replay_frame: Frame = {}
@@ -130,6 +126,7 @@ class Session:
     def run(self, slice_end: float) -> None:
         """Execute until that time, or until the stream must wait."""
         self._slice_end = slice_end
+        self.requests.revocations.begin_turn(self._replay_frame)
         self.requests.withdrawn.look(self._replay_frame.values())
         try:
             self.can_go_on = next(self._steps)
@@ -247,7 +244,7 @@ class Session:
             if dropped:
                 self._drop(dropped, scope)
             if now() > self._slice_end:
-                yield _now
+                yield at_once
             while True:
                 try:
                     if type(item) is ins.Call:
@@ -330,6 +327,8 @@ class Session:
                 self._register(item)
             case ins.Seed() | ins.SaveGenerator() | ins.LoadGenerator():
                 self._use_generator(item, scope.frame)
+            case ins.Sum():
+                yield from self.requests.sums.run(item, scope.definitions, self.replies.add)
             case ins.Measure():
                 failure = yield from self._measure(item.call, scope)
                 layouts = [scope.frame.get(key, Cell()).layout for key in item.call.results]

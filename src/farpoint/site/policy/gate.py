@@ -13,6 +13,7 @@ from torch import Tensor
 
 from farpoint.errors import AccessDenied, FarpointError, ReleaseRefused
 from farpoint.site.policy.audit import Audit, EventKind
+from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.grants import Grant, Grants
 from farpoint.site.policy.labels import Kind, Label, Source, encoding
 from farpoint.site.policy.labels.label import FORMS_CACHED_MAX, Form, interned, of_field
@@ -21,7 +22,7 @@ from farpoint.site.store import Description, Store, Timing
 from farpoint.site.store.reader import Stored, StoredView
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
-from farpoint.wire.replies import DatasetInfo
+from farpoint.wire.replies import Budget, DatasetInfo
 
 _SHARED = "shared"
 
@@ -35,6 +36,7 @@ class Gate:
         researcher: str,
         stream_id: str,
         grants: Grants,
+        budgets: Budgets,
         audit: Audit,
         store: Store,
     ) -> None:
@@ -43,6 +45,7 @@ class Gate:
         self._stream_id = stream_id
         self._grants = grants
         self._audit = audit
+        self._budgets = budgets
         self._store = store
 
     def try_release(self, label: Label, size_bytes: int, destination: str) -> bool:
@@ -91,7 +94,7 @@ class Gate:
             stored = self._store.open(name, revision)
             labels = self._labels(stored.description)
         except AccessDenied as error:
-            self._refuse(error, [name], 0, "")
+            self.refuse(error, [name], 0, "")
         size_bytes = sum(each.layout.span_bytes for each in stored.readers.values())
         self._record("open", [name, *_datasets(labels.values())], size_bytes)
         return stored, labels
@@ -137,7 +140,7 @@ class Gate:
         try:
             self._store.delete(name, owner=self._researcher, timing=timing)
         except AccessDenied as error:
-            self._refuse(error, [name], 0, "")
+            self.refuse(error, [name], 0, "")
         self._record("delete", [name], 0)
 
     def catalogue(self) -> list[DatasetInfo]:
@@ -145,18 +148,52 @@ class Gate:
         found = []
         for item in self._store.list_for(self._researcher, self._grants.datasets(self._researcher)):
             if item.owner == self._researcher:
-                info = DatasetInfo(item.name, item.fields, item.owner)
+                found.append(self._info(item, None))
             elif grant := self._grant_on(item):
-                terms = (grant.release, grant.min_records, grant.expires)
-                described = dict.fromkeys(item.fields, FieldDescription()) | item.descriptions
-                info = DatasetInfo(item.name, item.fields, None, *terms, described)
-            else:
-                continue
-            ids = item.records.ranges()
-            found.append(
-                replace(info, import_id=item.version, record_ids=ids, revision=item.revision)
-            )
+                found.append(self._info(item, grant))
         return found
+
+    def open_for_sums(self, name: str, revision: str | None) -> tuple[Stored, Source, DatasetInfo]:
+        """Any grant allows it, since the records stay out of the session's objects."""
+        try:
+            found = self._store.describe(name)
+            if found.owner == self._researcher:
+                raise AccessDenied(f"{name!r} is your own save: open it with `site.dataset`")
+            grant = self._grant_on(found)
+            stored = self._store.open(name, revision) if grant else None
+            if not grant or not stored or stored.version != found.version:
+                raise Store.unavailable(name)
+        except AccessDenied as error:
+            self.refuse(error, [name], 0, "")
+        self._record("open", [name], 0)
+        return stored, _source(stored.description, grant), self._info(stored.description, grant)
+
+    def grant_for_sum(self, source: Source) -> Grant:
+        """The grant in force at this moment, if releases are not stopped."""
+        try:
+            grant = self._in_force(source, fresh=True)
+        except AccessDenied as error:
+            self.refuse(error, [source.dataset], 0, "researcher")
+        if grant.release == "private" and self._grants.releases_stopped(fresh=True):
+            self.refuse(self._stopped(), [source.dataset], 0, "researcher")
+        return grant
+
+    def records_behind(self, label: Label) -> int:
+        """How many records a value is an aggregate of: 0 if it is none."""
+        return _terms(label.form).records
+
+    def event(self, event: str, source: Source, detail: str) -> EventKind:
+        """For the audit log: something that a private sum tells its researcher."""
+        holder = (self._researcher, (source.dataset,), self._stream_id)
+        return EventKind(event, holder, "researcher", detail)
+
+    def narrowed(self, dataset: str) -> AccessDenied | None:
+        """The error for a value from a dataset on which the grant has since become private."""
+        for fresh in (False, True):
+            grant = self._grants.find(dataset, self._researcher, fresh=fresh)
+            if grant is None or grant.release != "private":
+                return None
+        return self._only_sums(dataset)
 
     def pack(self, label: Label, offset: int, layout: Layout, to: str) -> bytes:
         """The label of a contiguous copy of a view, for the researcher `to` to adopt."""
@@ -183,8 +220,9 @@ class Gate:
         grant = self._grant_on(dataset)
         if grant is None:
             raise Store.unavailable(dataset.name)
-        withdrawals = len(dataset.records.withdrawals)
-        source = Source(dataset.name, grant.min_records, dataset.version, withdrawals)
+        if grant.release == "private":
+            raise self._only_sums(dataset.name)
+        source = _source(dataset, grant)
         return {
             field: of_field(source, field, item.shape[0], item.span_bytes // item.shape[0])
             for field, item in dataset.fields.items()
@@ -206,6 +244,39 @@ class Gate:
         )
 
     def _covering(self, source: Source, fresh: bool = True) -> Grant:
+        """The grant that lets the researcher hold a pointer to a value from that import."""
+        grant = self._in_force(source, fresh)
+        if grant.release == "aggregates":
+            return grant
+        if not fresh:
+            return self._covering(source)
+        raise self._only_sums(source.dataset)
+
+    def _only_sums(self, dataset: str) -> AccessDenied:
+        return AccessDenied(
+            f"your grant on {dataset!r} at {self._site_name} is private, so it gives no pointer to "
+            f"the records or to values computed from them. Use `site.private({dataset!r}).sum` or "
+            "`fp.Privacy`, or ask the steward for an aggregates grant"
+        )
+
+    def _stopped(self) -> ReleaseRefused:
+        return ReleaseRefused(
+            f"the steward of {self._site_name} has stopped all releases. Ask them why"
+        )
+
+    def _info(self, dataset: Description, grant: Grant | None) -> DatasetInfo:
+        info = DatasetInfo(dataset.name, dataset.fields, dataset.owner)
+        if grant:
+            terms = (grant.release, grant.min_records, grant.expires)
+            described = dict.fromkeys(dataset.fields, FieldDescription()) | dataset.descriptions
+            info = DatasetInfo(dataset.name, dataset.fields, None, *terms, described)
+        if grant and grant.release == "private":
+            balance = self._budgets.balance(dataset.name, self._researcher)
+            info = replace(info, budget=Budget(grant.epsilon, grant.delta, *balance))
+        ids = dataset.records.ranges()
+        return replace(info, import_id=dataset.version, record_ids=ids, revision=dataset.revision)
+
+    def _in_force(self, source: Source, fresh: bool) -> Grant:
         """The grant in force on the import that a value comes from."""
         grant = self._grants.find(source.dataset, self._researcher, fresh=fresh)
         if grant is None:
@@ -216,7 +287,7 @@ class Gate:
         if grant.version == source.version:
             return grant
         if not fresh:
-            return self._covering(source)
+            return self._in_force(source, fresh=True)
         raise AccessDenied(
             f"this value comes from an import of {source.dataset!r} that the steward of "
             f"{self._site_name} has since replaced. Open the dataset again and recompute it"
@@ -229,7 +300,7 @@ class Gate:
             for source in frozenset().union(*(label.sources for label in labels)):
                 self._covering(source)
         except AccessDenied as error:
-            self._refuse(error, datasets, 0, destination)
+            self.refuse(error, datasets, 0, destination)
         return datasets
 
     def _check_release(self, form: Form, size_bytes: int, destination: str) -> None:
@@ -237,22 +308,19 @@ class Gate:
         for source in sources:
             self._check_afresh(form, source, size_bytes, destination)
         if self._grants.releases_stopped():
-            error = ReleaseRefused(
-                f"the steward of {self._site_name} has stopped all releases. Ask them why"
-            )
-            self._refuse(error, datasets, size_bytes, destination)
+            self.refuse(self._stopped(), datasets, size_bytes, destination)
 
     def _check_afresh(self, form: Form, source: Source, size_bytes: int, destination: str) -> None:
         datasets, _, records = _terms(form)
         try:
             grant = self._covering(source)
         except AccessDenied as denial:
-            self._refuse(denial, datasets, size_bytes, destination)
+            self.refuse(denial, datasets, size_bytes, destination)
         if not _permits(grant, source, records):
             error = ReleaseRefused(f"this may not leave {self._site_name}: {_reason(form, grant)}")
-            self._refuse(error, datasets, size_bytes, destination)
+            self.refuse(error, datasets, size_bytes, destination)
 
-    def _refuse(
+    def refuse(
         self, error: FarpointError, datasets: Iterable[str], size_bytes: int, destination: str
     ) -> NoReturn:
         self._audit.tally(
@@ -285,6 +353,11 @@ def _terms(form: Form) -> _Terms:
     return _Terms(datasets, sources, form.records)
 
 
+def _source(dataset: Description, grant: Grant) -> Source:
+    withdrawals = len(dataset.records.withdrawals)
+    return Source(dataset.name, grant.min_records, dataset.version, withdrawals)
+
+
 def _datasets(labels: Iterable[Label]) -> list[str]:
     return sorted({source.dataset for label in labels for source in label.sources})
 
@@ -303,11 +376,6 @@ def _reason(form: Form, grant: Grant) -> str:
     cure = f"Reduce over at least {needed} distinct records, with a sum or a mean for example"
     if form.kind is Kind.RECORDS:
         return f"{form.cause} gives separate values for each record, which never leave. {cure}"
-    if grant.release != "aggregates":
-        return (
-            f"your grant on {grant.dataset!r} lets you compute, but lets nothing derived from it "
-            "leave. Ask the steward to allow aggregates"
-        )
     if form.kind is Kind.SEALED:
         return f"it is sealed, because {form.cause}"
     if records := _terms(form).records:

@@ -1,0 +1,191 @@
+"""Records a function of one record by running it on a made-up one, whose calls go nowhere."""
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+import torch
+from torch import Tensor
+from torch.utils import _pytree
+
+from farpoint import errors
+from farpoint.client import engine
+from farpoint.client.pointer import Pointer, location_of, point_at
+from farpoint.client.transport import issue
+from farpoint.client.transport.storage import Place, Storage
+from farpoint.client.transport.stream import Definition, Note
+from farpoint.wire import instructions as ins
+from farpoint.wire import limits, operations
+from farpoint.wire.layout import Layout
+from farpoint.wire.signature import Signature
+
+Function = Callable[[dict[str, Tensor]], Any]
+
+_EXACT_IN_FLOAT32 = {torch.bool, torch.uint8, torch.int8, torch.int16, torch.uint16}
+_EXACT_IN_FLOAT32 |= {torch.float16, torch.bfloat16, torch.float32}
+_REFUSED: dict[type, str] = {
+    ins.Fetch: "read a value, as `.item()`, `.cpu()` and `if` do. Use `torch.where` to choose",
+    ins.Measure: "use an operation whose shape depends on values. Multiply by a mask instead",
+    ins.Send: "move a tensor between sites. Move it beforehand",
+    ins.Receive: "move a tensor between sites. Move it beforehand",
+    ins.Seed: "seed the generator: each record has one of its own",
+    ins.SaveGenerator: "save the generator's state: each record has one of its own",
+    ins.LoadGenerator: "restore the generator's state: each record has one of its own",
+}
+
+
+@dataclass(slots=True)
+class Recording:
+    """Its slots are numbered as `ins.Sum` wants them."""
+
+    fields: list[str]
+    captured: list[Storage]
+    copied: list[int]
+    calls: list[ins.Call]
+    definitions: list[Definition]
+    output: int
+    vector: Layout
+    """All the function's results, flattened and joined."""
+    results: list[tuple[torch.Size, torch.dtype] | None]
+    nesting: Any
+
+    def unpack(self, vector: Tensor) -> Any:
+        """The function's results, given the sum of its vectors. Each has a storage of its own."""
+        sizes = [result[0].numel() for result in self.results if result]
+        pieces = iter(vector.split(sizes))
+        leaves = [
+            result and next(pieces).view(result[0]).to(result[1], copy=len(sizes) > 1)
+            for result in self.results
+        ]
+        return _pytree.tree_unflatten(leaves, self.nesting)
+
+
+@dataclass(slots=True)
+class _Sink:
+    place: Place
+    storages: dict[int, Storage] = field(default_factory=dict)
+    made: dict[int, None] = field(default_factory=dict)
+    calls: list[ins.Call] = field(default_factory=list)
+    definitions: dict[int, Definition] = field(default_factory=dict)
+    uploads: list[tuple[ins.Upload, Note, Sequence[Storage]]] = field(default_factory=list)
+
+    def __call__(
+        self, place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
+    ) -> None:
+        if not isinstance(instruction, ins.Call | ins.Upload):
+            what = _REFUSED.get(type(instruction), "make requests of a site")
+            raise errors.PlanError(f"a function of one record may not {what}")
+        if place is not self.place:
+            if place.stream.failure:
+                raise place.courier.error(place.stream.failure)
+            raise errors.PlanError(
+                f"a function of a record at {self.place.stream.site} may not use tensors at "
+                f"{place.stream.site}, or of another session. Move them beforehand"
+            )
+        if isinstance(instruction, ins.Upload):
+            self.uploads.append((instruction, note, storages))
+            return
+        if len(self.calls) >= limits.PLAN_INSTRUCTIONS_MAX:
+            raise errors.PlanError(
+                f"a function of one record may have {limits.PLAN_INSTRUCTIONS_MAX} operations"
+            )
+        self.calls.append(instruction)
+        self.definitions.update((item.number, item) for item in note.definitions)
+        self.made.update(dict.fromkeys(instruction.results))
+        self.storages.update((item.id, item) for item in storages if item.id not in self.made)
+
+
+def record(function: Function, fields: Mapping[str, Layout], place: Place) -> Recording:
+    """`fields` are one record's. What the function uploads is issued, and nothing else."""
+    made_up = {name: Storage(place, layout.span_bytes) for name, layout in fields.items()}
+    sink = _Sink(place)
+    with issue.diverted(sink), _with_no_gradients_so_far():
+        returned = function({name: point_at(made_up[name], fields[name]) for name in fields})
+        leaves, nesting = _pytree.tree_flatten(returned)
+        output, vector, _ = location_of(_joined(leaves, place))
+    used = {name: item.id for name, item in made_up.items() if sink.storages.pop(item.id, None)}
+    slots = {key: slot for slot, key in enumerate((*used.values(), *sink.storages, *sink.made))}
+    uploaded = {upload.result for upload, _, _ in sink.uploads}
+    _check(sink, sink.storages.keys() - uploaded)
+    for upload, note, storages in sink.uploads:
+        issue.issue(place, upload, note, storages)
+    return Recording(
+        fields=list(used),
+        captured=list(sink.storages.values()),
+        copied=[slots[key] for key in sink.storages if key in uploaded],
+        calls=[_renumbered(call, slots) for call in sink.calls],
+        definitions=list(sink.definitions.values()),
+        output=slots[output.id],
+        vector=vector,
+        results=[None if leaf is None else (leaf.shape, _sum_dtype(leaf)) for leaf in leaves],
+        nesting=nesting,
+    )
+
+
+def _joined(leaves: list[Any], place: Place) -> Tensor:
+    tensors = [leaf for leaf in leaves if leaf is not None]
+    if not tensors or not all(
+        isinstance(item, Pointer) and not item.is_complex() for item in tensors
+    ):
+        raise errors.PlanError(
+            f"a function of one record must return real tensors at {place.stream.site}: one, or "
+            "several in tuples, lists and dicts"
+        )
+    is_narrow = all(item.dtype in _EXACT_IN_FLOAT32 for item in tensors)
+    dtype = torch.float32 if is_narrow else torch.float64
+    with torch.no_grad():
+        return torch.cat([item.reshape(-1).to(dtype) for item in tensors])
+
+
+def _sum_dtype(result: Tensor) -> torch.dtype:
+    return result.dtype if result.is_floating_point() else torch.float32
+
+
+def _renumbered(call: ins.Call, slots: Mapping[int, int]) -> ins.Call:
+    operands, results = [slots[key] for key in call.operands], [slots[key] for key in call.results]
+    return ins.Call(call.definition, operands, call.offsets, call.scalars, results)
+
+
+def _check(sink: _Sink, captured: set[int]) -> None:
+    """The site checks this too. Here the error can come at once, and name the user's line."""
+    writers = []
+    for call in sink.calls:
+        definition = sink.definitions[call.definition]
+        name, written = _name_and_writes(definition)
+        if any(call.operands[at] in captured for at in written):
+            writers.append(f"{name} (first issued at {definition.line})")
+    if writers:
+        cure = "Compute a new tensor instead"
+        if any("batch_norm" in writer for writer in writers):
+            cure = "Replace BatchNorm with GroupNorm, or put it in `eval()` mode"
+        raise errors.PlanError(
+            f"a function of one record may not write to a tensor from outside it, as {writers[0]} "
+            f"does: the next record would see the change. {cure}"
+        )
+
+
+@functools.lru_cache(maxsize=limits.DEFINITIONS_MAX)
+def _name_and_writes(definition: Definition) -> tuple[str, tuple[int, ...]]:
+    signature = msgspec.msgpack.decode(definition.signature, type=Signature)
+    return signature.operation, operations.lookup(signature.operation).written(signature.arguments)
+
+
+@contextlib.contextmanager
+def _with_no_gradients_so_far() -> Iterator[None]:
+    """`backward` gives one record's `.grad`, and the earlier ones are put back afterwards."""
+    earlier: dict[int, tuple[Tensor, Tensor | None]] = {}
+
+    def set_aside(leaf: Tensor) -> None:
+        if id(leaf) not in earlier:
+            earlier[id(leaf)] = leaf, leaf.grad
+            leaf.grad = None
+
+    try:
+        with engine.before_accumulating(set_aside):
+            yield
+    finally:
+        for leaf, gradient in earlier.values():
+            leaf.grad = gradient

@@ -1,0 +1,276 @@
+"""Sums of a function over records, which the site runs for a researcher who holds no pointer.
+
+A sum is checked, charged, run, noised and padded, in that order. Whatever can fail or be reported
+is settled before a record is read, or depends only on the grant and the disk.
+"""
+
+import functools
+import time
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, Protocol, TypeVar
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from farpoint import errors
+from farpoint.site.compiler import StepFailed
+from farpoint.site.executor.definitions import Defined, Runnable
+from farpoint.site.executor.generator import Generator
+from farpoint.site.executor.heap import NOTHING, Cell, Heap
+from farpoint.site.executor.host import Host
+from farpoint.site.executor.interpreter import Interpreter
+from farpoint.site.executor.record_function import RecordFunction
+from farpoint.site.executor.revocations import Revocations
+from farpoint.site.executor.summation import Summation
+from farpoint.site.executor.waiting import Waiting, at_once
+from farpoint.site.policy.labels import OPEN, Label
+from farpoint.site.policy.privacy import noise, padding
+from farpoint.site.policy.privacy.admission import Admission, SumGate
+from farpoint.site.policy.privacy.clipping import ClippedSum
+from farpoint.site.policy.privacy.records import Records
+from farpoint.site.store.reader import StoredView
+from farpoint.wire import instructions as ins
+from farpoint.wire import passes, tensors
+from farpoint.wire.limits import MIB
+from farpoint.wire.replies import Answer, Failure
+
+T = TypeVar("T")
+
+SEED_END = 1 << 32
+"""PyTorch's generator takes no more of a seed than this."""
+_TURN_S = 0.005
+_READ_BYTES = 8 * MIB
+"""Of records, read at a time."""
+_ROW_BYTES = 64
+"""What a row's number and seed take, at the most."""
+_SLEEP_S_MAX = 0.05
+"""Padding sleeps on a thread that disk work needs too."""
+
+
+class OnDisk(Protocol):
+    def __call__(self, work: Callable[[], T], /) -> Waiting[T]: ...
+
+
+@dataclass(slots=True)
+class _Job:
+    request: ins.Sum
+    records: Records
+    rows: passes.Rows
+    admission: Admission
+    summation: Summation
+    seeds: list[int]
+    dtype: torch.dtype
+    rows_a_read: int
+
+
+class Sums:
+    def __init__(
+        self,
+        host: Host,
+        gate: SumGate,
+        heap: Heap,
+        interpreter: Interpreter,
+        revocations: Revocations,
+        threads: int,
+        on_disk: OnDisk,
+    ) -> None:
+        self.has_opened = False
+        self._revocations = revocations
+        self._threads = threads
+        self._host = host
+        self._gate = gate
+        self._heap = heap
+        self._interpreter = interpreter
+        self._on_disk = on_disk
+        self._opened: dict[int, tuple[Cell, Records]] = {}
+        self._worked_s = self._turn_began_s = self._processor_s = 0.0
+
+    @functools.cached_property
+    def _generator(self) -> Generator:
+        """The records', so that the session's own never depends on them."""
+        return Generator(None)
+
+    def open(self, key: int, records: Records) -> None:
+        """The handle is an empty object, so that it is freed and counted like any other."""
+        cell = self._heap.put(self._heap.cells, key, NOTHING, tensors.layout_of(NOTHING), OPEN)
+        self._opened[key], self.has_opened = (cell, records), True
+
+    def tick(self) -> None:
+        """Let go of datasets whose handles are freed, or that have lost records."""
+        for key, (cell, records) in list(self._opened.items()):
+            try:
+                self._gate.require(records)
+            except errors.ObjectLost as error:
+                if cell.layout:
+                    self._heap.poison(cell, Failure.of(type(error), str(error)))
+            if not cell.layout:
+                del self._opened[key]
+
+    def run(
+        self, request: ins.Sum, definitions: Mapping[int, Defined], reply: Callable[[Answer], None]
+    ) -> Waiting[None]:
+        """Answers once the sum is charged. `Awaited` and `NoRoomYet` come before that."""
+        labels: list[Label] = []
+        is_answered = False
+        try:
+            cells = self._interpreter.ready(self._heap.cells, [request.dataset, *request.captured])
+            labels = [cell.label for cell in cells]
+            job = yield from self._prepare(request, definitions, cells)
+            if request.clip is not None:
+                yield from self._compute(job.summation.rehearse(len(job.rows), self._worked))
+            if charge := self._gate.charging(job.admission, job.rows, request.noise):
+                yield from self._on_disk(charge)
+            labels.append(job.records.label)
+            reply(Answer(request.request))
+            is_answered = True
+            yield from self._finish(job)
+        except Exception as error:
+            cause = error.__cause__ if isinstance(error, StepFailed) else None
+            failure = self._interpreter.failure_of(
+                cause if isinstance(cause, Exception) else error, "a sum over records", labels
+            )
+            self._heap.blank(self._heap.cells, request.result).failure = failure
+            if not is_answered:
+                reply(Answer(request.request, failure))
+
+    def _prepare(
+        self, request: ins.Sum, definitions: Mapping[int, Defined], cells: list[Cell]
+    ) -> Waiting[_Job]:
+        """Checks everything, and reserves the memory as a charge on the result."""
+        handle, *captured = cells
+        opened, records = self._opened.get(request.dataset, (None, None))
+        if opened is not handle or records is None:
+            raise errors.OperationFailed("a sum needs a dataset that was opened for it")
+        try:
+            rows = np.frombuffer(request.rows, dtype="<i8")
+            passes.check_terms(rows, records.count, request.clip, request.noise)
+        except ValueError as error:
+            raise errors.OperationFailed(str(error)) from None
+        fields = records.layouts(request.fields)
+        inputs = fields + [cell.layout for cell in captured if cell.layout]
+        view, labels = self._interpreter.datasets.view, [cell.label for cell in captured]
+        values = [view(cell, cell.layout, 0) for cell in captured if cell.layout]
+        unlocked = self._interpreter.unlocked
+        admission = unlocked(self._gate.admit, records, len(rows), request.noise, labels)
+        function = unlocked(RecordFunction, request, definitions, inputs, self._threads)
+        workspace_bytes = yield from self._probe_workspaces(request, definitions)
+        record_bytes = sum(field.span_bytes for field in fields)
+        rows_a_read = max(_READ_BYTES // max(record_bytes, 1), 1)
+        size_bytes = function.size_bytes + workspace_bytes
+        size_bytes += ClippedSum.size_bytes(function.output.elements)
+        size_bytes += min(rows_a_read, len(rows)) * record_bytes + len(rows) * _ROW_BYTES
+        size_bytes += function.output.span_bytes + noise.working_bytes(function.output.elements)
+        stored = [value for value in values if isinstance(value, StoredView)]
+        size_bytes += sum(value.layout.span_bytes for value in stored)
+        self._heap.make_room(size_bytes)
+        self._heap.blank(self._heap.cells, request.result, size_bytes)
+        load = functools.partial(_in_memory, values)
+        loaded = (yield from self._on_disk(load)) if stored else load()
+        seeds = [0] * len(rows)
+        if function.is_random:
+            self._interpreter.draw()
+            seeds = torch.randint(SEED_END, (len(rows),)).tolist()
+        summation = Summation(function, loaded, request.clip)
+        dtype = tensors.DTYPES[function.output.dtype]
+        return _Job(request, records, rows, admission, summation, seeds, dtype, rows_a_read)
+
+    def _probe_workspaces(
+        self, request: ins.Sum, definitions: Mapping[int, Defined]
+    ) -> Waiting[int]:
+        """The most that a kernel works in. It is found on zeros, so no record can change it."""
+        most_bytes = 0
+        for call in request.calls:
+            defined = definitions[call.definition]
+            if not isinstance(defined, Runnable) or not defined.workspace:
+                continue
+            if self._threads not in defined.workspace.known_threads:
+                self._probe(defined, call, request.result)
+                yield at_once
+            most_bytes = max(most_bytes, defined.workspace.size_bytes)
+        return most_bytes
+
+    def _probe(self, defined: Runnable, call: ins.Call, key: int) -> None:
+        layouts, heap = defined.kernel.operands, self._heap
+        size_bytes = sum(layout.span_bytes for layout in layouts)
+        heap.make_room(size_bytes)
+        heap.blank(heap.cells, key, size_bytes)
+        try:
+            self._generator.install()
+            zeros = [torch.zeros(layout.span_bytes, dtype=torch.uint8) for layout in layouts]
+            operands = list(map(tensors.view, zeros, layouts))
+            self._interpreter.run_large(defined, operands, call.scalars)
+        except errors.QuotaExceeded:
+            raise
+        except Exception:
+            pass  # Zeros are no valid operands of this kernel.
+        finally:
+            if not self._interpreter.is_ended:
+                heap.blank(heap.cells, key)
+
+    def _finish(self, job: _Job) -> Waiting[None]:
+        request, now = job.request, self._host.now
+        taken_s, self._processor_s = 0.0, 0.0
+        for start in range(0, len(job.rows), job.rows_a_read):
+            part = slice(start, start + job.rows_a_read)
+            read = functools.partial(job.records.read, request.fields, job.rows[part])
+            is_cached = job.records.is_cached(request.fields)
+            fields = read() if is_cached else (yield from self._on_disk(read))
+            began_s = now()
+            yield from self._compute(job.summation.add(fields, job.seeds[part]))
+            taken_s += now() - began_s
+            del fields
+        processor_s, began_s = self._processor_s, now()
+        total = job.summation.sum.total()
+        taken_s += now() - began_s
+        if request.noise:
+            assert request.clip
+            key = noise.new_key()
+            if self._host.config.keep_noise_keys:
+                yield from self._on_disk(lambda: self._gate.keep_key(job.records, key))
+            yield from self._compute(noise.add_noise(total, request.noise * request.clip, key))
+        result = total.to(job.dtype)
+        if job.admission.is_private:
+            yield from self._pad(job, taken_s, processor_s)
+        if audit := self._gate.auditing(job.admission, result.nbytes):
+            yield from self._on_disk(audit)
+        label = self._gate.label(job.admission)
+        self._revocations.remember(label)
+        self._heap.put(self._heap.cells, request.result, result, tensors.layout_of(result), label)
+
+    def _pad(self, job: _Job, taken_s: float, processor_s: float) -> Waiting[None]:
+        """The time of the disk and the noise is left out, since no record's values change it."""
+        allowed_s = self._gate.allowance_s(job.records, job.summation.record_s, len(job.rows))
+        until_s = self._host.now() + padding.padded_s(allowed_s, taken_s) - taken_s
+        if taken_s > allowed_s:
+            is_own_work = processor_s > allowed_s
+            yield from self._on_disk(lambda: self._gate.overrun(job.records, is_own_work))
+        while (left_s := until_s - self._host.now()) > 0:
+            yield self._host.offload(functools.partial(time.sleep, min(left_s, _SLEEP_S_MAX))).done
+
+    def _compute(self, steps: Iterator[Any]) -> Waiting[None]:
+        """Takes the steps in short turns, with frees and teardown going on during each."""
+        while True:
+            self._generator.install()
+            if self._interpreter.unlocked(self._take_turn, steps):
+                return
+            yield at_once
+
+    def _take_turn(self, steps: Iterator[Any]) -> bool:
+        """Whether the steps are finished."""
+        now, processor_s = self._host.now, time.thread_time()
+        self._turn_began_s = now()
+        try:
+            return all(now() - self._turn_began_s < _TURN_S for _ in steps)
+        finally:
+            self._worked_s = self._worked()
+            self._processor_s += time.thread_time() - processor_s
+
+    def _worked(self) -> float:
+        """During a turn: the time of all turns so far."""
+        return self._worked_s + self._host.now() - self._turn_began_s
+
+
+def _in_memory(values: list[Tensor | StoredView]) -> list[Tensor]:
+    return [item.copy(item.layout) if isinstance(item, StoredView) else item for item in values]

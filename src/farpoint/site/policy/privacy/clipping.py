@@ -1,0 +1,59 @@
+"""Adds up records' vectors in float64, each scaled down to a norm of at most the clip."""
+
+import torch
+from torch import Tensor
+
+_CHUNK_BYTES = 1 << 20
+"""Short vectors are clipped several at a time, as many as stay in the processor's cache."""
+_CHUNK_ROWS_MAX = 64
+
+
+class ClippedSum:
+    """With no clip it is a plain sum, which a value that is not finite spoils as usual."""
+
+    def __init__(self, elements: int, clip: float | None) -> None:
+        self._clip = clip
+        self._total = torch.zeros(elements, dtype=torch.float64)
+        self._chunk = torch.empty(_chunk_rows(elements), elements, dtype=torch.float64)
+        self._rows = self._chunk.unbind()
+        self._count = 0
+
+    @staticmethod
+    def size_bytes(elements: int) -> int:
+        return 8 * elements * (1 + _chunk_rows(elements))
+
+    def add(self, vector: Tensor | None) -> None:
+        """None is a record that failed. It keeps its place, so the others add up as they would."""
+        row = self._rows[self._count]
+        if vector is None:
+            row.zero_()
+        else:
+            row.copy_(vector)
+        self._count += 1
+        if self._count == len(self._rows):
+            self._flush()
+
+    def total(self) -> Tensor:
+        self._flush()
+        return self._total
+
+    def clear(self) -> None:
+        self._count = 0
+        self._total.zero_()
+
+    def _flush(self) -> None:
+        if not self._count:
+            return
+        chunk, self._count = self._chunk[: self._count], 0
+        if self._clip is None:
+            self._total += chunk.sum(0)
+            return
+        norms = torch.linalg.vector_norm(chunk, dim=1)
+        if not (is_finite := norms.isfinite()).all():
+            chunk.masked_fill_(~is_finite[:, None], 0)
+            norms.masked_fill_(~is_finite, 0)
+        self._total.addmv_(chunk.t(), self._clip / norms.clamp_(min=self._clip))
+
+
+def _chunk_rows(elements: int) -> int:
+    return min(max(_CHUNK_BYTES // (8 * max(elements, 1)), 1), _CHUNK_ROWS_MAX)

@@ -1,0 +1,50 @@
+"""What a noised sum costs. The site charges by it, and the client foresees a refusal by it."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+Rows = NDArray[np.int64]
+
+ROWS_MAX = 1 << 22
+"""In one sum."""
+SCALE_MIN, SCALE_MAX = 1e-12, 1e12
+"""For the clip and the noise, so that float64 neither overflows nor underflows with them."""
+
+
+def check_terms(rows: Rows, records: int, clip: float | None, noise: float) -> None:
+    """Raises `ValueError` unless one record could move the sum by no more than the clip."""
+    if len(rows) > ROWS_MAX:
+        raise ValueError(f"a sum takes {ROWS_MAX} rows at most, not {len(rows)}")
+    if len(rows) and not 0 <= rows.min() <= rows.max() < records:
+        raise ValueError(f"the rows must lie between 0 and {records - 1}")
+    if len(np.unique(rows)) < len(rows):
+        raise ValueError(
+            "a row may appear only once in a sum: draw the rows with `randperm`, not `randint`"
+        )
+    if noise != 0 and not SCALE_MIN <= noise <= SCALE_MAX:
+        raise ValueError(f"noise must be 0, or {SCALE_MIN:g} to {SCALE_MAX:g}, not {noise}")
+    if clip is None and noise:
+        raise ValueError("a sum with noise needs a clip: the noise's deviation is noise * clip")
+    if clip is not None and not SCALE_MIN <= clip <= SCALE_MAX:
+        raise ValueError(f"clip must be {SCALE_MIN:g} to {SCALE_MAX:g}, not {clip}")
+
+
+class Pass:
+    """Consecutive sums in which no row repeats. Each record pays for one of them at most."""
+
+    def __init__(self, records: int) -> None:
+        self._is_used = np.zeros(records, dtype=np.bool_)
+        self._paid = 0.0
+
+    def cost(self, rows: Rows, noise: float) -> float:
+        """What must be charged before `add`: a new pass, or the difference for less noise."""
+        if not len(rows):
+            return 0.0
+        paid = 0.0 if self._is_used[rows].any() else self._paid
+        return max(1 / noise**2 - paid, 0.0)
+
+    def add(self, rows: Rows, noise: float) -> None:
+        if self._is_used[rows].any():
+            self._is_used[:], self._paid = False, 0.0
+        if len(rows):
+            self._is_used[rows], self._paid = True, max(self._paid, 1 / noise**2)
