@@ -33,7 +33,7 @@ def act_as_steward(cluster: fp.LocalCluster, site: str, count: int) -> None:
     write_volumes(folder, count, seed=count)
     sources = [f"scans={folder / 'images'}", f"masks={folder / 'masks'}"]
     command = [sys.executable, "-m", "farpoint.cli", "site", "import", "liver", *sources]
-    subprocess.run([*command, "--config", cluster.config_path(site)], check=True)
+    subprocess.run([*command, "--config", cluster.config_path(site)], cwd=folder, check=True)
     cluster.grant(site, "liver", release="aggregates")
 
 

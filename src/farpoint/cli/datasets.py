@@ -1,5 +1,7 @@
 """Importing, listing and deleting a site's datasets."""
 
+import contextlib
+import functools
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -7,13 +9,14 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 import msgspec
 import typer
 
-from farpoint.cli import shared
+from farpoint.cli import records, shared
 from farpoint.cli.shared import SITE_FILE, AsJson, ConfigPath, named, steward_of
 from farpoint.errors import SetupError
 from farpoint.importers.options import TABLES, Labels, Sources
 
 if TYPE_CHECKING:
     from farpoint.site.policy.steward import Steward
+    from farpoint.site.store import Description
     from farpoint.wire.descriptions import FieldDescription
 
 commands = shared.group()
@@ -69,6 +72,13 @@ def import_dataset(
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Replace it. Grants stay; saves made from it close.")
     ] = False,
+    append: Annotated[
+        bool, typer.Option("--append", help="Add records, fitted as the dataset's were.")
+    ] = False,
+    map_path: Annotated[
+        Path | None,
+        typer.Option("--map", help="For the records' names and ids, if not ./NAME.records.csv."),
+    ] = None,
     config: ConfigPath = SITE_FILE,
 ) -> None:
     """Import protected data, into a running or stopped site.
@@ -105,7 +115,7 @@ def import_dataset(
         colours=named("--colour", colour, "scans"),
         frames=frames,
     )
-    _import_with_progress(steward_of(config), name, sources, overwrite)
+    _import_with_progress(steward_of(config), name, sources, overwrite, append, map_path)
 
 
 def _field_paths(texts: Sequence[str]) -> list[tuple[str | None, Path]]:
@@ -144,26 +154,61 @@ def _patterns(texts: Sequence[str]) -> dict[str, list[str]]:
     return patterns
 
 
-def _import_with_progress(steward: "Steward", name: str, sources: Sources, overwrite: bool) -> None:
+def _import_with_progress(
+    steward: "Steward",
+    name: str,
+    sources: Sources,
+    overwrite: bool,
+    append: bool,
+    map_path: Path | None,
+) -> None:
     from rich.console import Console
     from rich.progress import DownloadColumn, Progress, TransferSpeedColumn
 
+    from farpoint.importers.appending import gather_more
     from farpoint.importers.dataset import gather, import_fields, layouts
 
+    old = steward.import_named(name) if append else None
     console = Console(stderr=True)
     columns = (*Progress.get_default_columns(), DownloadColumn(), TransferSpeedColumn())
     with Progress(*columns, console=console, disable=not console.is_terminal) as progress:
         task = progress.add_task("Reading headers", total=None)
-        fields = gather(sources)
+        fields = gather_more(sources, old.fields, old.descriptions) if old else gather(sources)
+        names = next((field.names for field in fields.values() if field.names), None)
+        if map_path and not names:
+            raise SetupError("an array's records have no names to map: leave --map out")
+        map_path = map_path or records.default_map(name)
+        if old and names:
+            _check_new(names, old, map_path)
         total = sum(layout.span_bytes for layout in layouts(fields).values())
         progress.update(task, description="Importing", total=total)
-        import_fields(steward, name, fields, overwrite, lambda done: progress.advance(task, done))
+        advance = functools.partial(progress.advance, task)
+        with records.map_file(map_path) if names else contextlib.nullcontext() as record_map:
+            append_to = old.version if old else None
+            version, ids = import_fields(steward, name, fields, overwrite, advance, append_to)
+            if record_map and names:
+                record_map.write(version, names, ids)
     granted = [grant.researcher for grant in steward.grants.list() if grant.dataset == name]
-    typer.echo(f"Imported {name}: {shared.fields_text(layouts(fields))}.")
+    done = f"Appended records {ids[0]} to {ids[-1]} to" if old else "Imported"
+    typer.echo(f"{done} {name}: {shared.fields_text(layouts(fields))}.")
     for key, field in fields.items():
         if text := _description_text(field.description):
             typer.echo(shared.printable(f"  {key}: {text}"))
+    if names:
+        typer.echo(f"{map_path} says which record is whose. Keep it safe, away from the site.")
     typer.echo(f"Granted to: {', '.join(granted) or 'nobody yet'}.")
+
+
+def _check_new(names: Sequence[str], old: "Description", map_path: Path) -> None:
+    """A patient who was in twice would count twice towards a release's least number of records."""
+    if not (map_path.is_file() and map_path.stat().st_size):
+        return
+    known, withdrawn = records.ids_by_name(map_path, old.version), set(old.records.withdrawn)
+    if repeated := [name for name in names if not withdrawn.issuperset(known.get(name, ()))]:
+        raise SetupError(
+            f"{map_path} shows that {old.name} already has {repeated[0]!r} ({len(repeated)} of "
+            f"{len(names)} records): append only the new ones, under names of their own"
+        )
 
 
 def _description_text(description: "FieldDescription") -> str:

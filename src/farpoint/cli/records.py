@@ -76,11 +76,16 @@ def _read_map(path: Path) -> list[tuple[str, int, str]]:
     )
 
 
-def _ids_named(path: Path, version: str, names: Sequence[str]) -> list[int]:
+def ids_by_name(path: Path, version: str) -> dict[str, list[int]]:
     ids: dict[str, list[int]] = {}
     for name, id_, of_import in _read_map(path):
         if of_import == version:
             ids.setdefault(name, []).append(id_)
+    return ids
+
+
+def _ids_named(path: Path, version: str, names: Sequence[str]) -> list[int]:
+    ids = ids_by_name(path, version)
     if not ids:
         raise SetupError(f"{path} is the map of another import: give this one's, as --map")
     if unknown := [name for name in names if name not in ids]:

@@ -66,15 +66,22 @@ def import_fields(
     fields: Mapping[str, Field],
     overwrite: bool = False,
     advance: Callable[[int], None] = lambda size_bytes: None,
-) -> None:
-    """All or nothing. `advance` is told the bytes of each piece written."""
-    descriptions = {key: field.description for key, field in fields.items()}
-    with steward.importing(name, layouts(fields), overwrite, descriptions) as writer:
+    append_to: str | None = None,
+) -> tuple[str, range]:
+    """All or nothing. Gives the import's version and the new records' ids.
+
+    `advance` is told the bytes of each piece written. `append_to` is the version to add them to.
+    """
+    described = None if append_to else {key: field.description for key, field in fields.items()}
+    with steward.importing(name, layouts(fields), overwrite, described, bool(append_to)) as writer:
+        if append_to and steward.import_named(name).version != append_to:
+            raise SetupError(f"{name!r} was replaced while the headers were read: append again")
         for field_name, field in fields.items():
             for path, piece in field.pieces():
                 values = convert(piece, field.dtype, path)
                 writer.write(field_name, values)
                 advance(values.nbytes)
+    return writer.description.version, writer.record_ids
 
 
 def _read_paths(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[Record] | int | None]:

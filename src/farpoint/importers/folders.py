@@ -51,8 +51,9 @@ def find_scans(folder: Path, patterns: Sequence[str] = ()) -> list[Found]:
     a_job = max(min(len(entries) // _JOBS_MIN, _JOB_ENTRIES_MAX), 1)
     jobs = [entries[start : start + a_job] for start in range(0, len(entries), a_job)]
     read = functools.partial(_read_headers, folder, patterns)
-    found, loose = [], []
-    for scans, slices in workers.in_order(read, jobs, workers.available()):
+    # The first job loads the format's library, so its time says nothing of the rest.
+    found, loose = read(jobs[0]) if jobs else ([], [])
+    for scans, slices in workers.in_order(read, jobs[1:], workers.available()):
         found += scans
         loose += slices
     return _some(found + _series(loose, folder, patterns), folder, patterns)

@@ -65,7 +65,7 @@ def _own_ids(table: Table, id_column: str | None, columns: Sequence[int]) -> lis
     for row in table.rows:
         if any(_SUMMARY.fullmatch(fold(row.cells[at])) for at in {0, *likely} - {*columns}):
             raise table.refuse(row, "this is a summary, not a record: remove the row")
-        name = row.cells[likely[0]] if likely else f"line {row.line}"
+        name = row.cells[likely[0]] if likely else f"{table.path.name} line {row.line}"
         if not name:
             raise table.refuse(row, f"{table.header[likely[0]]!r} is empty: fill it in")
         if lines.setdefault(name, row.line) != row.line:

@@ -20,4 +20,5 @@ def reading(path: Path) -> Iterator[None]:
         raise
     except Exception as error:
         cause = error.strerror if isinstance(error, OSError) and error.strerror else error
+        cause = " ".join(str(cause).split())
         raise SetupError(f"cannot read {path} ({cause}): replace the file or move it out") from None
