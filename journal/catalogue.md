@@ -23,7 +23,7 @@ SQLite was the obvious choice, and was rejected on paper, without being built:
 - It has no checksums, and a flipped bit in a budget or a version must not be believed.
 - It cannot promise room, and revoking and deleting must work on a full disk.
 - Three databases have no common commit, so the code that compares and repairs copies is needed anyway.
-  That is most of the 450 lines.
+  That is most of the 540 lines.
 - The simulation's disk sees only `os.fsync`, so it could not cut the power under SQLite.
 
 Each mirror is a snapshot and a chain of checksummed commits, and each process holds the items in memory.

@@ -1,7 +1,6 @@
 """The catalogue answers from its newest mirror, whatever became of the others."""
 
 import errno
-import itertools
 import os
 import random
 import shutil
@@ -15,6 +14,7 @@ from farpoint.site.catalogue import mirror as mirror_module
 from tests.catalogue.helpers import fail_in
 from tests.simulation.disk import Disk
 from tests.steward.helpers import back_up, restore
+from tests.steward.old_folders import COMBINATIONS
 from tests.store.helpers import exit_code, flip_byte, start_process
 
 
@@ -48,15 +48,7 @@ def test_a_transaction_sees_its_own_changes_and_is_all_or_nothing(folders):
     assert (Embedded(folders).scan("x/"), catalogue.generation) == ({"x/2": b""}, 2)
 
 
-@pytest.mark.parametrize(
-    "ages",
-    [
-        ages
-        for ages in itertools.product(["current", "old", "empty"], repeat=3)
-        if "current" in ages
-    ],
-    ids="-".join,
-)
+@pytest.mark.parametrize("ages", COMBINATIONS, ids="-".join)
 def test_one_current_folder_brings_back_the_others(folders, ages):
     put(Embedded(folders), "grant", b"yes")
     back_up(folders, "old")

@@ -17,6 +17,7 @@ import farpoint as fp
 from farpoint.site.door.admin import query
 from tests.history import check, history, sampler
 from tests.history.programs import DATASET, scans_of
+from tests.steward.old_folders import COMBINATIONS, OldFolders
 
 ROOT = Path(__file__).parents[2]
 PAST_LEASE_S = 33.0
@@ -52,6 +53,10 @@ SCHEDULES = {
             ("stop_site", 0.2), ("kill_executor", 0),
         ]),
         "clients": (8.0, [("freeze", 1), ("freeze", 0.3), ("freeze", 3), ("kill_client", 0)]),
+    },
+    "old-folders": {
+        "sites": (1.0, [("old_folders", 0), ("old_folders", 0), ("kill_executor", 0)]),
+        "resets": (2.0, [("reset", 0)]),
     },
     # Only faults that must cost nothing, so that every loss is a violation.
     "harmless": {
@@ -120,6 +125,8 @@ class Nemesis:
         self._cluster, self._clients = cluster, clients
         self._random = random.Random(f"{seed}/{lane}")
         self._log = history.Log(folder, "faults")
+        self._trials = itertools.count()
+        self._combinations = {}
 
     def run(self, mean_gap_s, faults, deadline):
         faults = list(faults)
@@ -189,6 +196,29 @@ class Nemesis:
             cluster.kill(site)
 
         self._inflict("crash", [site], stop, 0, lambda: cluster.restart(site))
+
+    def old_folders(self, _):
+        """The backup is of the stopped site, so the clients' saves must all survive."""
+        site, cluster = self._site(), self._cluster
+        if not self._combinations.get(site):
+            # Sites take turns in which store is never emptied, since the other refills slowly.
+            kept = 1 + cluster.site_names.index(site) % 2
+            choices = [ages for ages in COMBINATIONS if ages[kept] != "empty"]
+            self._combinations[site] = self._random.sample(choices, len(choices))
+        trial = OldFolders(cluster.config(site), self._combinations[site].pop(), next(self._trials))
+
+        def restart():
+            trial.prepare()
+            trial.act(stop=False)
+            trial.roll_back()
+            cluster.restart(site)
+
+        def total(researcher, dataset):
+            with fp.connect(cluster.profile(researcher, [site])) as session:
+                return session.sites[site].dataset(dataset)["x"].sum().item()
+
+        self._inflict("crash", [site], lambda: cluster.kill(site), 0, restart)
+        trial.check(total, stop=False)
 
     def kill_executor(self, _):
         site = self._site()

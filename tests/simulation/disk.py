@@ -9,8 +9,10 @@ class Disk:
     def __init__(self, root):
         root.mkdir(parents=True)
         self.root = root
+        self.folders = [root / name for name in ("state", "a", "b")]
         self.syncs_left = float("inf")
         """The power fails after this many more syncs."""
+        self._backup = root.with_name(f"{root.name}.backup")
         self._synced = {}
         """By inode: a file's bytes, or a directory's entries."""
         self._pins = []
@@ -30,6 +32,21 @@ class Disk:
         self.syncs_left = float("inf")
         for pin in pins:
             os.close(pin)
+
+    def back_up(self):
+        shutil.rmtree(self._backup, ignore_errors=True)
+        shutil.copytree(self.root, self._backup)
+
+    def roll_back(self, ages):
+        """Each folder stays "current", or comes back "old" from the last backup, or "empty"."""
+        for folder, age in zip(self.folders, ages, strict=True):
+            if age != "current":
+                shutil.rmtree(folder, ignore_errors=True)
+                if age == "old" and (self._backup / folder.name).exists():
+                    shutil.copytree(self._backup / folder.name, folder)
+                folder.mkdir(exist_ok=True)
+                for path in (folder, *folder.rglob("*"), self.root):
+                    self._remember(path)
 
     def close(self):
         while self._pins:

@@ -1,7 +1,10 @@
 """Random faults. Each tells the world's excuses what it may justify."""
 
+import functools
+
 from tests.simulation import checkers
 from tests.simulation.excuses import SURVIVABLE_S, pair
+from tests.steward.old_folders import COMBINATIONS
 
 _GIVEN_UP_S = 11.0
 """By then a caller has given up on a stalled connection, whatever TCP's backoff."""
@@ -10,13 +13,18 @@ _FAULTS_MAX = 4
 
 
 class Faults:
-    def __init__(self, world, rng, streams_of):
+    def __init__(self, world, rng, streams_of, folders_rng):
         """`streams_of(client)` gives the ids of all the streams that a client has had."""
         self.injected = []
         self._world, self._rng, self._streams_of = world, rng, streams_of
         self._paused_until = {}
+        self._folders_rng = folders_rng
+        self._kept_store = folders_rng.choice((1, 2))
+        """Until the end it stays current, so that no save may be lost."""
+        self.rolled_back = 0
         for site in world.sites.values():
             site.on_power_loss = lambda site=site: self._take_down(site, site.lose_power)
+            site.on_disk_work = functools.partial(self._back_up, site)
 
     def schedule(self):
         """One fault, soon, so that it may land inside a wait or a kernel."""
@@ -117,6 +125,19 @@ class Faults:
         self._outage(pair(client.name, site_name), duration_s)
         world.after(0.2, lambda: client.is_dead or client.crash(silently=True))
 
+    def roll_back(self, site, *, keep_data=True):
+        """Bring a stopped site's folders back old or empty. True if the data must have survived."""
+        choices = [a for a in COMBINATIONS if a[self._kept_store] == "current" or not keep_data]
+        ages = self._folders_rng.choice(choices)
+        self._world.tell(f"{site.name}'s folders come back as {ages}")
+        site.disk.roll_back(ages)
+        self.rolled_back += 1
+        return ages[self._kept_store] == "current"
+
+    def _back_up(self, site):
+        if self._folders_rng.random() < 0.3:
+            site.disk.back_up()
+
     def _inject(self, fault):
         self._world.tell(fault.__name__.upper())
         fault(self)
@@ -126,6 +147,8 @@ class Faults:
             down_s = self._rng.choice((0.01, 0.3, 2.0, 2.0, 6.0)) * self._rng.random()
             self._world.tell(f"{site.name} is down for {down_s:.2f} s")
             stop()
+            if site.disk and self._folders_rng.random() < 0.5:
+                self.roll_back(site)
             self._world.excuses.lose([site.name], self._world.now + down_s)
             self._outage(site.name, down_s)
             self._world.expect_delay(down_s)

@@ -62,13 +62,20 @@ def run_seed(seed):
             client: program.Program(world, client, rng, shared)
             for client in map(world.connect, names)
         }
-        faults = Faults(world, random.Random(f"faults {seed}"), lambda c: set(programs[c].streams))
+        faults = Faults(
+            world,
+            random.Random(f"faults {seed}"),
+            lambda c: set(programs[c].streams),
+            random.Random(f"folders {seed}"),
+        )
         world.observers.append(
             checkers.EarlyFrees(lambda: [key for each in programs.values() for key in each.named()])
         )
         _play(world, list(programs.values()), faults, rng)
         _finish(world, list(programs.values()), shared)
+        _check_saves(world, shared.saves, faults)
     shared.counts.update(faults.injected, seconds=world.now - began, events=world.clock.events)
+    shared.counts.update(old_folders=faults.rolled_back)
     return shared.counts
 
 
@@ -123,11 +130,26 @@ def _finish(world, programs, shared):
     checkers.check_dropped_objects_go(world, streams)
     world.close_sessions()
     checkers.check_nothing_is_left(world)
-    for name, versions in shared.saves.items():
+
+
+def _check_saves(world, saves, faults):
+    for name, versions in saves.items():
         site = world.sites[name]
         site.lose_power()
-        try:
-            found = site.store.open("d").fields["x"]
-        except (fp.AccessDenied, fp.ObjectLost):
-            found = None
-        versions.check(found)
+        versions.check(_saved_at(site))
+        checkers.check_no_internal_error(world)
+        site.lose_power()
+        must_survive = faults.roll_back(site, keep_data=False)
+        found = _saved_at(site)
+        if must_survive or found is not None:
+            versions.check(found)
+        else:
+            # The site logs the dataset that it has lost.
+            world.internal_errors.clear()
+
+
+def _saved_at(site):
+    try:
+        return site.store.open("d").fields["x"].clone()
+    except (fp.AccessDenied, fp.ObjectLost):
+        return None

@@ -3,9 +3,11 @@
 import contextlib
 import functools
 import shutil
+import types
 from concurrent.futures import Future
 from pathlib import Path
 
+import msgspec
 import torch
 
 from farpoint.config import Address, Credentials, SiteConfig
@@ -18,6 +20,10 @@ from farpoint.site.memory.ledger import Ledger
 from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.memory.share_folder import ShareFolder
 from farpoint.site.memory.shares import Shares
+from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.budgets import Budgets
+from farpoint.site.policy.grants import Grants
+from farpoint.site.policy.recovery import recover_policy
 from farpoint.site.store import Store
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames
@@ -79,9 +85,9 @@ class ExecutorProcess(Process):
                 room=RoomQueue(site.ledger, worker.slot, self.clock.now),
                 confine=contextlib.nullcontext,
                 catalogue=_Lazy(lambda: site.catalogue),
-                grants=_NoSteward(),
-                budgets=_NoSteward(),
-                audit=_NoSteward(),
+                grants=site.policy.grants,
+                budgets=site.policy.budgets,
+                audit=site.policy.audit,
                 store=_Lazy(lambda: site.store),
                 shares=_Lazy(lambda: Shares(site.share_folder)),
             )
@@ -210,6 +216,8 @@ class Site:
         self.disk_s = lambda: 0.002
         self.on_power_loss = self.lose_power
         """Called when the disk's `syncs_left` runs out."""
+        self.on_disk_work = lambda: None
+        """Called after disk work during which the power stayed on."""
         self.orphaned_bytes = 0
         """What executors with no session had in the ledger when they exited."""
         self.disk = self._share_folder = None
@@ -235,7 +243,7 @@ class Site:
     @functools.cached_property
     def catalogue(self):
         self.disk = self.disk or Disk(self.world.folder / self.name / "disk")
-        return Embedded(self.disk.root / name for name in ("state", "a", "b"))
+        return Embedded(self.disk.folders)
 
     @functools.cached_property
     def store(self):
@@ -269,6 +277,16 @@ class Site:
             list(self.world.folder.glob(f"{self.name}/run/shares/*")) if self._share_folder else []
         )
 
+    def appoint_steward(self):
+        """Keep real grants and an audit log from the next start on. It gives the settings.
+
+        The simulated disk does not see the log's syncs, so such a site must not lose power.
+        """
+        self.disk = self.disk or Disk(self.world.folder / self.name / "disk")
+        state, *stores = self.disk.folders
+        self.config = msgspec.structs.replace(self.config, state=state, stores=stores)
+        return self.config
+
     def now(self):
         return self.world.clock.time
 
@@ -284,6 +302,7 @@ class Site:
         self._share_folder = None
         vars(self).pop("store", None)
         vars(self).pop("catalogue", None)
+        self.policy = self._open_policy()
         self.process = Process(self.world.clock, self.name)
         self.executors = []
         self.ledger = Ledger(self.config.memory_bytes)
@@ -305,6 +324,8 @@ class Site:
     def finish_disk_work(self):
         if self.disk and self.disk.syncs_left < 0:
             self.on_power_loss()
+        elif self.disk:
+            self.on_disk_work()
 
     def pause(self):
         for process in (self.process, *self.executors):
@@ -313,6 +334,16 @@ class Site:
     def resume(self, input_first=False):
         for process in (self.process, *self.executors):
             process.resume(input_first)
+
+    def _open_policy(self):
+        if self.config.state == _UNUSED:
+            nobody = _NoSteward()
+            return types.SimpleNamespace(grants=nobody, budgets=nobody, audit=nobody)
+        catalogue, state = self.catalogue, self.config.state
+        recover_policy(state, catalogue, audit := Audit(state, catalogue))
+        return types.SimpleNamespace(
+            grants=Grants(catalogue), budgets=Budgets(catalogue), audit=audit
+        )
 
     def _stop(self, *, silently):
         for process in (self.process, *self.executors):

@@ -23,7 +23,7 @@ def test_random_programs_under_random_faults_keep_every_promise():
     counts = simulate("--seeds", 600)
     assert counts["checked"] > 2 * counts["errors"] > 0
     faults = {"reset", "cut", "pause", "door_crash", "executor_crash", "power_loss", "client_death"}
-    assert all(counts[name] >= 10 for name in [*faults, "replays", "saves"])
+    assert all(counts[name] >= 10 for name in [*faults, "replays", "saves", "old_folders"])
 
 
 def test_a_seed_runs_alike_whatever_ran_before_it():

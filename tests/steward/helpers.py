@@ -23,6 +23,7 @@ def audit_in(folder):
 
 def back_up(folders, age):
     for folder in folders:
+        shutil.rmtree(f"{folder}.{age}", ignore_errors=True)
         shutil.copytree(folder, f"{folder}.{age}", ignore=shutil.ignore_patterns("run"))
 
 
