@@ -15,7 +15,7 @@ EXTENSIONS = (
     "farpoint/client/_device_guard.abi3.so",
     "farpoint/client/dispatch/repeats/_repeats.abi3.so",
     "farpoint/client/transport/_alive.abi3.so",
-    "farpoint/client/plans/_tripwires.abi3.so",
+    "farpoint/client/plans/skipping/_tripwires.abi3.so",
 )
 
 

@@ -9,7 +9,7 @@ from torch import nn
 from torch.utils import _pytree as pytree
 
 import farpoint as fp
-from farpoint.client.plans import PlanWarning
+from farpoint import PlanWarning
 
 
 def compare(program, *, is_replayed=True):

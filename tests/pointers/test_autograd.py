@@ -231,20 +231,18 @@ def test_interpolation_with_deterministic_algorithms(matches):
         torch.use_deterministic_algorithms(False)
 
 
-def test_a_weighted_smoothed_loss_in_a_plan_is_right_or_fails(device):
+def test_a_weighted_smoothed_loss_in_a_plan_is_right(device):
     scores, weight = torch.randn(40, 3), torch.rand(3)
 
     def loss(scores, target, weight):
         return F.cross_entropy(scores, target, weight, label_smoothing=0.1)
 
     planned, there = fp.plan(loss), (scores.to(device), weight.to(device))
-    for _ in range(4):
+    for ignored in (0, 0, 0, 0, 0, 1, 2, 0):
         target = torch.randint(3, (40,))
+        target[:ignored] = -100
         found = planned(there[0], target.to(device), there[1])
         assert torch.equal(found.cpu(), loss(scores, target, weight))
-    target[3] = -100
-    with pytest.raises(fp.OperationFailed, match="-100"):
-        planned(there[0], target.to(device), there[1]).cpu()
 
 
 def test_attention_inside_a_transform_is_refused(device):

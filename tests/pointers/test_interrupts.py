@@ -91,7 +91,9 @@ def test_after_an_interrupted_recording_plans_replay_again(session):
     other, before = fp.plan(lambda: tensor * 2), _state()
 
     def record(tensor):
-        fp.plan(lambda: torch.nn.functional.relu(tensor))()
+        step = fp.plan(lambda: torch.nn.functional.relu(tensor))
+        for _ in range(3):  # recorded, traced and observed
+            step()
 
     record(tensor)
     for point in itertools.count():

@@ -23,6 +23,8 @@ handlers: dict[int, Handler] = {}
 """By the id of an overload, whose hash is slow."""
 _handled: list[Any] = []
 """Keeps those ids from being reused."""
+_GRAD_DTYPE: Any = getattr(torch.Tensor, "grad_dtype", None)
+"""Older releases of PyTorch lack it."""
 
 
 class Pointer(torch.Tensor):
@@ -31,6 +33,9 @@ class Pointer(torch.Tensor):
 
     handler_for: ClassVar[Callable[[Any], Handler]]
     """Set when the device is registered."""
+
+    edits: ClassVar[object] = object()
+    """Replaced at each change to a pointer that a plan's guards would not see otherwise."""
 
     __torch_function__ = pytorch.NO_TORCH_FUNCTION
 
@@ -80,6 +85,14 @@ class Pointer(torch.Tensor):
     def register_post_accumulate_grad_hook(self, hook: Any) -> Any:
         untracking.track(self)
         return super().register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
+
+    if _GRAD_DTYPE:
+
+        def _set_grad_dtype(self, dtype: torch.dtype | None) -> None:
+            Pointer.edits = object()
+            _GRAD_DTYPE.__set__(self, dtype)
+
+        grad_dtype = property(_GRAD_DTYPE.__get__, _set_grad_dtype)
 
     def tolist(self) -> Any:
         return futures.value_now(*self._location).tolist()

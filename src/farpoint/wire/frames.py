@@ -17,6 +17,7 @@ _HEADER_BYTES = _HEADER.size
 # MessagePack's "bin 8" of length 0, and its "bin 32".
 _EMPTY_BINARY = b"\xc4\x00"
 _BINARY_32, _BINARY_HEADER = 0xC6, struct.Struct(">BI")
+_ARRAY_32 = 0xDD
 _LAYOUT_BYTES_MAX = 2048
 
 encode = msgspec.msgpack.Encoder().encode
@@ -134,6 +135,11 @@ decode_parcel: Decoder[Parcel] = Decoder(Parcel)
 
 def raw(value: object) -> msgspec.Raw:
     return msgspec.Raw(encode(value))
+
+
+def array_of(count: int, items: bytes | bytearray) -> bytes:
+    """An encoded list, from its encoded items."""
+    return _BINARY_HEADER.pack(_ARRAY_32, count) + items
 
 
 def framed(value: object) -> bytearray:

@@ -13,16 +13,16 @@ OVERDUE_S = 1.25
 """A free that has waited this long in the stream goes round it."""
 COLLECT_S = 2.0
 """A pointer dropped in a reference cycle brings a collection within this time."""
+HOLD_S = 0.7
+"""A plan holds instructions back, or keeps its snapshot unused, for this long and up to a tick."""
 
 assert LEASE_S + STALL_GRACE_S + 2 * TICK_S < 30, "a dead client's objects go within 30 s"
-assert COLLECT_S + OVERDUE_S + 4 * TICK_S < 5, "dropped pointers go within 5 s"
+assert COLLECT_S + HOLD_S + OVERDUE_S + 4 * TICK_S < 5, "dropped pointers go within 5 s"
 
 CHUNK_BYTES = 64 * KIB
 FRAME_BYTES_MAX = 256 * KIB
 UPLOAD_PIECE_BYTES = MIB
 """A site holds several copies of a piece while it passes."""
-PLAN_UPLOAD_BYTES_MAX = 4 * MIB
-"""A plan keeps an upload only as one piece, so a recording's pieces are this large."""
 VALUE_PIECE_BYTES = MIB
 """A fetch or transfer leaves in pieces, so that copying and sending overlap."""
 COMMAND_BYTES_MAX = 64 * MIB

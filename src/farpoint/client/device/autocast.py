@@ -47,12 +47,6 @@ def cached_casts() -> dict[int, Entry]:
     return _casts.by_id
 
 
-def cast_weight(weight: torch.Tensor, dtype: torch.dtype) -> None:
-    """Put it in the cache, as an operation that used it would."""
-    with pytorch.no_autocast(), pytorch.no_function_modes():
-        _cast(weight, dtype)
-
-
 def _is_eligible(value: Any) -> bool:
     return (
         isinstance(value, torch.Tensor)

@@ -1,7 +1,6 @@
 """Makes composite operations, which are C++ code that calls others, take the CPU's path."""
 
 import functools
-import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -10,7 +9,6 @@ import torch
 from farpoint.client import pytorch
 from farpoint.client.device import facades
 from farpoint.client.dispatch.dispatch import replaces
-from farpoint.client.transport import issue
 from farpoint.wire.operations import MEAN
 
 aten = torch.ops.aten
@@ -61,15 +59,10 @@ def _cross_entropy(
 ) -> Any:
     """A weighted, smoothed mean differs between the paths only if some target is ignored.
 
-    The CPU's path waits for the number of those, which a plan cannot. So unless `ignore_index`
-    is chosen, a plan takes the other path, and fails on a target that it would have ignored.
+    The CPU's path waits for the number of those.
     """
-    run: Any = pytorch.run_composite
-    if weight is not None and label_smoothing and reduction == MEAN:
-        if ignore_index == _IGNORED_BY_DEFAULT and threading.get_ident() in issue.tracers:
-            ignore_index = torch.iinfo(torch.int64).min
-        else:
-            run = _on_facades
+    differs = weight is not None and label_smoothing and reduction == MEAN
+    run: Any = _on_facades if differs else pytorch.run_composite
     arguments = (scores, target, weight, reduction, ignore_index, label_smoothing)
     return run(aten.cross_entropy_loss.default, *arguments)
 

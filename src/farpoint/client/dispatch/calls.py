@@ -129,7 +129,7 @@ def gather(value: Any, is_scalar: bool, operands: list[torch.Tensor], scalars: l
         return (kind, struct.pack("dd", value.real, value.imag))
     if isinstance(value, torch.Tensor):
         operands.append(value)
-        return (kind, tensors.packed(tensors.layout_of(value)))
+        return (torch.Tensor, tensors.packed(tensors.layout_of(value)))
     return kind if kind is torch.device else value
 
 

@@ -1,14 +1,10 @@
-"""Plans: functions that are recorded while they run, and later replayed by reference.
+"""Plans: functions whose operations their sites replay by reference.
 
-A recording really runs the function, op by op, so refusing to replay is always right. A call is
-replayed only when all that the function could observe equals what two recordings saw:
+`matching/` is the general case, and needs no guard. The function runs, what it issues is held back,
+and a segment that equals an earlier one goes as one replay.
 
-    arguments   their structure and layouts          `reach`, `world`  what the code can name
-    gradients   the `.grad` of every reachable leaf  `tape`            numbers and CPU tensors
-    optimizers  their own code, run on stand-ins     `variant`         which numbers are inputs
-
-`witness` sees what a recording really calls, and gives the next snapshot `leads` to it.
-`tripwires` spare most of those checks, and `succession` keeps a snapshot through assignments.
+`skipping/` spares the client the function's Python too, for a small closed set of code and state.
+Whatever it does not know is left to matching.
 """
 
 from farpoint.client.plans.planned import Plan, PlanWarning, consult, plan

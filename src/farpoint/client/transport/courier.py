@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable
 from typing import Protocol
 
 from farpoint import errors
+from farpoint.client.transport.holding import Held, Hold, Holds
 from farpoint.client.transport.stream import Note, Run, Stream, Waiter
 from farpoint.wire import instructions as ins
 from farpoint.wire.caller import Caller
@@ -68,7 +69,8 @@ Entry = tuple[Stream, ins.Instruction, Note]
 class Courier:
     def __init__(self, loop: Loop, threads: int) -> None:
         self.loop = loop
-        self.queue: deque[Entry | Release | Run] = deque()
+        self.queue: deque[Entry | Release | Run | Held | Hold] = deque()
+        self._holds = Holds(loop.now)
         self.streams: dict[str, Stream] = {}
         """The open ones, by id."""
         self.ticket_order = threading.RLock()
@@ -157,7 +159,7 @@ class Courier:
         stream.room -= note.work
         stream.room_bytes -= note.size_bytes
 
-    def submit(self, entries: Iterable[Entry]) -> None:
+    def submit(self, entries: Iterable[Entry | Held | Hold]) -> None:
         """Queue reserved entries, all or none. Iterating over them must run no Python code."""
         self.queue.extend(entries)
         if not self.is_flush_due:
@@ -169,6 +171,18 @@ class Courier:
         self.loop.post(self.flush)
         self.loop.wait(waiter)
         return waiter.answer
+
+    def run(self, action: Callable[[], None]) -> None:
+        """Run `action` on the loop, after all that is queued, and wait for it."""
+        done = Waiter()
+
+        def flush_and_run() -> None:
+            self.flush()
+            action()
+            done.finish(Answer(0))
+
+        self.loop.post(flush_and_run)
+        self.loop.wait(done)
 
     def guard(self, promise: Promise) -> Failure | None:
         """Break it off when the loop exits. If the loop has exited, this gives the cause."""
@@ -224,16 +238,22 @@ class Courier:
             self.loop.stop()
 
     def flush(self) -> None:
-        queue = self.queue
+        queue, holds = self.queue, self._holds
         count = len(queue)
         for _ in range(count):
             entry = queue.popleft()
             if isinstance(entry, tuple):
+                if holds:
+                    holds.clear_way(entry[0])
                 entry[0].add(entry[1], entry[2])
             elif isinstance(entry, Release):
-                entry.stream.free(entry.id)
+                holds.free(entry.stream, entry.id)
+            elif isinstance(entry, Held):
+                holds.add(entry)
+            elif isinstance(entry, Hold):
+                holds.begin_or_end(entry)
             else:
-                entry.stream.add_run(entry)
+                holds.add_run(entry)
                 count += entry.count - 1
         self._last_flush_count = count
         for stream in self.streams.values():
@@ -255,7 +275,7 @@ class Courier:
     def lost(self, stream: Stream, failure: Failure, had_work: bool) -> None:
         self.streams = {key: other for key, other in self.streams.items() if other is not stream}
         # First, or another thread could take an idle loss for one with work outstanding.
-        if not had_work:
+        if not (had_work or self._holds.has_work_for(stream)):
             self._idle_losses.add(failure.origin)
         self._unseen[failure.origin] = failure
         self._losses.append((stream.id, failure))
@@ -297,6 +317,8 @@ class Courier:
         if self.is_stopped and not self.streams:
             return
         self.loop.later(TICK_S, self._tick)
+        self.flush()
+        self._holds.send_overdue()
         self._timed_flush()
         for stream in list(self.streams.values()):
             stream.tick()

@@ -3,11 +3,12 @@
 import contextlib
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from typing import Protocol
 
 import torch
 
 from farpoint import errors
+from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.holding import Hold
 from farpoint.client.transport.storage import Place, Storage
 from farpoint.client.transport.stream import Note, Waiter
 from farpoint.wire import instructions as ins
@@ -18,67 +19,70 @@ from farpoint.wire.replies import Answer
 PLAIN = Note()
 
 
-class Tracer(Protocol):
-    """Told of what every thread issues, on that thread."""
+Sink = Callable[[Place, ins.Instruction, Note, Sequence[Storage]], None]
+Issued = tuple[Place, ins.Instruction, Note, Sequence[Storage]]
+"""The storages are those that the instruction names: its operands, then its results."""
 
-    def issued(
-        self, place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
-    ) -> None:
-        """`storages` are those that the instruction names: its operands, then its results."""
+
+class Capture(dict[Courier, Hold]):
+    """Takes what one thread issues. `repeats` queues calls itself for the sessions in its table."""
+
+    def take(self, *issued: Issued) -> None:
+        """They are for one session, and must be queued all or none."""
+        raise NotImplementedError
 
     def uploaded(self, tensor: torch.Tensor, storage: Storage) -> None:
         """The uploads that created `storage` carried this tensor's value."""
 
-    def consulted(self, answer: object, function: Callable[..., object], *args: object) -> None:
-        """Only the thread's own tracer is told of this."""
+
+captures: dict[int, Capture] = {}
+"""By the id of the thread."""
 
 
-tracers: dict[int, Tracer] = {}
-"""By the id of the thread that is recording a plan."""
-
-
-Sink = Callable[[Place, ins.Instruction, Note, Sequence[Storage]], None]
-
-
-class _Diversion:
+class _Diversion(Capture):
     def __init__(self, sink: Sink) -> None:
-        self.sink = sink
+        self._sink = sink
 
-    def issued(self, *args: object) -> None:
-        pass
-
-    uploaded = consulted = issued
+    def take(self, *issued: Issued) -> None:
+        for each in issued:
+            self._sink(*each)
 
 
 @contextlib.contextmanager
 def diverted(sink: Sink) -> Iterator[None]:
     """Inside, what this thread issues goes to `sink`, and to no stream and no plan."""
     thread = threading.get_ident()
-    outer = tracers.get(thread)
+    outer = captures.get(thread)
     try:
-        tracers[thread] = _Diversion(sink)
+        captures[thread] = _Diversion(sink)
         yield
     finally:
-        if outer:
-            tracers[thread] = outer
+        if outer is None:
+            del captures[thread]
         else:
-            del tracers[thread]
+            captures[thread] = outer
 
 
-def _sink() -> Sink | None:
-    return getattr(tracers.get(threading.get_ident()), "sink", None)
+def current_capture() -> Capture | None:
+    return captures.get(threading.get_ident()) if captures else None
 
 
 def issue(
     place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
 ) -> None:
-    if tracers and (sink := _sink()):
-        return sink(place, instruction, note, storages)
     courier, stream, _ = place
     courier.reserve(stream, note)
-    courier.submit(((stream, instruction, note),))
-    if tracers:
-        _tell_tracer(place, instruction, note, storages)
+    if captures and (capture := current_capture()) is not None:
+        capture.take((place, instruction, note, storages))
+    else:
+        courier.submit(((stream, instruction, note),))
+
+
+def _submit(*issued: Issued) -> None:
+    if (capture := current_capture()) is not None:
+        capture.take(*issued)
+    else:
+        issued[0][0].courier.submit([(each[0].stream, each[1], each[2]) for each in issued])
 
 
 def request(
@@ -99,19 +103,8 @@ def mark(place: Place, on_answer: Callable[[Answer], None] | None) -> Waiter:
     """Ask when all earlier work is complete. It needs no credit, and a loss is its answer."""
     waiter = Waiter(on_answer)
     instruction, note = ins.Mark(place.courier.new_id()), Note(work=0, waiter=waiter)
-    if sink := _sink():
-        sink(place, instruction, note, ())
-        return waiter
-    place.courier.submit(((place.stream, instruction, note),))
-    _tell_tracer(place, instruction, note, ())
+    _submit((place, instruction, note, ()))
     return waiter
-
-
-def _tell_tracer(
-    place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
-) -> None:
-    for tracer in list(tracers.values()):
-        tracer.issued(place, instruction, note, storages)
 
 
 def outcome(place: Place, waiter: Waiter) -> Answer:
@@ -128,13 +121,13 @@ def upload(place: Place, tensor: torch.Tensor) -> tuple[Storage, Layout]:
     layout = tensors.packed(source_layout)
     data = tensors.value_bytes(tensor, source_layout)
     storage = Storage(place, layout.span_bytes)
-    piece_bytes = limits.PLAN_UPLOAD_BYTES_MAX if tracers else limits.UPLOAD_PIECE_BYTES
+    piece_bytes = limits.UPLOAD_PIECE_BYTES
     for start in range(0, max(len(data), 1), piece_bytes):
         piece = bytes(data[start : start + piece_bytes])
         note = Note(size_bytes=len(piece) + PLAIN.size_bytes)
         issue(place, ins.Upload(storage.id, layout, piece, start), note, (storage,))
-    for tracer in list(tracers.values()):
-        tracer.uploaded(tensor, storage)
+    if (capture := current_capture()) is not None:
+        capture.uploaded(tensor, storage)
     return storage, layout
 
 
@@ -152,13 +145,7 @@ def transfer(source: Storage, layout: Layout, offset: int, place: Place) -> tupl
         ticket = courier.new_id()
         send = ins.Send(source.id, offset, layout, place.stream.site, place.stream.id, ticket)
         receive = ins.Receive(storage.id, arriving, origin.stream.id, ticket)
-        if sink := _sink():
-            sink(origin, send, note, (source,))
-            sink(place, receive, note, (storage,))
-            return storage, arriving
-        courier.submit(((origin.stream, send, note), (place.stream, receive, note)))
-    _tell_tracer(origin, send, note, (source,))
-    _tell_tracer(place, receive, note, (storage,))
+        _submit((origin, send, note, (source,)), (place, receive, note, (storage,)))
     return storage, arriving
 
 

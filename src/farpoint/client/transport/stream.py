@@ -10,7 +10,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Any, Protocol
 
 from msgspec import Raw
 from msgspec.structs import replace
@@ -87,6 +87,12 @@ class Run(Protocol):
     definitions: Sequence[Definition]
     work: int
     size_bytes: int
+    hold: Any
+    """The `holding.Hold` of its calls, or None. The rest are its `holding.Columns`."""
+    forms: bytes
+    ids: bytes
+    numbers: bytes
+    frees: bytes
 
 
 class Watcher(Protocol):

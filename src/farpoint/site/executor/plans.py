@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import operator
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -116,6 +117,8 @@ class Plan:
     value_indices: list[int]
     value_kinds: list[type]
     size_bytes: int
+    outputs: frozenset[int]
+    """The bound slots that it creates."""
     held: tuple[int, ...] = ()
     held_set: frozenset[int] = frozenset()
 
@@ -125,8 +128,10 @@ class Plan:
         The next replay gets the same frame, so this one must leave only the held slots in it.
         """
         if replay.held is not None and replay.held != self.held:
+            if not self._renew_outputs(replay.held, replay.replaced, heap.cells):
+                heap.prepared.pop(self, None)
             self.held, self.held_set = replay.held, frozenset(replay.held)
-            heap.prepared.pop(self, None)
+        heap.free(heap.cells, *replay.replaced)
         self._check(replay)
         cells = heap.cells
         frame: Frame | None = heap.prepared.get(self)
@@ -138,6 +143,19 @@ class Plan:
         for slot, key in enumerate(replay.passed, self.held_count):
             frame[slot] = cells.get(key) or cells.setdefault(key, Cell())
         return frame
+
+    def _renew_outputs(self, held: tuple[int, ...], replaced: list[int], cells: Frame) -> bool:
+        """Moves dropped outputs' cells to the new ids, if no other held id has changed."""
+        if not replaced or not len(held) == len(set(held)) == len(self.held):
+            return False
+        changed = list(itertools.compress(range(len(held)), map(operator.ne, held, self.held)))
+        old, new = ({ids[slot] for slot in changed} for ids in (self.held, held))
+        is_renewal = self.outputs.issuperset(changed) and old.issubset(replaced)
+        if not (is_renewal and cells.keys() >= old and cells.keys().isdisjoint(new)):
+            return False
+        for slot in changed:
+            cells[held[slot]] = cells.pop(self.held[slot])
+        return True
 
     def _check(self, replay: ins.Replay) -> None:
         """Two slots with one storage would let a write dodge the labels."""
@@ -191,6 +209,7 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         definitions=definitions,
         program=_with_transfers(program),
         values_min=max(kinds, default=-1) + 1,
+        outputs=frozenset(slot for item in body for slot in _results(item) if slot < bound),
         value_indices=list(kinds),
         value_kinds=list(kinds.values()),
         size_bytes=_INSTRUCTION_BYTES * (len(body) + len(uploads) + 1) + uploaded_bytes,

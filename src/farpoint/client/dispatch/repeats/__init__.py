@@ -2,7 +2,7 @@
 
 The native module is a cache, and decides nothing. A call that it does not know goes to its Python
 handler, which then teaches it the outcome. It keeps that lesson only if it would have sent the
-very bytes that the handler did. A call that must wait, upload, be recorded or fail always goes to
+very bytes that the handler did. A call that must wait, upload or fail always goes to
 the handler. With no C++ compiler at installation, or an unknown PyTorch, the handlers run alone.
 """
 
@@ -112,7 +112,7 @@ def _form(layout: Layout, shift_bytes: int) -> tuple[object, ...]:
 def _configure(module: Any) -> bool:
     probe = pytorch.wrapper(Pointer, *_TRIALS[0][:2], torch.device(DEVICE_TYPE, 0))
     is_found: bool = module.configure(
-        (Pointer, Storage, issue.tracers, torch.ops.aten.detach.default),
+        (Pointer, Storage, issue.captures, torch.ops.aten.detach.default),
         [binary.slot_offset(Storage, name) for name in ("id", "place", "size_bytes", "_life")],
         binary.library(),
         binary.tags(),

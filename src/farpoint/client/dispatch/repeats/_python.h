@@ -33,7 +33,7 @@ struct NoCollection {
 };
 
 #define ATTRIBUTES(X) X(_location) X(live) X(threads) X(new_id) X(queue) X(append) \
-    X(is_flush_due) X(room) X(room_bytes) X(failure)
+    X(is_flush_due) X(room) X(room_bytes) X(failure) X(number)
 #define AS_NAME(name) PyObject *name;
 inline struct Names { ATTRIBUTES(AS_NAME) } names;
 

@@ -93,6 +93,18 @@ struct Reading {
         runs::encode_length(out, result_count);
     }
 
+    // The same call, as `holding.Columns` has it.
+    void add_columns(runs::Run::Bytes &out, int64_t definition, const std::vector<int64_t> &results) const {
+        for (size_t word : {size_t(definition), operands.size(), scalar_count, results.size()})
+            runs::add_word(out.forms, word);
+        for (const Operand &operand : operands) {
+            runs::add_word(out.ids, operand.id);
+            runs::encode(out.numbers, operand.offset);
+        }
+        for (int64_t id : results) runs::add_word(out.ids, id);
+        out.numbers += scalars;
+    }
+
    private:
     // Each part of a key starts with its kind, which fixes its length.
     enum Kind : uint64_t { NONE, POINTER, TRUTH, LIST, TEXT, INTEGER, REAL, SCALAR = 8 };

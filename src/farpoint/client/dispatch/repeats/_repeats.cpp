@@ -29,7 +29,7 @@ struct Lesson {
     size_t new_count = 0;
     std::string head;
     Owned definition;
-    int64_t size_bytes, last_run = 0;
+    int64_t definition_number, size_bytes, last_run = 0;
     std::vector<Owned> layouts;  // Keeps the addresses in its key from being reused.
 };
 
@@ -47,8 +47,9 @@ auto &operations = *new std::unordered_map<PyObject *, Operation>;
 auto *allocators = new pytorch::Allocator[DEVICES_MAX];
 auto &reading = *new Reading;
 auto &instruction = *new std::string;
+auto &result_ids = *new std::vector<int64_t>;
 
-PyObject *tracers, *detach_overload;
+PyObject *captures, *detach_overload;
 uint64_t device_keys, python_keys;
 
 // The call that this thread has passed to Python for want of a lesson.
@@ -77,7 +78,7 @@ Owned new_storage(const Result &form, PyObject *queue) {
     if (!storage) return nullptr;
     slots.id.of(storage) = Py_NewRef(id), slots.size_bytes.of(storage) = Py_NewRef(form.size_bytes);
     slots.place.of(storage) = Py_NewRef(reading.place), slots.life.of(storage) = Py_NewRef(life);
-    runs::encode(instruction, int64_t(PyLong_AsLongLong(id)));
+    runs::encode(instruction, result_ids.emplace_back(PyLong_AsLongLong(id)));
     return storage;
 }
 
@@ -104,11 +105,22 @@ bool take_credit(PyObject *stream, int64_t size_bytes) {
     return room && room_bytes && SET(stream, room, room) && SET(stream, room_bytes, room_bytes);
 }
 
+// None outside a planned call. Null if the thread's capture has yet to meet this session.
+PyObject *current_hold() {
+    if (!PyDict_Size(captures)) return Py_None;
+    Owned thread = PyLong_FromUnsignedLong(PyThread_get_thread_ident());
+    if (!thread) return nullptr;
+    PyObject *capture = PyDict_GetItem(captures, thread);
+    return capture ? PyDict_GetItem(capture, reading.courier()) : Py_None;
+}
+
 bool repeat_call(Lesson &lesson, Tensor *results) {
-    if (PyDict_Size(tracers) || GET(reading.courier(), is_flush_due) != Py_True) return false;
+    PyObject *hold = current_hold();
+    if (!hold || GET(reading.courier(), is_flush_due) != Py_True) return false;
     Owned queue = GET(reading.courier(), queue);
     if (!queue || !take_credit(reading.stream(), lesson.size_bytes)) return false;
     reading.encode(instruction, lesson.head, lesson.new_count);
+    result_ids.clear();
     for (const Result &form : lesson.results) {
         if (form.layout) {
             Owned storage = new_storage(form, queue);
@@ -120,12 +132,13 @@ bool repeat_call(Lesson &lesson, Tensor *results) {
         }
         if (!results++->impl) return false;
     }
-    runs::Run *run = runs::last(queue, reading.stream());
+    runs::Run *run = runs::last(queue, reading.stream(), hold);
     if (!run) return false;
     if (lesson.last_run != run->serial && PyList_Append(run->definitions, lesson.definition))
         return false;
     lesson.last_run = run->serial;
-    run->encoded += instruction;
+    if (hold != Py_None) reading.add_columns(run->bytes, lesson.definition_number, result_ids);
+    run->bytes.encoded += instruction;
     run->count++, run->work++, run->size_bytes += lesson.size_bytes;
     return true;
 }
@@ -223,7 +236,7 @@ bool read_result(PyObject *given, Result &result) {
 }
 
 // Whether the handler took the call as this module read it.
-bool agrees(Lesson &lesson, PyObject *layouts, PyObject *result_ids, std::string_view sent) {
+bool agrees(Lesson &lesson, PyObject *layouts, PyObject *sent_ids, std::string_view sent) {
     if (unknown.key[1] != unknown.settings()) return false;
     if (PyTuple_Size(layouts) != Py_ssize_t(unknown.operands.size())) return false;
     for (const Reading::Operand &operand : unknown.operands) {
@@ -232,7 +245,9 @@ bool agrees(Lesson &lesson, PyObject *layouts, PyObject *result_ids, std::string
     }
     if (unknown.operation->is_view) return lesson.results.size() == 1 && lesson.new_count == 1;
     std::vector<int64_t> ids;
-    if (!read_numbers(result_ids, ids)) return false;
+    Owned number = GET(lesson.definition, number);
+    if (!number || !read_numbers(sent_ids, ids)) return false;
+    lesson.definition_number = PyLong_AsLongLong(number);
     unknown.encode(instruction, lesson.head, lesson.new_count);
     for (int64_t id : ids) runs::encode(instruction, id);
     return instruction == sent;
@@ -242,12 +257,12 @@ PyObject *wants(PyObject *, PyObject *overload) { return PyBool_FromLong(overloa
 
 PyObject *learn(PyObject *, PyObject *args) try {
     Lesson lesson;
-    PyObject *overload, *layouts, *results, *definition = Py_None, *result_ids = nullptr;
+    PyObject *overload, *layouts, *results, *definition = Py_None, *sent_ids = nullptr;
     const char *head = "", *sent = "";
     Py_ssize_t head_bytes = 0, sent_bytes = 0;
     if (!PyArg_ParseTuple(args, "OO!O!|OLy#y#O!", &overload, &PyTuple_Type, &layouts, &PyList_Type,
                           &results, &definition, &lesson.size_bytes, &head, &head_bytes, &sent,
-                          &sent_bytes, &PyTuple_Type, &result_ids))
+                          &sent_bytes, &PyTuple_Type, &sent_ids))
         return nullptr;
     if (overload != unknown.overload || size_t(PyList_Size(results)) > RESULTS_MAX) Py_RETURN_NONE;
     unknown.overload = nullptr;
@@ -256,7 +271,7 @@ PyObject *learn(PyObject *, PyObject *args) try {
         if (!read_result(PyList_GetItem(results, at), lesson.results.emplace_back())) return nullptr;
         lesson.new_count += lesson.results.back().layout != nullptr;
     }
-    if (agrees(lesson, layouts, result_ids, {sent, size_t(sent_bytes)})) {
+    if (agrees(lesson, layouts, sent_ids, {sent, size_t(sent_bytes)})) {
         if (lessons.size() >= LESSONS_MAX) lessons.clear();
         lessons.emplace(unknown.key, std::move(lesson));
     }
@@ -308,7 +323,7 @@ PyObject *configure(PyObject *, PyObject *args) {
     unsigned long long library;
     signed char device_type;
 #define AS_ADDRESS(name) &tags.name,
-    if (!PyArg_ParseTuple(args, "(OOOO)(nnnn)K(IIIIIII)(nn)(bKK)O!", &pointer_type, &storage_type, &tracers,
+    if (!PyArg_ParseTuple(args, "(OOOO)(nnnn)K(IIIIIII)(nn)(bKK)O!", &pointer_type, &storage_type, &captures,
                           &detach_overload, &slots.id.offset, &slots.place.offset,
                           &slots.size_bytes.offset, &slots.life.offset, &library,
                           TAGS(AS_ADDRESS) &pytorch::object_offset,

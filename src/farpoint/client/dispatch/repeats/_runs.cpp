@@ -32,27 +32,31 @@ void release(void *object, void (*free_memory)(void *)) {
 // A closed session's queue is never emptied, and its streams lead back to it.
 int traverse_run(Run *run, visitproc visit, void *arg) {
     Py_VISIT(run->stream);
+    Py_VISIT(run->hold);
     Py_VISIT(run->definitions);
     return visit((PyObject *)run_type, arg);
 }
 
 void end_run(Run *run) {
     PyObject_GC_UnTrack(run);
-    Py_XDECREF(run->stream), Py_XDECREF(run->definitions);
-    std::destroy_at(&run->encoded);
+    Py_XDECREF(run->stream), Py_XDECREF(run->hold), Py_XDECREF(run->definitions);
+    std::destroy_at(&run->bytes);
     release(run, PyObject_GC_Del);
 }
 
-PyObject *encoded_of(Run *run, void *) {
-    return PyBytes_FromStringAndSize(run->encoded.data(), run->encoded.size());
+template <std::string Run::Bytes::*part>
+PyObject *bytes_of(Run *run, void *) {
+    return PyBytes_FromStringAndSize((run->bytes.*part).data(), (run->bytes.*part).size());
 }
 
 bool queue_free(Life *life) try {
-    Run *run = PyDict_DelItem(life->live, life->id) ? nullptr : last(life->queue, life->stream);
+    Run *run = PyDict_DelItem(life->live, life->id) ? nullptr : last(life->queue, life->stream, nullptr);
     if (!run) return false;
+    int64_t id = PyLong_AsLongLong(life->id);
     std::string number;
-    encode(number, int64_t(PyLong_AsLongLong(life->id)));
-    run->encoded += number;
+    encode(number, id);
+    run->bytes.encoded += number;
+    add_word(run->bytes.frees, id);
     run->count++;
     return true;
 } catch (const std::bad_alloc &) {
@@ -71,9 +75,11 @@ void end_life(Life *life) {
 #define MEMBER(name, kind) {#name, kind, offsetof(Run, name), READONLY}
 PyMemberDef run_members[] = {
     MEMBER(stream, T_OBJECT),  MEMBER(definitions, T_OBJECT),  MEMBER(count, T_LONGLONG),
-    MEMBER(work, T_LONGLONG),  MEMBER(size_bytes, T_LONGLONG), {},
+    MEMBER(work, T_LONGLONG),  MEMBER(size_bytes, T_LONGLONG), MEMBER(hold, T_OBJECT),
+    {},
 };
-PyGetSetDef run_properties[] = {{"encoded", (getter)encoded_of}, {}};
+#define BYTES(name) {#name, (getter)bytes_of<&Run::Bytes::name>}
+PyGetSetDef run_properties[] = {BYTES(encoded), BYTES(forms), BYTES(ids), BYTES(numbers), BYTES(frees), {}};
 PyType_Slot run_slots[] = {
     {Py_tp_dealloc, (void *)end_run}, {Py_tp_traverse, (void *)traverse_run},
     {Py_tp_members, run_members},     {Py_tp_getset, run_properties},
@@ -106,19 +112,20 @@ void encode_length(std::string &out, size_t items) {
     items >> 16 ? put(out, 0xdd, items, 4) : put(out, 0xdc, items, 2);
 }
 
-Run *last(PyObject *queue, PyObject *stream) {
+Run *last(PyObject *queue, PyObject *stream, PyObject *hold) {
     if (Py_ssize_t length = PySequence_Size(queue)) {
         Owned entry = PySequence_GetItem(queue, length - 1);
         if (!entry) return nullptr;
         Run *run = (Run *)(PyObject *)entry;
-        if (Py_TYPE(entry) == run_type && run->stream == stream && run->count < INSTRUCTIONS_MAX)
-            return run;
+        bool is_open = Py_TYPE(entry) == run_type && run->count < INSTRUCTIONS_MAX;
+        if (is_open && run->stream == stream && (!hold || hold == run->hold)) return run;
     }
     NoCollection scope;
     Owned entry = PyType_GenericAlloc(run_type, 0);
     if (!entry) return nullptr;
     Run *run = (Run *)(PyObject *)entry;
-    new (&run->encoded) std::string();
+    new (&run->bytes) Run::Bytes();
+    run->hold = Py_NewRef(hold ? hold : Py_None);
     run->stream = Py_NewRef(stream), run->serial = ++last_serial;
     if (!(run->definitions = PyList_New(0))) return nullptr;
     Owned queued = PyObject_CallMethodObjArgs(queue, names.append, (PyObject *)entry, nullptr);

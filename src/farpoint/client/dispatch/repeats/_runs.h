@@ -11,10 +11,15 @@ namespace runs {
 
 struct Run {
     PyObject_HEAD
-    PyObject *stream, *definitions;
+    PyObject *stream, *hold, *definitions;
     int64_t serial, count, work, size_bytes;
-    std::string encoded;
+    struct Bytes {
+        // All but the first are `holding.Columns`. Calls are in them only if there is a hold.
+        std::string encoded, forms, ids, numbers, frees;
+    } bytes;
 };
+
+inline void add_word(std::string &column, int64_t word) { column.append((char *)&word, sizeof word); }
 
 // MessagePack, in the shortest form, as the wire's encoder writes it.
 void encode(std::string &out, int64_t number);
@@ -22,7 +27,8 @@ void encode(std::string &out, double number);
 void encode_length(std::string &out, size_t items);
 
 // The run at the end of the queue, which is new if need be. It is valid until Python code runs.
-Run *last(PyObject *queue, PyObject *stream);
+// A call's `hold` is its plan's or None. A free has none, and joins any run.
+Run *last(PyObject *queue, PyObject *stream, PyObject *hold);
 
 // A `Storage._life` that queues the free itself as it dies.
 Owned new_life(PyObject *queue, PyObject *stream, PyObject *id);

@@ -30,7 +30,7 @@ Words = bytes
 """Pairs of an earlier word's index, or `_OBJECT`, and an offset from where that points."""
 
 try:
-    _read: Any = importlib.import_module("farpoint.client.plans._tripwires").read
+    _read: Any = importlib.import_module("farpoint.client.plans.skipping._tripwires").read
 except ImportError:
     _read = None
 

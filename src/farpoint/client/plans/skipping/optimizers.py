@@ -1,7 +1,7 @@
 """Runs a stock optimizer's own `step` on stand-ins, to learn the numbers that it would pass.
 
 Parameters of one group whose local state (such as `step`) is equal get equal numbers, so one
-stand-in serves for them all. A recording checks that against the real step.
+stand-in serves for them all. An observation checks that against the real step.
 """
 
 import inspect
@@ -10,7 +10,7 @@ from typing import Any
 
 import torch
 
-from farpoint.client.plans.exact import frozen, is_local_tensor
+from farpoint.client.plans.skipping.exact import frozen, is_local_tensor
 from farpoint.client.pointer import Pointer
 from farpoint.wire import tensors
 
@@ -21,51 +21,26 @@ _IGNORING_SHAPES = frozenset(
     {"ASGD", "Adadelta", "Adagrad", "Adam", "AdamW", "Adamax"}
     | {"NAdam", "RAdam", "RMSprop", "Rprop", "SGD"}
 )
-_READ_IN_PYTHON = ("step", "eta", "mu", "mu_product")
 _METADATA = ("shape", "ndim", "dtype", "device", "layout", "is_sparse", "is_cuda", "requires_grad")
 _QUERIES = frozenset({"size", "dim", "numel", "is_complex", "is_floating_point"})
 _OPERATORS = ("add", "sub", "mul", "truediv", "matmul", "pow")
 
 
 def is_stock(value: object) -> bool:
-    """PyTorch's own, but for its constructor. Other code may have effects that would repeat."""
-    return issubclass(type(value), torch.optim.Optimizer) and all(
-        base.__module__.split(".")[:2] == ["torch", "optim"]
-        or all(
-            name.startswith("__") or (name == "step" and _is_inherited(base)) for name in vars(base)
-        )
-        for base in type(value).__mro__
+    return isinstance(value, torch.optim.Optimizer) and type(value).__module__.startswith(
+        "torch.optim."
     )
 
 
-def _is_inherited(kind: Any) -> bool:
-    """An optimizer's constructor puts a wrapper of the inherited `step` on its class."""
-    return bool(inspect.unwrap(kind.step).__globals__["__name__"].startswith("torch.optim."))
-
-
 def is_tunable(setting: object) -> bool:
-    """Whether a group's setting is one that a schedule may change without a new recording."""
+    """Whether a group's setting is one that a schedule may change from one replay to the next."""
     if type(setting) is tuple:
         return all(map(is_tunable, setting))
     return isinstance(setting, int | float) and type(setting) is not bool
 
 
-def settings_of(optimizer: torch.optim.Optimizer) -> str:
-    return repr([list(filter(is_tunable, group.values())) for group in optimizer.param_groups])
-
-
-def counters_of(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
-    values = (value for state in optimizer.state.values() for value in state.values())
-    return list(filter(is_local_tensor, values))
-
-
-def bring_counters_home(optimizer: torch.optim.Optimizer) -> None:
-    """ASGD makes at the site some numbers that it reads in Python. Loading moves NAdam's there."""
-    if isinstance(optimizer, torch.optim.ASGD | torch.optim.NAdam):
-        for group in optimizer.param_groups:
-            for parameter in () if group["capturable"] else group["params"]:
-                state = optimizer.state.get(parameter, {})
-                state.update({key: state[key].cpu() for key in _READ_IN_PYTHON if key in state})
+def members_of(cohorts: Cohorts) -> set[tuple[int, int]]:
+    return {(group, position) for group, positions in cohorts for position in positions}
 
 
 def cohorts_of(optimizer: torch.optim.Optimizer) -> Cohorts:

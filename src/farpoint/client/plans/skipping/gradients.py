@@ -1,4 +1,4 @@
-"""The `.grad` of every leaf in a world, as one call finds them."""
+"""The `.grad` of every leaf in a snapshot, as one call finds them."""
 
 import functools
 import operator
@@ -9,19 +9,15 @@ from itertools import chain
 
 import torch
 
-from farpoint.client.plans import pytorch, tripwires
-from farpoint.client.plans.tripwires import Shortcut
-from farpoint.client.plans.world import (
-    StorageKey,
-    World,
-    location_of,
-    requires_grad_of,
-    storage_key,
-)
+from farpoint.client.plans.skipping import pytorch, tripwires
+from farpoint.client.plans.skipping.guards import requires_grad_of
+from farpoint.client.plans.skipping.snapshot import Snapshot, StorageKey, storage_key
+from farpoint.client.plans.skipping.tripwires import Shortcut
 from farpoint.client.pointer import Location, Pointer
 from farpoint.client.transport.storage import Storage
 
 grad_of = operator.attrgetter("grad")
+location_of = operator.attrgetter("_location")
 
 
 @functools.cache
@@ -36,30 +32,32 @@ def _references_of_a_leaf() -> int:
 
 
 class Gradients:
-    def __init__(self, world: World, fresh: dict[int, Pointer] | None = None) -> None:
+    def __init__(self, snapshot: Snapshot, fresh: dict[int, Pointer] | None = None) -> None:
         """`fresh` alone holds the gradients that these leaves are about to be given."""
-        self.of_leaves: list[Pointer | None] = list(map(grad_of, world.leaves))
+        self.of_leaves: list[Pointer | None] = list(map(grad_of, snapshot.leaves))
         for leaf in (fresh := fresh or {}):
             self.of_leaves[leaf] = fresh[leaf]
         self.pointers: list[Pointer] = []
         self.pointer_numbers: dict[int, int] = {}
         self.storages: list[Storage] = []
-        """Those that the world lacks."""
+        """Those that the snapshot lacks."""
         self.storage_numbers: dict[StorageKey, int] = {}
-        self._were_apart = True
         self._locations: list[Location] = []
         self._flags: list[bool] = []
-        self.fingerprint = world.fingerprints.of([self._note(one, world) for one in self.of_leaves])
+        self.fingerprint = snapshot.fingerprints.of(
+            [self._note(one, snapshot) for one in self.of_leaves]
+        )
         self.held: dict[object, list[tuple[int, ...]]] = {}
-        """By a variant's serial number: the ids to replay it with, for each of its sites."""
+        """By a case's token: the ids to replay it with, for each of its sites."""
         self._own: list[Pointer] = []
         self._own_parts: list[object] = []
         self._least_references = 0
-        self._leaves = world.leaves
+        self._leaves = snapshot.leaves
         # A tripwire needs the attributes in a dictionary, and `vars` makes sure that they are.
         self._attribute_counts = list(map(len, map(vars, self.pointers)))
+        self.are_plain = not any(self._flags) and set(self._attribute_counts) <= {1}
         layouts = tripwires.layouts()
-        self._same_gradients = Shortcut((world.leaves, layouts.gradient))
+        self._same_gradients = Shortcut((snapshot.leaves, layouts.gradient))
         self._same_attributes = Shortcut((self.pointers, layouts.attributes))
         self._same_flags = Shortcut((self.pointers, layouts.autograd))
         self._same_references = Shortcut()
@@ -71,12 +69,6 @@ class Gradients:
             self._same_gradients.holds(lambda: all(self._compare_gradients()))
             and self._same_attributes.holds(lambda: all(self._compare_attributes()))
             and self._same_flags.holds(self._are_flags_same)
-        )
-
-    def are_apart_from(self, world: World) -> bool:
-        """Whether none has shared a storage with it, before or after its assignments."""
-        return self._were_apart and self.storage_numbers.keys().isdisjoint(
-            world.storage_numbers.keys()
         )
 
     def _are_flags_same(self) -> bool:
@@ -91,9 +83,6 @@ class Gradients:
             map(operator.is_, map(location_of, self.pointers), self._locations),
             map(operator.eq, map(len, map(vars, self.pointers)), self._attribute_counts),
         )
-
-    def has_moved(self) -> bool:
-        return list(map(location_of, self.pointers)) != self._locations
 
     def _mark_unshared(self, own: list[Pointer]) -> None:
         # No local variable may name one of them: its reference would be counted.
@@ -135,7 +124,7 @@ class Gradients:
             map(weakref.getweakrefcount, self._own),
         )
 
-    def _note(self, gradient: Pointer | None, world: World) -> Hashable:
+    def _note(self, gradient: Pointer | None, snapshot: Snapshot) -> Hashable:
         if gradient is None:
             return None
         number = self.pointer_numbers.setdefault(id(gradient), len(self.pointers))
@@ -145,12 +134,11 @@ class Gradients:
             self._flags.append(gradient.requires_grad)
         storage, layout, offset = self._locations[number]
         key = storage_key(storage)
-        captured = world.storage_numbers.get(key)
-        self._were_apart &= captured is None
+        captured = snapshot.storage_numbers.get(key)
         if captured is None and key not in self.storage_numbers:
             self.storage_numbers[key] = len(self.storages)
             self.storages.append(storage)
         return (
-            (number, world.pointer_numbers.get(id(gradient)), self._flags[number]),
+            (number, snapshot.pointer_numbers.get(id(gradient)), pytorch.kind_of(gradient)),
             (captured, self.storage_numbers.get(key), layout, offset),
         )

@@ -1,9 +1,8 @@
 """Exact, hashable forms of values. `1 == 1.0 == True` and `0.0 == -0.0`, but their bits differ."""
 
-import array
-import enum
+import struct
 from collections.abc import Hashable
-from pathlib import PurePath
+from pathlib import PosixPath, PurePosixPath
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -12,45 +11,49 @@ import torch
 
 from farpoint.wire import tensors
 
+NUMPY_SCALARS = frozenset(np.dtype(code).type for code in "?bhilqBHILQefd")
 PLAIN = frozenset(
-    {type(None), type(...), bool, int, float, complex, str, bytes, range}
+    {type(None), type(...), bool, int, float, complex, str, bytes, range, PosixPath, PurePosixPath}
     | {torch.dtype, torch.device, torch.layout, torch.memory_format, torch.Size}
+    | NUMPY_SCALARS
 )
-ARRAYS = frozenset({np.ndarray, bytearray, array.array, np.void})
-_PLAIN_BASES = (enum.Enum, np.generic, np.dtype, PurePath)
+"""Immutable, and referring to nothing."""
 _DTYPES = frozenset(tensors.DTYPES.values())
 
 
-def is_plain(value: object) -> bool:
-    """Whether a value is immutable and refers to nothing."""
-    kind = type(value)
-    # A row of a structured array is a view of it.
-    return kind in PLAIN or (issubclass(kind, _PLAIN_BASES) and kind is not np.void)
+class NotClosed(Exception):
+    """Why a call's Python must run."""
 
 
 def is_local_tensor(value: Any) -> bool:
-    """Whether a value is an ordinary CPU tensor, of a kind that a site could hold."""
+    """Whether a value is a CPU tensor that is nothing but its elements."""
     return (
-        type(value) in (torch.Tensor, torch.nn.Parameter)
+        type(value) is torch.Tensor
         and value.is_cpu
         and value.layout is torch.strided
-        and not value.is_nested
         and value.dtype in _DTYPES
+        and not (value.is_nested or value.requires_grad or vars(value))
+        and value.grad is None
     )
 
 
 def frozen(value: Any) -> Hashable:
-    """For a plain value, a CPU tensor or an array."""
+    """For a plain value, a tuple of them, or a CPU tensor."""
     kind: Any = type(value)
-    if kind is float or kind is complex or issubclass(kind, np.generic):
-        return kind, np.array(value).tobytes()
-    if issubclass(kind, torch.Tensor):
-        layout = tensors.layout_of(value)
-        return layout, bytes(tensors.value_bytes(value, layout))
-    if kind in ARRAYS:
-        contents = np.asarray(value)
-        return contents.dtype, contents.shape, contents.tobytes()
-    return kind, value
+    if kind is float or kind is complex:
+        return kind, struct.pack("dd", value.real, value.imag)
+    if kind is range:
+        return kind, value.start, value.stop, value.step
+    if kind in NUMPY_SCALARS:
+        return kind, value.tobytes()
+    if kind in PLAIN:
+        return kind, value
+    if kind is tuple:
+        return kind, *map(frozen, value)
+    if not is_local_tensor(value):
+        raise NotClosed(f"it uses a {kind.__name__} that is no plain value")
+    layout = tensors.layout_of(value)
+    return layout, value.is_inference(), bytes(tensors.value_bytes(value, layout))
 
 
 class Identity:

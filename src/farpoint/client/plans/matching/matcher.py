@@ -1,0 +1,227 @@
+"""One plan's recordings in one session, and the choice between a replay and going op by op."""
+
+import itertools
+from collections import OrderedDict
+from collections.abc import Callable, Hashable
+from typing import Generic, TypeVar
+
+import numpy as np
+
+from farpoint.client.plans.matching import schedule
+from farpoint.client.plans.matching.program import Program, TooLarge
+from farpoint.client.plans.matching.recording import Recording
+from farpoint.client.plans.matching.schedule import Dependencies, Placement
+from farpoint.client.plans.matching.trace import (
+    Form,
+    Mask,
+    Outline,
+    Trace,
+    ranks_of_tickets,
+    trace_of,
+)
+from farpoint.client.transport import holding
+from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.holding import Part, Segment
+from farpoint.client.transport.stream import Stream
+from farpoint.wire import instructions as ins
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+RECORDINGS_MAX = 256
+INSTRUCTIONS_MAX = 400_000
+"""Both are for each site, which charges the session for what it keeps."""
+_IDLE_SEGMENTS = 4 * RECORDINGS_MAX
+"""Only a recording unused for this long makes way, or a long cycle would compile at every call."""
+_CUT_CALLS_MIN = 256
+
+
+class Recent(Generic[K, V]):
+    """A table that forgets what was used longest ago."""
+
+    def __init__(self, size_max: int) -> None:
+        self._size_max = size_max
+        self._values: OrderedDict[K, V] = OrderedDict()
+
+    def get(self, key: K, make: Callable[[], V]) -> V:
+        if key in self._values:
+            self._values.move_to_end(key)
+        else:
+            self._values[key] = make()
+            if len(self._values) > self._size_max:
+                self._values.popitem(last=False)
+        return self._values[key]
+
+
+class _SiteRecordings:
+    def __init__(self) -> None:
+        self.replayed: OrderedDict[Hashable, Recording] = OrderedDict()
+        self.sighted: OrderedDict[Hashable, Recording] = OrderedDict()
+        """Seen, but with no program yet."""
+
+    def find(self, trace: Trace, now: int) -> tuple[Recording, bool]:
+        """Its recording, and whether that was there before."""
+        key = trace.key
+        table = self.replayed if key in self.replayed else self.sighted
+        is_known = key in table
+        recording = table[key] if is_known else table.setdefault(key, Recording(trace))
+        table.move_to_end(key)
+        recording.used_at = now
+        if len(self.sighted) > _IDLE_SEGMENTS:
+            self.sighted.popitem(last=False)
+        return recording, is_known
+
+    def admit(self, trace: Trace, recording: Recording) -> bool:
+        """Whether there is room for its programs."""
+        if (key := trace.key) in self.replayed:
+            return True
+        while self.replayed and (
+            len(self.replayed) >= RECORDINGS_MAX
+            or recording.size + sum(each.size for each in self.replayed.values()) > INSTRUCTIONS_MAX
+        ):
+            if next(iter(self.replayed.values())).used_at > recording.used_at - _IDLE_SEGMENTS:
+                return False
+            self.replayed.popitem(last=False)
+        self.replayed[key] = self.sighted.pop(key)
+        return True
+
+
+class Matcher:
+    def __init__(self, courier: Courier) -> None:
+        self.courier = courier
+        self.calls_max = holding.CALLS_MAX
+        self.last_streams: list[Stream] = []
+        self._sites: dict[Stream, _SiteRecordings] = {}
+        self._outlines: Recent[Form, Outline] = Recent(2 * _IDLE_SEGMENTS)
+        self._dependencies: Recent[Outline, Dependencies] = Recent(RECORDINGS_MAX)
+        self._placements: Recent[Hashable, list[Placement]] = Recent(RECORDINGS_MAX)
+        self._segments = self._overruns = 0
+
+    def send(self, segment: Segment, *, is_eager: bool) -> bool | None:
+        """Whether all its operations went as replays. None if it has only frees.
+
+        A segment is replayed from its second sighting, or if `is_eager` from its first.
+        """
+        self._segments += 1
+        traces = []
+        for stream, parts in segment.items():
+            trace = self._trace(stream, parts) if holding.has_work(parts) else None
+            if trace and len(trace.outline.rows):
+                traces.append(trace)
+            else:
+                holding.send_as_issued(stream, parts)
+        # A replay reorders its transfers, which is safe only if the sites at their other ends do.
+        groups = [[trace] for trace in traces if not trace.tickets]
+        groups += filter(None, [[trace for trace in traces if trace.tickets]])
+        missed = [group for group in groups if not self._replay(group, is_eager)]
+        for trace in itertools.chain(*missed):
+            holding.send_as_issued(trace.stream, segment[trace.stream])
+        return not missed if traces else None
+
+    def overran(self, calls: int) -> None:
+        self._overruns += 1
+        if self._overruns > 1:
+            self.calls_max = min(self.calls_max, max(_CUT_CALLS_MIN, 1 << calls.bit_length() >> 2))
+
+    def finished_in_time(self) -> None:
+        self._overruns = 0
+
+    def traces_of(self, log: Segment, kept: set[int]) -> list[Trace]:
+        return [self._trace(stream, parts, kept) for stream, parts in log.items()]
+
+    def programs_for(self, traces: list[Trace], held: list[Mask]) -> list[Program] | None:
+        """Registered programs that cover a whole call, with the slots that they are to hold."""
+        recordings = [self._find(trace)[0] for trace in traces]
+        for trace, recording, is_held in zip(traces, recordings, held, strict=True):
+            recording.take(trace)
+            recording.hold(is_held)
+        return self._programs(traces, recordings)
+
+    def cover(self, traces: list[Trace]) -> None:
+        """Have later programs for these outlines take these numbers too."""
+        for trace in traces:
+            self._find(trace)[0].take(trace)
+
+    def _trace(self, stream: Stream, parts: list[Part], kept: set[int] | None = None) -> Trace:
+        return trace_of(stream, parts, self._outlines.get, kept)
+
+    def _find(self, trace: Trace) -> tuple[Recording, bool]:
+        if trace.stream not in self._sites:
+            self._sites = {key: site for key, site in self._sites.items() if not key.failure}
+            self._sites[trace.stream] = _SiteRecordings()
+        return self._sites[trace.stream].find(trace, self._segments)
+
+    def _replay(self, traces: list[Trace], is_eager: bool) -> bool:
+        if any(trace.stream.failure for trace in traces):
+            return False
+        recordings, known = zip(*map(self._find, traces), strict=True)
+        # One site's short last batch must not send all the others op by op.
+        if not is_eager and 2 * sum(known) <= len(known):
+            return False
+        values = []
+        for trace, recording in zip(traces, recordings, strict=True):
+            values.append(recording.take(trace))
+            recording.follow_ids(trace)
+        if (programs := self._programs(traces, list(recordings))) is None:
+            return False
+        # Each new ticket is at least the one that it stands for, and below all later ones.
+        last_ticket = max(max(trace.tickets, default=0) for trace in traces)
+        first_ticket = last_ticket - max(max(it.placement.tickets, default=0) for it in programs)
+        for trace, recording, program, own in zip(
+            traces, recordings, programs, values, strict=True
+        ):
+            self._send_replay(trace, recording, program, own, first_ticket)
+        return True
+
+    def _programs(self, traces: list[Trace], recordings: list[Recording]) -> list[Program] | None:
+        pairs = list(zip(traces, recordings, strict=True))
+        if any(it.is_too_large or not self._sites[t.stream].admit(t, it) for t, it in pairs):
+            return None
+        programs = []
+        for (trace, recording), placement in zip(pairs, self._place(traces), strict=True):
+            is_new = trace.tickets and placement not in recording.programs
+            try:
+                site = self._dependencies_of(trace) if is_new else None
+                programs.append(recording.program(trace, placement, site))
+            except TooLarge:
+                recording.is_too_large = True
+                return None
+        for program in programs:
+            program.register(self.courier)
+        return programs
+
+    def _dependencies_of(self, trace: Trace) -> Dependencies:
+        return self._dependencies.get(trace.outline, lambda: Dependencies(trace.outline))
+
+    def _place(self, traces: list[Trace]) -> list[Placement]:
+        if not any(trace.tickets for trace in traces):
+            return [Placement()] * len(traces)
+        tickets = ranks_of_tickets(traces)
+        return self._placements.get(
+            (*[trace.outline for trace in traces], *tickets),
+            lambda: schedule.placements(list(map(self._dependencies_of, traces)), tickets),
+        )
+
+    def _send_replay(
+        self,
+        trace: Trace,
+        recording: Recording,
+        program: Program,
+        values: list[int | float],
+        first_ticket: int,
+    ) -> None:
+        stream, ids = trace.stream, trace.ids
+        holding.send_as_issued(stream, list(trace.ahead))
+        held = tuple(ids[program.held].tolist())
+        # The stream leaves out a tuple that it sent last time.
+        held = recording.last_held = recording.last_held if held == recording.last_held else held
+        replaced = trace.dropped if np.any(trace.is_output & program.is_held) else []
+        uploads = [trace.uploads[index].data for index in program.uploads]
+        passed, plan = ids[program.passed].tolist(), program.register(self.courier)
+        for object_id in () if replaced else trace.dropped:
+            stream.free(object_id)
+        replay = ins.Replay(plan, held, passed, uploads, values, first_ticket, replaced)
+        stream.add(replay, program.note)
+        # The replay has freed what it replaces, but only a free can go round a stalled stream.
+        for object_id in replaced + trace.spent:
+            stream.free(object_id)

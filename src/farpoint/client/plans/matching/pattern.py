@@ -1,0 +1,56 @@
+"""Which of a recording's offsets and scalars are constants, and which come with each replay."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from farpoint.client.plans.matching.trace import decode_numbers
+from farpoint.wire import frames
+from farpoint.wire.instructions import Input
+
+
+class Pattern:
+    """Numbers are compared encoded, since `1 == 1.0`, `0.0 == -0.0` and a NaN has a payload."""
+
+    def __init__(self, encoded: bytes, inputs: dict[int, int]) -> None:
+        """`inputs` gives, by position, the index of each number that is no constant."""
+        self._encoded, self._numbers, self._inputs = encoded, decode_numbers(encoded), inputs
+        self._firsts = list({index: at for at, index in inputs.items()}.values())
+        self._values = list(map(self._numbers.__getitem__, self._firsts))
+        self.input_count = len(self._firsts)
+
+    def numbers(self) -> list[Any]:
+        """As a program has them."""
+        numbers = self._numbers.copy()
+        for at, index in self._inputs.items():
+            numbers[at] = Input(index)
+        return numbers
+
+    def values_for(self, encoded: bytes) -> list[int | float] | None:
+        """A replay's values, or None if no values would give these numbers."""
+        if encoded == self._encoded:
+            return self._values
+        values = list(map(decode_numbers(encoded).__getitem__, self._firsts))
+        expected = self._numbers.copy()
+        for at, index in self._inputs.items():
+            expected[at] = values[index]
+        return values if _encode(expected) == encoded else None
+
+    def widened(self, encoded: bytes, free: Iterable[int] = ()) -> "Pattern":
+        """One that also covers these numbers, and any at all in the positions `free`.
+
+        Numbers that have always changed together share an input.
+        """
+        old, new = (list(map(frames.encode, decode_numbers(it))) for it in (self._encoded, encoded))
+        indices: dict[object, int] = {}
+        inputs, free = {}, set(free)
+        for at, pair in enumerate(zip(old, new, strict=True)):
+            if at in free:
+                inputs[at] = indices.setdefault(at, len(indices))
+            elif pair[0] != pair[1] or at in self._inputs:
+                inputs[at] = indices.setdefault((self._inputs.get(at), pair), len(indices))
+        return Pattern(encoded, inputs)
+
+
+def _encode(numbers: list[Any]) -> bytes:
+    header_bytes = 1 if len(numbers) < 16 else 3 if len(numbers) < 1 << 16 else 5
+    return frames.array_of(len(numbers), frames.encode(numbers)[header_bytes:])

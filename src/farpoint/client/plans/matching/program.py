@@ -1,0 +1,119 @@
+"""A recording as its site keeps it."""
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from farpoint.client.plans.matching.pattern import Pattern
+from farpoint.client.plans.matching.schedule import Placement
+from farpoint.client.plans.matching.trace import NO_DEFINITION, Integers, Mask, Outline, Trace
+from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.storage import Place, Storage
+from farpoint.client.transport.stream import Note
+from farpoint.wire import frames, limits
+from farpoint.wire import instructions as ins
+
+_WORK_MAX = 256
+"""A replay's weight in the backlog, where compiled calls are far cheaper than single ones."""
+_COMMAND_BYTES_MAX = limits.COMMAND_BYTES_MAX // 2
+"""Half, since a command also carries the rest of its batch."""
+_NUMBER_BYTES = 9
+_NO_DEVICE = torch.device("meta")
+
+
+class TooLarge(Exception):
+    pass
+
+
+class Program:
+    """It never changes once it is made, and its site frees it when it goes."""
+
+    def __init__(
+        self, trace: Trace, pattern: Pattern, is_held: Mask, placement: Placement, order: list[int]
+    ) -> None:
+        """`order` is empty if the instructions keep theirs."""
+        outline = trace.outline
+        self.stream, self.pattern = trace.stream, pattern
+        self.is_held, self.placement = is_held, placement
+        is_bound = trace.is_output | ~outline.is_created
+        self.held, self.passed = np.flatnonzero(is_held), np.flatnonzero(is_bound & ~is_held)
+        self.uploads: list[int] = []
+        """Indices among a trace's."""
+        slots = self._renumbered(trace, is_bound)
+        body = _body(outline, slots[outline.slots].tolist(), pattern, placement)
+        body = [body[index] for index in order] if order else body
+        layouts = [trace.uploads[index].layout for index in self.uploads]
+        instructions: list[ins.PlanInstruction]
+        instructions = [item for item in body if not isinstance(item, ins.Upload)]
+        self._register = ins.Register(0, len(self.held), len(self.passed), layouts, instructions)
+        self.note = self._replay_note(outline)
+        self._definitions = list(outline.definitions.values())
+        self._size_bytes = len(frames.encode(self._register))
+        if (
+            len(instructions) > limits.PLAN_INSTRUCTIONS_MAX
+            or len(self._definitions) > limits.DEFINITIONS_MAX // 2
+            or self._size_bytes > _COMMAND_BYTES_MAX
+        ):
+            raise TooLarge
+        self._handle: Storage | None = None
+
+    def register(self, courier: Courier) -> int:
+        """Its id at the site. The first call must be on the loop."""
+        if self._handle is None:
+            self._handle = Storage(Place(courier, self.stream, _NO_DEVICE), 0)
+            note = Note(self._definitions, size_bytes=self._size_bytes)
+            self.stream.add(replace(self._register, result=self._handle.id), note)
+            self._register.instructions = []
+        return self._handle.id
+
+    def _renumbered(self, trace: Trace, is_bound: Mask) -> Integers:
+        """For each of the outline's slots, the site's: held, passed, uploaded, and the rest."""
+        outline = trace.outline
+        slot_of = dict(zip(trace.ids.tolist(), range(len(trace.ids)), strict=True))
+        uploaded = [slot_of[upload.result] for upload in trace.uploads]
+        twins = {}
+        blanks = (other for other in outline.others if isinstance(other, ins.Upload))
+        for index, blank in enumerate(blanks):
+            pair = uploaded[index], uploaded[blank.start]
+            if blank.start == index or not outline.written.isdisjoint(pair):
+                self.uploads.append(index)
+            else:
+                twins[pair[0]] = pair[1]
+        is_rest = ~is_bound
+        is_rest[uploaded] = False
+        sent = np.array([uploaded[index] for index in self.uploads], np.int64)
+        ordered = np.concatenate([self.held, self.passed, sent, np.flatnonzero(is_rest)])
+        slots = np.empty(len(is_bound), np.int64)
+        slots[ordered] = np.arange(len(ordered))
+        slots[list(twins)] = slots[list(twins.values())]
+        return slots
+
+    def _replay_note(self, outline: Outline) -> Note:
+        numbers = 2 * len(self.held) + len(self.passed) + self.pattern.input_count + 8
+        size_bytes = _NUMBER_BYTES * numbers
+        size_bytes += sum(layout.span_bytes + _NUMBER_BYTES for layout in self._register.uploads)
+        transfers = (it.layout for it in outline.others if isinstance(it, ins.Send | ins.Receive))
+        carried_bytes = sum(layout.elements * layout.item_bytes for layout in transfers)
+        if size_bytes > _COMMAND_BYTES_MAX or carried_bytes > limits.VALUE_BYTES_MAX:
+            raise TooLarge
+        return Note(work=min(len(outline.rows), _WORK_MAX), size_bytes=size_bytes + carried_bytes)
+
+
+def _body(
+    outline: Outline, slots: list[int], pattern: Pattern, placement: Placement
+) -> list[ins.PlanInstruction]:
+    others, tickets = iter(outline.others), iter(placement.tickets)
+    body: list[ins.PlanInstruction] = []
+    for key, operands, offsets, scalars, results in outline.walk(slots, pattern.numbers()):
+        if key != NO_DEFINITION:
+            body.append(ins.Call(key, operands, offsets, scalars, results))
+        elif isinstance(blank := next(others), ins.Send):
+            where = {"operand": operands[0], "offset": offsets[0]}
+            body.append(replace(blank, **where, ticket=next(tickets)))
+        elif isinstance(blank, ins.Receive):
+            body.append(replace(blank, result=results[0], ticket=next(tickets)))
+        elif isinstance(blank, ins.LoadGenerator):
+            body.append(replace(blank, operand=operands[0]))
+        else:
+            body.append(replace(blank, result=results[0]))
+    return body

@@ -1,0 +1,217 @@
+"""The choice, at each call of a plan, between skipping its Python, observing it and running it."""
+
+import functools
+import weakref
+from collections.abc import Callable, Hashable
+from typing import Any, TypeVar
+
+from farpoint.client.plans.matching.capture import CallCapture, Matchers
+from farpoint.client.plans.skipping import pytorch, walk
+from farpoint.client.plans.skipping.arguments import Arguments
+from farpoint.client.plans.skipping.case import MISS, Case, Scope, case_from
+from farpoint.client.plans.skipping.exact import Fingerprints, NotClosed
+from farpoint.client.plans.skipping.gradients import Gradients
+from farpoint.client.plans.skipping.observation import Observation, Sample, Tracing
+from farpoint.client.plans.skipping.snapshot import Snapshot
+from farpoint.client.plans.skipping.tracer import Code
+from farpoint.client.transport.courier import Courier
+from farpoint.wire.limits import HOLD_S
+
+T = TypeVar("T")
+Run = Callable[[CallCapture, Any, Any], Any]
+"""Runs the function with these arguments, under a capture."""
+
+CASES_MAX = 256
+_RIVALS_MAX, _SAMPLES_MAX, _SCOPES_MAX = 8, 6, 8
+_SIGHTINGS_MAX = 1024
+_FREE_FAILURES, _PAUSE_CALLS_MAX = 3, 1024
+
+
+def _remember(table: dict[Any, T], key: Hashable, value: T, size_max: int) -> T:
+    """Set an entry as the newest, and forget the oldest beyond a limit."""
+    table.pop(key, None)
+    table[key] = value
+    if len(table) > size_max:
+        table.pop(next(iter(list(table))), None)
+    return value
+
+
+class _Backoff:
+    """Something that costs more than running pauses for ever longer while it leads nowhere."""
+
+    def __init__(self) -> None:
+        self._failures = self._pause = 0
+
+    def is_due(self) -> bool:
+        self._pause -= 1
+        return self._pause < 0
+
+    def fail(self) -> None:
+        self._failures += 1
+        if self._failures >= _FREE_FAILURES:
+            self._pause = min(4 ** min(self._failures - _FREE_FAILURES + 1, 8), _PAUSE_CALLS_MAX)
+
+    def succeed(self) -> None:
+        self._failures = self._pause = 0
+
+
+class Skipper:
+    """One thread uses it at a time. A session's loop drops its idle snapshots."""
+
+    def __init__(self, function: Callable[..., Any], matchers: Matchers) -> None:
+        self.skips = 0
+        self.obstacle: str | None = None
+        self._function, self._matchers = function, matchers
+        self._ran: Code = {}
+        self._fingerprints = Fingerprints()
+        self._scopes: dict[Hashable, Scope] = {}
+        self._cases: dict[Hashable, list[Case]] = {}
+        self._samples: dict[Hashable, list[Sample]] = {}
+        self._sighted: dict[Hashable, bool] = {}
+        """By key: whether a call with it has been observed."""
+        self._snapshots, self._observations = _Backoff(), _Backoff()
+
+    def call(self, args: Any, kwargs: Any, run: Run) -> Any:
+        matchers = self._matchers
+        # A first call builds state and imports code, which later ones do not.
+        if not matchers.last_used or pytorch.is_intercepted():
+            return run(CallCapture(matchers), args, kwargs)
+        if not self._ran:
+            if not self._observations.is_due():
+                return run(CallCapture(matchers), args, kwargs)
+            result = run(tracing := Tracing(matchers, self._ran), args, kwargs)
+            self._learn_code(tracing)
+            return result
+        result, capture, key = self._try_to_skip(args, kwargs)
+        if capture is None:
+            return result
+        try:
+            result = run(capture, args, kwargs)
+            if isinstance(capture, Observation) and self._learn_code(capture):
+                self._learn_case(capture, key, result, args, kwargs)
+            return result
+        finally:
+            for hold in capture.holds:
+                hold.log = None  # Its parts lead back to it.
+
+    def _try_to_skip(self, args: Any, kwargs: Any) -> tuple[Any, CallCapture | None, Hashable]:
+        """The result, or else how to run the call. By then nothing here holds a gradient."""
+        try:
+            with pytorch.plain_access():
+                arguments = Arguments(args, kwargs)
+                if (scope := self._scope(arguments.roots)) is None:
+                    return None, CallCapture(self._matchers), None
+                gradients, scope.gradients = scope.gradients, None
+                if gradients is None or not gradients.is_current():
+                    gradients = Gradients(scope.snapshot)
+                if not gradients.are_plain:
+                    raise NotClosed("it finds a gradient with a graph or with attributes")
+                arguments.locate(scope.snapshot, gradients)
+        except NotClosed as obstacle:
+            self.obstacle = str(obstacle)
+            return None, CallCapture(self._matchers), None
+        key = scope.snapshot.fingerprint, gradients.fingerprint, pytorch.ambient(), *arguments.key
+        for case in self._cases.get(key, ()):
+            if (
+                not case.is_lost()
+                and (result := case.replay(scope, gradients, arguments)) is not MISS
+            ):
+                self.skips += 1
+                self.obstacle = None
+                self._snapshots.succeed()
+                return result, None, None
+        is_promising = key in self._sighted or not self._sighted
+        _remember(self._sighted, key, self._sighted.get(key, False), _SIGHTINGS_MAX)
+        if not is_promising:
+            self.obstacle = "its arguments or its state differ from those of every earlier call"
+        if not (is_promising and self._observations.is_due()):
+            return None, CallCapture(self._matchers), None
+        return (
+            None,
+            Observation(self._matchers, self._ran, scope.snapshot, gradients, arguments),
+            key,
+        )
+
+    def _scope(self, roots: list[Any]) -> Scope | None:
+        key, courier = tuple(map(id, roots)), self._matchers.last_used[0]
+        scope = self._scopes.get(key)
+        if scope is None or not scope.snapshot.guards.hold():
+            self._scopes.pop(key, None)
+            if not self._snapshots.is_due():
+                return None
+            self._snapshots.fail()
+            scope = Scope(self._snapshot(roots, courier), roots)
+            _remember(self._scopes, key, scope, _SCOPES_MAX)
+            expire = functools.partial(_expire, weakref.ref(self), weakref.ref(scope), key, courier)
+            courier.loop.post(functools.partial(courier.loop.later, HOLD_S, expire))
+        scope.used_at = courier.loop.now()
+        return scope
+
+    def _snapshot(self, roots: list[Any], courier: Courier) -> Snapshot:
+        try:
+            snapshot = walk.take([self._function, *roots], self._ran, self._fingerprints)
+        except NotClosed:
+            # The code that loads it may not run again, as a signal's handler or a warm-up does not.
+            if not self._cases:
+                self._ran = {}
+                self._observations.fail()
+            raise
+        if any(each.place.courier is not courier for each in snapshot.storages):
+            raise NotClosed("it can reach the pointers of another session")
+        return snapshot
+
+    def _learn_code(self, tracing: Tracing) -> bool:
+        """Whether all the code that ran was closed, and known beforehand."""
+        tracer = tracing.tracer
+        if tracer.objection:
+            self._refuse(tracer.objection)
+        elif tracer.is_surprised:
+            if self._ran:
+                self._observations.fail()
+            self._ran = self._ran | tracer.ran
+            self._scopes, self._sighted = {}, {}
+        return not (tracer.objection or tracer.is_surprised)
+
+    def _learn_case(
+        self, observation: Observation, key: Hashable, result: Any, args: Any, kwargs: Any
+    ) -> None:
+        was_observed, self._sighted[key] = self._sighted.get(key), True
+        try:
+            sample = observation.sample(result, args, kwargs)
+            family = key, sample.effects
+            samples = _remember(self._samples, family, self._samples.get(family, []), CASES_MAX)
+            samples.append(sample)
+            del samples[1 : -_SAMPLES_MAX + 1]
+            if len(samples) > 1:
+                self._add(key, case_from(samples), is_first=len(samples) == 2)
+            elif was_observed:
+                self._refuse("no two of its calls have done the same")
+        except NotClosed as obstacle:
+            self._refuse(str(obstacle))
+
+    def _add(self, key: Hashable, case: Case, *, is_first: bool) -> None:
+        """It replaces the case from its earlier samples, which saw fewer numbers vary."""
+        if is_first:
+            self._observations.succeed()
+        else:
+            self._observations.fail()
+        self._cases = {k: its for k, its in self._cases.items() if not all(map(Case.is_lost, its))}
+        rivals = [each for each in self._cases.get(key, ()) if each.effects != case.effects]
+        _remember(self._cases, key, [case, *rivals][:_RIVALS_MAX], CASES_MAX)
+
+    def _refuse(self, obstacle: str) -> None:
+        self.obstacle = obstacle
+        self._observations.fail()
+
+
+def _expire(
+    own: weakref.ref[Skipper], target: weakref.ref[Scope], key: Hashable, courier: Courier
+) -> None:
+    """A snapshot holds what the function captured, which the program may have dropped since."""
+    skipper, scope = own(), target()
+    if skipper and scope and skipper._scopes.get(key) is scope:
+        left_s = scope.used_at + HOLD_S - courier.loop.now()
+        if left_s > HOLD_S / 100:
+            courier.loop.later(left_s, functools.partial(_expire, own, target, key, courier))
+        else:
+            skipper._scopes.pop(key, None)

@@ -1,0 +1,218 @@
+"""Holds back what a planned call issues, so that a replay can go in its place.
+
+Held instructions have come through the courier's queue, so they already have their place in their
+streams, and only the loop touches them. A segment is what one call has issued since its last cut,
+at all its sites, with the frees that came meanwhile. Anything else for one of those streams sends
+the whole segment first. So nothing overtakes it, and nothing that was sent can be waiting for it.
+"""
+
+from array import array
+from collections.abc import Callable, Iterable
+from typing import get_args
+
+import msgspec
+
+from farpoint.client.transport.stream import Definition, Note, Run, Stream
+from farpoint.wire import frames, limits
+from farpoint.wire import instructions as ins
+
+CALLS_MAX = 65_536
+_CARRIED_BYTES_MAX = limits.CREDIT_BYTES // 4
+"""Of uploads and transfers for one stream. What is held takes no credit until it is sent."""
+_STALLED_S = limits.HOLD_S / 2
+_HOLDABLE = frozenset(get_args(ins.PlanInstruction)) - {ins.Seed}
+
+_decode_run: frames.Decoder[list[int | ins.Call]] = frames.Decoder(list[int | ins.Call])
+
+
+class Held(msgspec.Struct):
+    stream: Stream
+    instruction: ins.Instruction
+    note: Note
+    hold: "Hold"
+
+
+Part = Held | Run | int
+Segment = dict[Stream, list[Part]]
+
+
+class Hold:
+    """One call's use of one session. It is queued before the call's first entry and after its last.
+
+    The loop owns all its attributes, but the calling thread sets `is_over` and drops `log`.
+    """
+
+    def __init__(self, calls_max: int, *, keeps_log: bool) -> None:
+        self.calls_max = calls_max
+        """A call that is too slow to be held whole is cut by count, so that its segments repeat."""
+        self.segment: Segment = {}
+        self.log: Segment | None = {} if keeps_log else None
+        """All its segments as one. None once it has issued something that cannot be held."""
+        self.calls = 0
+        self.carried_bytes: dict[Stream, int] = {}
+        self.first_at = self.last_at = 0.0
+        self.has_begun = self.has_ended = self.is_over = False
+
+    def expected_streams(self) -> Iterable[Stream]:
+        """Their frees are held from the start, as those of the gradients that a step replaces."""
+        return ()
+
+    def send(self, segment: Segment) -> None:
+        """Add the parts to their streams, or something that has the same effect."""
+        raise NotImplementedError
+
+    def overran(self, calls: int) -> None:
+        """Time cut a segment of this many calls, while more were coming."""
+
+
+class Columns:
+    """A stream's calls and frees, split into what repeats and what does not.
+
+    `repeats` writes the same for the calls that it queues. All but `numbers` are 64-bit words.
+    """
+
+    def __init__(self) -> None:
+        self.forms = array("q")
+        """For each: its definition's number, and its counts of operands, scalars and results."""
+        self.ids = array("q")
+        self.numbers = bytearray()
+        """The offsets and then the scalars of each, encoded."""
+        self.frees = array("q")
+
+    def add_run(self, run: Run) -> None:
+        self.forms.frombytes(run.forms)
+        self.ids.frombytes(run.ids)
+        self.numbers += run.numbers
+
+    def add_call(self, call: ins.Call) -> None:
+        counts = len(call.operands), len(call.scalars), len(call.results)
+        self.forms.extend((call.definition, *counts))
+        self.ids.extend(call.operands + call.results)
+        self.numbers += b"".join(map(frames.encode, call.offsets + call.scalars))
+
+
+def send_as_issued(stream: Stream, parts: list[Part]) -> None:
+    for part in parts:
+        if isinstance(part, int):
+            stream.free(part)
+        elif isinstance(part, Held):
+            stream.add(part.instruction, part.note)
+        else:
+            stream.add_run(part)
+
+
+def definitions_in(parts: list[Part]) -> dict[int, Definition]:
+    notes = (part.note if isinstance(part, Held) else part for part in parts if not _is_free(part))
+    return {each.number: each for note in notes for each in note.definitions}  # type: ignore[union-attr]
+
+
+def has_work(parts: list[Part]) -> bool:
+    return not all(map(_is_free, parts))
+
+
+def _is_free(part: Part) -> bool:
+    return isinstance(part, int) or not (isinstance(part, Held) or part.work)
+
+
+class Holds(dict[Stream, Hold]):
+    """For each stream of a session, the hold that its next frees must queue behind."""
+
+    def __init__(self, now: Callable[[], float]) -> None:
+        self._now = now
+
+    def begin_or_end(self, hold: Hold) -> None:
+        if hold.has_begun:
+            return self._end(hold)
+        hold.has_begun = True
+        for stream in hold.expected_streams():
+            self.setdefault(stream, hold)
+
+    def clear_way(self, stream: Stream) -> None:
+        if hold := self.get(stream):
+            self._cut(hold)
+
+    def free(self, stream: Stream, object_id: int) -> None:
+        if hold := self.get(stream):
+            stream.live.pop(object_id, None)
+            self._keep(hold, stream, object_id)
+        else:
+            stream.free(object_id)
+
+    def add(self, held: Held) -> None:
+        stream, kind, hold = held.stream, type(held.instruction), held.hold
+        if kind not in _HOLDABLE:
+            hold.log = None
+            self._cut(hold)
+            self.clear_way(stream)
+            return stream.add(held.instruction, held.note)
+        carried_bytes = hold.carried_bytes.get(stream, 0)
+        is_full = hold.calls >= hold.calls_max or carried_bytes >= _CARRIED_BYTES_MAX
+        # A receive follows its send, and both must be replayed or neither.
+        if is_full and kind is not ins.Receive:
+            self._cut(hold)
+        if kind is ins.Call:
+            hold.calls += 1
+        else:
+            hold.carried_bytes[stream] = hold.carried_bytes.get(stream, 0) + held.note.size_bytes
+        self._take(hold, stream, held)
+
+    def add_run(self, run: Run) -> None:
+        stream, hold = run.stream, run.hold
+        if hold is None:
+            if run.work or stream not in self:
+                self.clear_way(stream)
+                stream.add_run(run)
+            else:
+                self._keep(self[stream], stream, run)
+        elif hold.calls + run.work <= hold.calls_max:
+            hold.calls += run.work
+            self._take(hold, stream, run)
+        else:
+            self._add_one_by_one(run)
+
+    def has_work_for(self, stream: Stream) -> bool:
+        return stream in self and has_work(self[stream].segment.get(stream, []))
+
+    def send_overdue(self) -> None:
+        now = self._now()
+        for hold in dict.fromkeys(self.values()):
+            if hold.is_over and not hold.segment:  # Ctrl-C kept its end from being queued.
+                self._end(hold)
+            elif hold.segment and now - hold.first_at >= limits.HOLD_S:
+                if now - hold.last_at < _STALLED_S:
+                    hold.overran(hold.calls)
+                self._cut(hold)
+
+    def _add_one_by_one(self, run: Run) -> None:
+        """So that the cut falls at the same call each time, wherever runs happen to end."""
+        note = Note(run.definitions, size_bytes=run.size_bytes // run.work)
+        for item in _decode_run(frames.array_of(run.count, run.encoded)):
+            if isinstance(item, int):
+                self.free(run.stream, item)
+            else:
+                self.add(Held(run.stream, item, note, run.hold))
+
+    def _take(self, hold: Hold, stream: Stream, part: Held | Run) -> None:
+        if self.get(stream) is not hold:
+            self.clear_way(stream)
+            self[stream] = hold
+        if (log := hold.log) is not None:
+            log.setdefault(stream, []).append(part)
+        self._keep(hold, stream, part)
+        hold.last_at = self._now()
+
+    def _keep(self, hold: Hold, stream: Stream, part: Part) -> None:
+        if not hold.segment:
+            hold.first_at = self._now()
+        hold.segment.setdefault(stream, []).append(part)
+
+    def _cut(self, hold: Hold) -> None:
+        if segment := hold.segment:
+            hold.segment, hold.calls, hold.carried_bytes = {}, 0, {}
+            hold.send(segment)
+
+    def _end(self, hold: Hold) -> None:
+        self._cut(hold)
+        for stream in [stream for stream, holder in self.items() if holder is hold]:
+            del self[stream]
+        hold.has_ended = True
