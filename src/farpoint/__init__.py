@@ -19,14 +19,17 @@ from farpoint.errors import (
 
 if TYPE_CHECKING:
     from farpoint.client.plans import Plan, PlanWarning, consult, plan
+    from farpoint.client.private import PrivateDataset
     from farpoint.client.session import Session, connect, fetch, link_sharers, share
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
     from farpoint.training import SiteLost, SiteReturned, StepDone, Trainer, average, replicate
     from farpoint.wire.descriptions import FieldDescription
+    from farpoint.wire.replies import Budget
 
 __all__ = [
     "AccessDenied",
+    "Budget",
     "BuildWarning",
     "FarpointError",
     "FieldDescription",
@@ -37,6 +40,7 @@ __all__ = [
     "Plan",
     "PlanError",
     "PlanWarning",
+    "PrivateDataset",
     "QuotaExceeded",
     "ReleaseRefused",
     "Session",
@@ -59,10 +63,12 @@ __all__ = [
 
 # Imported on first use, so that a site's door and the command line start without PyTorch.
 _MODULES = {
+    "Budget": "farpoint.wire.replies",
     "FieldDescription": "farpoint.wire.descriptions",
     "LocalCluster": "farpoint.cluster",
     "Plan": "farpoint.client.plans",
     "PlanWarning": "farpoint.client.plans",
+    "PrivateDataset": "farpoint.client.private",
     "Session": "farpoint.client.session",
     "Site": "farpoint.client.site",
     "SiteLost": "farpoint.training",

@@ -47,7 +47,18 @@ def test_an_overrun_is_audited(clinic):
     data = clinic.open({"x": torch.full((16, 1), 7)})
     data.sum(costly_on_real_records, range(16), clip=1, noise=9).cpu()
     overruns = [entry.detail for entry in clinic.audited(data.name) if entry.event == "overrun"]
-    assert overruns == ["a private sum took too long: its records were slow"]
+    assert "a private sum took too long: its records were slow" in overruns
+
+
+def test_an_overrun_is_audited_though_its_session_ends_first(clinic):
+    name = clinic.add({"x": torch.full((2000, 1), 7)})
+    with contextlib.closing(clinic.cluster.connect()) as session:
+        data = session.sites[SITE].private(name)
+        pending = fp.fetch(data.sum(costly_on_real_records, range(2000), clip=1, noise=9))
+        while not any(entry.event == "overrun" for entry in clinic.audited(name)):
+            assert not pending.done()
+            time.sleep(0.05)
+    assert not any(entry.event == "release" for entry in clinic.audited(name))
 
 
 def test_overruns_lengthen_a_researchers_padding_until_none_is_left_to_read(clinic):

@@ -101,6 +101,7 @@ class Requests:
 
     def end(self) -> None:
         """Put the session's exact sums in the audit log, in place of its allowances."""
+        self.sums.record_overrun()
         if self.revocations.has_watched or self.sums.has_opened:
             self._host.offload(functools.partial(self._host.audit.end_stream, self._stream))
 

@@ -7,8 +7,8 @@ is settled before a record is read, or depends only on the grant and the disk.
 import functools
 import time
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
-from typing import Any, Protocol, TypeVar
+from dataclasses import dataclass, field
+from typing import Protocol, TypeVar
 
 import numpy as np
 import torch
@@ -23,6 +23,7 @@ from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.executor.record_function import RecordFunction
 from farpoint.site.executor.revocations import Revocations
+from farpoint.site.executor.stopwatch import Stopwatch
 from farpoint.site.executor.summation import Summation
 from farpoint.site.executor.waiting import Waiting, at_once
 from farpoint.site.policy.labels import OPEN, Label
@@ -40,7 +41,6 @@ T = TypeVar("T")
 
 SEED_END = 1 << 32
 """PyTorch's generator takes no more of a seed than this."""
-_TURN_S = 0.005
 _READ_BYTES = 8 * MIB
 """Of records, read at a time."""
 _ROW_BYTES = 64
@@ -65,6 +65,17 @@ class _Job:
     rows_a_read: int
 
 
+@dataclass(slots=True)
+class _Timed:
+    """A private sum whose records are running, or that is being padded."""
+
+    records: Records
+    watch: Stopwatch
+    allowed_s: float
+    recorded: set[bool] = field(default_factory=set)
+    """For each overrun on record, whether the records' own work caused it."""
+
+
 class Sums:
     def __init__(
         self,
@@ -85,7 +96,7 @@ class Sums:
         self._interpreter = interpreter
         self._on_disk = on_disk
         self._opened: dict[int, tuple[Cell, Records]] = {}
-        self._worked_s = self._turn_began_s = self._processor_s = 0.0
+        self._timed: _Timed | None = None
 
     @functools.cached_property
     def _generator(self) -> Generator:
@@ -97,8 +108,14 @@ class Sums:
         cell = self._heap.put(self._heap.cells, key, NOTHING, tensors.layout_of(NOTHING), OPEN)
         self._opened[key], self.has_opened = (cell, records), True
 
+    def record_overrun(self) -> None:
+        """A researcher sees an overrun as it begins, and may then end the session."""
+        if record := self._overrun():
+            self._host.offload(record)
+
     def tick(self) -> None:
         """Let go of datasets whose handles are freed, or that have lost records."""
+        self.record_overrun()
         for key, (cell, records) in list(self._opened.items()):
             try:
                 self._gate.require(records)
@@ -119,7 +136,10 @@ class Sums:
             labels = [cell.label for cell in cells]
             job = yield from self._prepare(request, definitions, cells)
             if request.clip is not None:
-                yield from self._compute(job.summation.rehearse(len(job.rows), self._worked))
+                watch = Stopwatch(self._host.now)
+                yield from self._compute(
+                    job.summation.rehearse(len(job.rows), watch.worked_s), watch
+                )
             if charge := self._gate.charging(job.admission, job.rows, request.noise):
                 yield from self._on_disk(charge)
             labels.append(job.records.label)
@@ -134,6 +154,8 @@ class Sums:
             self._heap.blank(self._heap.cells, request.result).failure = failure
             if not is_answered:
                 reply(Answer(request.request, failure))
+        self.record_overrun()
+        self._timed = None
 
     def _prepare(
         self, request: ins.Sum, definitions: Mapping[int, Defined], cells: list[Cell]
@@ -156,7 +178,7 @@ class Sums:
         admission = unlocked(self._gate.admit, records, len(rows), request.noise, labels)
         function = unlocked(RecordFunction, request, definitions, inputs, self._threads)
         workspace_bytes = yield from self._probe_workspaces(request, definitions)
-        record_bytes = sum(field.span_bytes for field in fields)
+        record_bytes = sum(layout.span_bytes for layout in fields)
         rows_a_read = max(_READ_BYTES // max(record_bytes, 1), 1)
         size_bytes = function.size_bytes + workspace_bytes
         size_bytes += ClippedSum.size_bytes(function.output.elements)
@@ -210,66 +232,65 @@ class Sums:
                 heap.blank(heap.cells, key)
 
     def _finish(self, job: _Job) -> Waiting[None]:
-        request, now = job.request, self._host.now
-        taken_s, self._processor_s = 0.0, 0.0
+        request, watch = job.request, Stopwatch(self._host.now)
+        if job.admission.is_private:
+            allowed_s = self._gate.allowance_s(job.records, job.summation.record_s, len(job.rows))
+            self._timed = _Timed(job.records, watch, allowed_s)
         for start in range(0, len(job.rows), job.rows_a_read):
             part = slice(start, start + job.rows_a_read)
             read = functools.partial(job.records.read, request.fields, job.rows[part])
             is_cached = job.records.is_cached(request.fields)
             fields = read() if is_cached else (yield from self._on_disk(read))
-            began_s = now()
-            yield from self._compute(job.summation.add(fields, job.seeds[part]))
-            taken_s += now() - began_s
+            yield from self._compute(job.summation.add(fields, job.seeds[part]), watch)
             del fields
-        processor_s, began_s = self._processor_s, now()
+        watch.start()
         total = job.summation.sum.total()
-        taken_s += now() - began_s
+        watch.stop()
         if request.noise:
             assert request.clip
             key = noise.new_key()
             if self._host.config.keep_noise_keys:
                 yield from self._on_disk(lambda: self._gate.keep_key(job.records, key))
-            yield from self._compute(noise.add_noise(total, request.noise * request.clip, key))
+            noising = noise.add_noise(total, request.noise * request.clip, key)
+            yield from self._compute(noising, Stopwatch(self._host.now))
         result = total.to(job.dtype)
-        if job.admission.is_private:
-            yield from self._pad(job, taken_s, processor_s)
+        if self._timed:
+            yield from self._pad(self._timed)
         if audit := self._gate.auditing(job.admission, result.nbytes):
             yield from self._on_disk(audit)
         label = self._gate.label(job.admission)
         self._revocations.remember(label)
         self._heap.put(self._heap.cells, request.result, result, tensors.layout_of(result), label)
 
-    def _pad(self, job: _Job, taken_s: float, processor_s: float) -> Waiting[None]:
+    def _pad(self, timed: _Timed) -> Waiting[None]:
         """The time of the disk and the noise is left out, since no record's values change it."""
-        allowed_s = self._gate.allowance_s(job.records, job.summation.record_s, len(job.rows))
-        until_s = self._host.now() + padding.padded_s(allowed_s, taken_s) - taken_s
-        if taken_s > allowed_s:
-            is_own_work = processor_s > allowed_s
-            yield from self._on_disk(lambda: self._gate.overrun(job.records, is_own_work))
+        taken_s = timed.watch.elapsed_s()
+        until_s = self._host.now() + padding.padded_s(timed.allowed_s, taken_s) - taken_s
+        if record := self._overrun():
+            yield from self._on_disk(record)
         while (left_s := until_s - self._host.now()) > 0:
             yield self._host.offload(functools.partial(time.sleep, min(left_s, _SLEEP_S_MAX))).done
 
-    def _compute(self, steps: Iterator[Any]) -> Waiting[None]:
+    def _overrun(self) -> Callable[[], None] | None:
+        """The disk work that puts the running sum's overrun on record, if that is still to do."""
+        timed = self._timed
+        if timed is None or timed.watch.elapsed_s() <= timed.allowed_s:
+            return None
+        is_own_work = padding.is_own_work(timed.allowed_s, timed.watch.processor_s())
+        if timed.recorded & {is_own_work, True}:
+            return None
+        timed.recorded.add(is_own_work)
+        return functools.partial(self._gate.overrun, timed.records, is_own_work)
+
+    def _compute(self, steps: Iterator[object], watch: Stopwatch) -> Waiting[None]:
         """Takes the steps in short turns, with frees and teardown going on during each."""
+        watch.start()
         while True:
             self._generator.install()
-            if self._interpreter.unlocked(self._take_turn, steps):
-                return
+            if self._interpreter.unlocked(watch.take_turn, steps):
+                break
             yield at_once
-
-    def _take_turn(self, steps: Iterator[Any]) -> bool:
-        """Whether the steps are finished."""
-        now, processor_s = self._host.now, time.thread_time()
-        self._turn_began_s = now()
-        try:
-            return all(now() - self._turn_began_s < _TURN_S for _ in steps)
-        finally:
-            self._worked_s = self._worked()
-            self._processor_s += time.thread_time() - processor_s
-
-    def _worked(self) -> float:
-        """During a turn: the time of all turns so far."""
-        return self._worked_s + self._host.now() - self._turn_began_s
+        watch.stop()
 
 
 def _in_memory(values: list[Tensor | StoredView]) -> list[Tensor]:

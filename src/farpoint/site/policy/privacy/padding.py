@@ -35,6 +35,11 @@ def padded_s(allowed_s: float, taken_s: float) -> float:
     return allowed_s
 
 
+def is_own_work(allowed_s: float, processor_s: float) -> bool:
+    """Whether the records are to blame for an overrun. The margin covers a little waiting."""
+    return processor_s > allowed_s * 2 / 3
+
+
 class Overruns:
     """Kept in the catalogue, so that a new session, grant or import resets nothing."""
 
