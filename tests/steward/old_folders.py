@@ -82,3 +82,5 @@ class OldFolders:
         with pytest.raises(fp.ReleaseRefused):
             steward.budgets.charge(self.name("kept"), self.name("spender"), 1e-6)
         assert steward.audit.verify().problem is None
+        for dataset in ("kept", "replaced"):
+            steward.delete_dataset(self.name(dataset))

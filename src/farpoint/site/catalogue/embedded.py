@@ -40,6 +40,7 @@ class Embedded:
         """The mirror that the state last came from."""
         self._unsynced: set[Mirror] = set()
         """After a failed sync, a file can read back what its disk does not hold."""
+        self._reported: set[Mirror] = set()
         self._memory = threading.Lock()
 
     @classmethod
@@ -154,8 +155,12 @@ class Embedded:
         if failures and not any_copy:
             self._append(undo, failures, starts_epoch=True)
         self._require(failures, any_copy)
-        for mirror, error in failures.items():
-            _log.error("the catalogue in %s is out of date: %s", mirror.folder, error.strerror)
+        for mirror in failures.keys() - self._reported:
+            cause = failures[mirror].strerror
+            _log.error(
+                "the catalogue in %s cannot be written, and is behind: %s", mirror.folder, cause
+            )
+        self._reported = set(failures)
         self._compact(failures)
 
     def _catch_up(self, failures: _Failures) -> bool:
