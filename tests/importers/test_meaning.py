@@ -42,6 +42,7 @@ def test_a_ct_is_described_and_no_header_text_is_stored(imported, described, sca
         ({"Units": "GML"}, {"Units": "GML", "SUVType": "LBM"}, "SUVbw.*SUVlbm"),
         ({}, {"Modality": "MR"}, "CT.*MR"),
         ({}, {"pixels": PIXELS.astype(np.uint8)}, "HU.*0 to 255"),
+        ({"Modality": "DX"}, {"Modality": "CR", "BitsStored": 12}, "0 to 65535.*0 to 4095"),
         ({}, {"RescaleType": "MGML"}, "HU.*mg/ml"),
     ],
 )
@@ -108,6 +109,19 @@ def test_a_real_world_value_mapping_is_applied(imported, described, scans, mappi
 def test_padding_becomes_air_or_black(imported, scans, tags, row, expected):
     write_dicom(scans / "a.dcm", np.array([row, row], np.int16), **tags)
     assert imported(scans)["scans"][0, 0, 0].tolist() == expected
+
+
+@pytest.mark.parametrize("photometric", ["MONOCHROME1", "MONOCHROME2"])
+def test_an_inverse_presentation_is_undone_once(imported, scans, photometric):
+    tags = {"Modality": "DX", "BitsStored": 12, "PresentationLUTShape": "INVERSE"}
+    write_dicom(scans / "a.dcm", photometric=photometric, **tags)
+    assert np.array_equal(imported(scans)["scans"][0, 0], 4095 - PIXELS)
+
+
+def test_a_mask_in_jpeg_is_refused(imported, scans):
+    write_picture(scans / "a.jpg", PIXELS.astype(np.uint8))
+    with pytest.raises(SetupError, match="JPEG changes its values"):
+        imported(("masks", scans))
 
 
 def test_values_with_a_unit_are_never_inverted(imported, scans):

@@ -287,6 +287,8 @@ def _record(parts: Sequence[_Part], is_mask: bool) -> Record:
 
 
 def _as_classes(scan: Scan) -> Scan:
+    if scan.path.suffix.lower() in (".jpg", ".jpeg"):
+        raise SetupError(f"{scan.path} is a mask, but JPEG changes its values: save it as PNG")
     if scan.read_classes is None:
         return scan
     return dataclasses.replace(

@@ -152,9 +152,7 @@ def _check_stated(by_channel: Sequence[Sequence[Scan]], field: str, sources: Sou
     for scan in (scan for scans in by_channel for scan in scans):
         pairs = {"units": (unit, scan.meaning.units), "modality": (modality, scan.meaning.modality)}
         for option, (given, said) in pairs.items():
-            is_measured = said != units.SIXTEEN_BITS and (
-                option != "units" or units.is_listed(said)
-            )
+            is_measured = option == "modality" or units.is_physical(said)
             if given and said and given != said and is_measured:
                 raise SetupError(f"{scan.path} is {said}, not {given}: correct --{option}")
 

@@ -3,8 +3,8 @@
 A header's own text could be anything, a name included, so only these words reach the store.
 """
 
-EIGHT_BITS = "0 to 255"
-SIXTEEN_BITS = "0 to 65535"
+RANGES = {bits: f"0 to {(1 << bits) - 1}" for bits in range(1, 33)}
+"""What stands for the unit of a picture's brightness, by its number of bits."""
 
 _SPELLINGS = {
     "HU": ("hnsf'u", "[hnsf'u]", "hounsfield unit", "hounsfield units", "houndsfield unit"),
@@ -26,8 +26,6 @@ _SPELLINGS = {
     "Hz": (),
     "cm/s": (),
     "%": ("pct",),
-    EIGHT_BITS: (),
-    SIXTEEN_BITS: (),
 }
 _UNITS = {each.lower(): unit for unit, others in _SPELLINGS.items() for each in (unit, *others)}
 _NO_UNIT = {"us", "none", "1", "no units", "arbitrary", "a.u.", "normalized", "unspecified"}
@@ -46,8 +44,12 @@ def unit_named(text: str) -> str:
     return "" if folded in _NO_UNIT else _UNITS.get(folded, text.strip())
 
 
-def is_listed(unit: str | None) -> bool:
+def is_physical(unit: str | None) -> bool:
     return unit in _SPELLINGS
+
+
+def is_listed(unit: str | None) -> bool:
+    return is_physical(unit) or unit in RANGES.values()
 
 
 def modality_named(text: str) -> str | None:

@@ -17,6 +17,8 @@ from farpoint.importers.scan import Meaning
 AIR_HU = -1024.0
 _TISSUE_HU = (-1000, 3071)
 _SUV_UNITS = {"LBM": "SUVlbm", "LBMJAMES128": "SUVlbm", "LBMJANMA": "SUVlbm", "IBW": "SUVibw"}
+_PICTURE_MODALITIES = ("DX", "IO", "MG", "PX", "RF", "US", "XA")
+"""Their values fill the bits that are stored, so 12 bits and 14 are different scales."""
 _START_OF_SCAN, _END_OF_IMAGE = b"\xff\xda", b"\xff\xd9"
 _tag = functools.cache(pydicom.tag.Tag)
 
@@ -40,9 +42,9 @@ def numbers(attributes: pydicom.Dataset, keyword: str) -> tuple[float, ...]:
 def meaning_of(dataset: pydicom.Dataset, frame: int) -> Meaning:
     modality = units.modality_named(str(_value(dataset, "Modality") or ""))
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
-        return Meaning(modality, units.EIGHT_BITS, is_colour=True)
+        return Meaning(modality, units.RANGES[8], is_colour=True)
     if dataset.SamplesPerPixel == 3:
-        return Meaning(modality, f"0 to {(1 << dataset.BitsStored) - 1}", is_colour=True)
+        return Meaning(modality, units.RANGES[dataset.BitsStored], is_colour=True)
     names = {
         int(segment.SegmentNumber): str(segment.get("SegmentLabel", ""))
         for segment in _value(dataset, "SegmentSequence") or ()
@@ -74,11 +76,12 @@ def real_values(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:
         return stored
     values = _rescale(dataset, frame, stored)
     is_inverted = dataset.PhotometricInterpretation == "MONOCHROME1"
+    is_inverted |= _value(dataset, "PresentationLUTShape") == "INVERSE"
     padding = _padding(dataset)
     if not (is_inverted or padding):
         return values
     unit = meaning_of(dataset, frame).units
-    if is_inverted and (unit == units.EIGHT_BITS or not units.is_listed(unit)):
+    if is_inverted and not units.is_physical(unit):
         least = -(1 << dataset.BitsStored - 1) if dataset.PixelRepresentation else 0
         ends = _rescale(dataset, frame, np.array([least, least + (1 << dataset.BitsStored) - 1]))
         values, black = ends.sum() - values, ends.min()
@@ -146,13 +149,15 @@ def _units(dataset: pydicom.Dataset, frame: int, modality: str | None) -> str | 
     attributes = about(dataset, frame, "PixelValueTransformationSequence")
     stated = _value(attributes, "RescaleType")
     unit = units.unit_named(str(stated or ""))
-    is_unscaled_bytes = _value(dataset, "BitsStored") == 8 and _scale(dataset, frame) == (1, 0)
-    if is_unscaled_bytes and not units.is_listed(unit) and not dataset.PixelRepresentation:
-        return units.EIGHT_BITS
+    bits = _value(dataset, "BitsStored")
+    if bits and (bits == 8 or modality in _PICTURE_MODALITIES) and not units.is_physical(unit):
+        is_scaled = _scale(dataset, frame) != (1, 0) or _value(dataset, "ModalityLUTSequence")
+        if not (is_scaled or dataset.PixelRepresentation):
+            return units.RANGES[bits]
     if modality == "CT":
         # The standard lets only CT in Hounsfield units leave its type out.
         return (unit or None) if stated else "HU"
-    return unit if units.is_listed(unit) else ""
+    return unit if units.is_physical(unit) else ""
 
 
 def _rescale(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:

@@ -74,7 +74,13 @@ def _reader(path: Path) -> Any:
     reader = _itk.ImageFileReader()
     reader.SetImageIO("NrrdImageIO" if _is_nrrd(path) else "MetaImageIO")
     reader.SetFileName(str(path))
-    reader.ReadImageInformation()
+    try:
+        reader.ReadImageInformation()
+    except RuntimeError as error:
+        # The lines before the last trace ITK's own source files.
+        raise ValueError(
+            f"its header is not valid: {str(error).strip().splitlines()[-1]}"
+        ) from None
     return reader
 
 
@@ -135,7 +141,11 @@ def _read(path: Path, header: Mapping[str, str], header_bytes: int) -> Array:
         detached = data_file(path)
         content = detached.read_bytes() if detached else path.read_bytes()[header_bytes:]
         zlib.decompress(content, zlib.MAX_WBITS | 32)
-    image = _reader(path).Execute()
+    try:
+        image = _reader(path).Execute()
+    except RuntimeError:
+        # For a MetaImage file that is cut short, ITK says that there is no such file.
+        raise ValueError("its values are missing, cut short or damaged") from None
     spatial, components = image.GetSize()[2::-1], image.GetNumberOfComponentsPerPixel()
     values = _itk.GetArrayFromImage(image).reshape(-1, *spatial, components)
     values = np.moveaxis(values, -1, 1).reshape(-1, *spatial)

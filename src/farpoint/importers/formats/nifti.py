@@ -33,7 +33,7 @@ def read_nifti(path: Path) -> Scan:
             raise SetupError(f"{path} holds transparency: save it as RGB")
         spatial = (*image.shape, 1, 1)[:3]
         channels = math.prod(image.shape[3:]) * (len(colours) or 1)
-        meaning = Meaning(units=units.EIGHT_BITS, is_colour=True) if colours else _sidecar(path)
+        meaning = Meaning(units=units.RANGES[8], is_colour=True) if colours else _sidecar(path)
         read = functools.partial(_read, path, type(image), spatial)
         return towards_ras(Scan(path, channels, _grid(image, spatial, path), read, meaning))
 

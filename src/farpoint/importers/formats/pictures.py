@@ -29,9 +29,7 @@ def read_picture(path: Path) -> Scan:
         grid = Grid.of_picture(image.size if is_swapped else image.size[::-1])
         is_deep = image.mode.startswith("I;16")
         is_colour = not (is_deep or image.mode in _GREY_MODES)
-        unit = (
-            units.SIXTEEN_BITS if is_deep else "" if image.mode in ("I", "F") else units.EIGHT_BITS
-        )
+        unit = units.RANGES[16] if is_deep else "" if image.mode in ("I", "F") else units.RANGES[8]
         return Scan(
             path,
             _pages(image) * (3 if is_colour else 1),
