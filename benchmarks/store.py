@@ -20,7 +20,7 @@ import typer
 from pydicom.data import get_testdata_file
 
 import farpoint as fp
-from benchmarks import harness
+from benchmarks import harness, large_datasets
 from benchmarks.calls import MB, SITE, median_s
 
 SHAPES = {
@@ -31,6 +31,7 @@ SHAPES = {
     "1 x 1 GB": (1, 250_000_000),
 }
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
+app.add_typer(large_datasets.app)
 
 
 def bare_s(folder: Path, size_bytes: int) -> float:

@@ -21,6 +21,8 @@ LOSSES = ("ObjectLost", "LeaseExpired", "SiteUnreachable")
 READS = ("fetch", "collect", "save", "share")
 ANSWERED = ("fetch", "save", "share", "adopt", "probe", "load", "delete", "ballast")
 """The steps that cannot succeed without an answer from their one site."""
+FULL_DISK = ("File too large", "disk I/O error")
+"""As the system and SQLite put it, when the fault run lets no file grow."""
 SHOWN_MAX = 5
 
 
@@ -85,6 +87,8 @@ class Checker:
 
     def _is_justified(self, call, provoked):
         owed = self.owed[call.id]
+        if self._met_a_full_disk(call):
+            return True
         if call.op == "synchronize":
             # It reports on all earlier work, which other threads may have issued meanwhile.
             since = next(c.begin for c in self.calls("connect") if c.researcher == call.researcher)
@@ -101,6 +105,13 @@ class Checker:
             "ReleaseRefused": call.op == "steal",
             "AccessDenied": _found_nothing(call),
         }.get(call.error, False)
+
+    def _met_a_full_disk(self, call):
+        """The error must name the cause. Poison carries it to later calls, and to other sites."""
+        faults = self.history.faults
+        return any(words in call.message for words in FULL_DISK) and any(
+            fault.kind == "full_disk" and fault.begin < call.end for fault in faults
+        )
 
     def _share_may_be_gone(self, sharing, now):
         crashes = (f for f in self.history.faults if f.kind == "crash")
@@ -129,7 +140,7 @@ class Checker:
         """From when on each version, or a later one, must be what a read finds."""
         for call in calls:
             refused = call.error and call.error not in LOSSES and not _found_nothing(call)
-            if call.op != "load" and not refused:
+            if call.op != "load" and (not refused or "not confirmed" in call.message):
                 versions.append((call.begin, self.owed[call.id].value))
                 if call.ok:
                     self.judged["acknowledged writes"] += 1

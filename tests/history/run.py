@@ -2,9 +2,11 @@
 
 import argparse
 import contextlib
+import fcntl
 import itertools
 import os
 import random
+import resource
 import signal
 import subprocess
 import sys
@@ -18,12 +20,14 @@ from farpoint.site.door.admin import query
 from tests.history import check, history, sampler
 from tests.history.programs import DATASET, scans_of
 from tests.steward.old_folders import COMBINATIONS, OldFolders
+from tests.store.helpers import flip_byte
 
 ROOT = Path(__file__).parents[2]
 PAST_LEASE_S = 33.0
 WARM_UP_CALLS = 400
 PATIENCE_S = 120.0
 DRAIN_S = 35.0
+UNLIMITED = resource.RLIM_INFINITY
 
 # Lanes run side by side. Each takes its faults in this order once, so that a short run has the
 # chief kinds, and then shuffled. A lane is its mean gap and its faults, with their seconds.
@@ -57,6 +61,11 @@ SCHEDULES = {
     "old-folders": {
         "sites": (1.0, [("old_folders", 0), ("old_folders", 0), ("kill_executor", 0)]),
         "resets": (2.0, [("reset", 0)]),
+    },
+    "disks": {
+        "rot": (0.2, [("flip", 0)]),
+        "disks": (2.0, [("slow_disk", 2), ("full_disk", 1), ("slow_disk", 0.3), ("full_disk", 3)]),
+        "sites": (8.0, [("kill_executor", 0), ("kill_site", 0)]),
     },
     # Only faults that must cost nothing, so that every loss is a violation.
     "harmless": {
@@ -220,6 +229,38 @@ class Nemesis:
         self._inflict("crash", [site], lambda: cluster.kill(site), 0, restart)
         trial.check(total, stop=False)
 
+    def flip(self, _):
+        """Only in the first store, from which small files are read, so every read must succeed."""
+        site = self._site()
+
+        def flip():
+            # Saves come and go meanwhile.
+            with contextlib.suppress(FileNotFoundError, IndexError):
+                store = self._cluster.config(site).stores[0]
+                path = self._random.choice(sorted(store.glob("format-2/datasets/*/*")))
+                flip_byte(path, int(self._random.random() * path.stat().st_size))
+
+        self._inflict("flip", [site], flip)
+
+    def slow_disk(self, seconds):
+        """Whatever reads a manifest or commits a save waits, since it takes a lock there first."""
+        site = self._site()
+        store = self._random.choice(self._cluster.config(site).stores)
+        with (store / "format-2" / "lock").open("r+b") as lock:
+            self._inflict("slow_disk", [site], lambda: fcntl.lockf(lock, fcntl.LOCK_EX), seconds)
+
+    def full_disk(self, seconds):
+        """The executors can write to no file at all, on any disk."""
+        site = self._site()
+        executors = self._cluster.executor_pids(site)
+
+        def limit(size_bytes):
+            for pid in executors:
+                with contextlib.suppress(ProcessLookupError):
+                    resource.prlimit(pid, resource.RLIMIT_FSIZE, (size_bytes, UNLIMITED))
+
+        self._inflict("full_disk", [site], lambda: limit(0), seconds, lambda: limit(UNLIMITED))
+
     def kill_executor(self, _):
         site = self._site()
         sessions = [each for each in query(self._cluster.config(site)).sessions if each.executor]
@@ -258,6 +299,9 @@ def run(folder, seed, seconds, schedule="leases", clients=3, sites=3):
     records = Path(folder).resolve() / "history"
     records.mkdir(parents=True)
     settings = {"rtt_ms": 20, "mbit_s": 400, "executors_max": 2}
+    if schedule == "disks":
+        # So that every gather reads the disk.
+        settings["cache_bytes"] = 1
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(fp.LocalCluster(sites, root=folder / "cluster", **settings))
         pool = stack.enter_context(ThreadPoolExecutor(sites + len(SCHEDULES[schedule])))

@@ -42,8 +42,10 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--fuzz", action="store_true", help="mutate instructions instead")
+    parser.add_argument("--disks", action="store_true", help="add flips, and full and slow disks")
     arguments = parser.parse_args()
-    run_seeds = functools.partial(_run, (fuzz if arguments.fuzz else run).run_seed)
+    run_seed = functools.partial(run.run_seed, has_disk_faults=arguments.disks)
+    run_seeds = functools.partial(_run, fuzz.run_seed if arguments.fuzz else run_seed)
     torch.set_num_threads(1)
     seeds = range(arguments.first, arguments.first + arguments.seeds)
     tasks = [seeds[at : at + _SEEDS_A_TASK] for at in range(0, len(seeds), _SEEDS_A_TASK)]

@@ -1,6 +1,7 @@
 """The promises, one check and one exception each. The hang check is `World.wait`."""
 
 import contextlib
+import itertools
 import logging
 
 import torch
@@ -131,7 +132,7 @@ def check_nothing_is_left(world):
 
 
 def check_no_internal_error(world):
-    for record in world.internal_errors:
+    for record in itertools.filterfalse(world.is_expected, world.internal_errors):
         if record.msg != "executor stopped responding" or world.stopped_s <= SURVIVABLE_S:
             raise InternalError(logging.Formatter().format(record))
 

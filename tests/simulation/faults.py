@@ -19,7 +19,7 @@ class Faults:
         self._world, self._rng, self._streams_of = world, rng, streams_of
         self._paused_until = {}
         self._folders_rng = folders_rng
-        self._kept_store = folders_rng.choice((1, 2))
+        self.kept_store = folders_rng.choice((1, 2))
         """Until the end it stays current, so that no save may be lost."""
         self.rolled_back = 0
         for site in world.sites.values():
@@ -127,12 +127,12 @@ class Faults:
 
     def roll_back(self, site, *, keep_data=True):
         """Bring a stopped site's folders back old or empty. True if the data must have survived."""
-        choices = [a for a in COMBINATIONS if a[self._kept_store] == "current" or not keep_data]
+        choices = [a for a in COMBINATIONS if a[self.kept_store] == "current" or not keep_data]
         ages = self._folders_rng.choice(choices)
         self._world.tell(f"{site.name}'s folders come back as {ages}")
         site.disk.roll_back(ages)
         self.rolled_back += 1
-        return ages[self._kept_store] == "current"
+        return ages[self.kept_store] == "current"
 
     def _back_up(self, site):
         if self._folders_rng.random() < 0.3:

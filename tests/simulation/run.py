@@ -16,6 +16,7 @@ from farpoint.site.executor import replies
 from farpoint.wire import channel, limits, window
 from tests.simulation import checkers, program
 from tests.simulation.client import Died
+from tests.simulation.disk_faults import DiskFaults
 from tests.simulation.faults import Faults
 from tests.simulation.world import World
 
@@ -32,7 +33,7 @@ SMALL_LIMITS = (
 """With these, tensors of 64 bytes go in pieces, fill windows and run out of credit."""
 
 
-def run_seed(seed):
+def run_seed(seed, has_disk_faults=False):
     """Raises a `Violation`, or gives counts of what happened."""
     rng = random.Random(seed)
     quota_bytes = rng.choices((limits.MIB, 600, 6500), (18, 1, 1))[0]
@@ -47,6 +48,7 @@ def run_seed(seed):
         sessions_per_executor=rng.choice((1, 8)),
         session_memory_bytes=quota_bytes,
         memory_bytes=site_bytes,
+        cache_bytes=1 if has_disk_faults and seed % 2 else limits.MIB,
     )
     shared = types.SimpleNamespace(tokens=[], saves={}, counts=collections.Counter())
     shared.has_small_quota = quota_bytes < limits.MIB
@@ -71,19 +73,24 @@ def run_seed(seed):
         world.observers.append(
             checkers.EarlyFrees(lambda: [key for each in programs.values() for key in each.named()])
         )
-        _play(world, list(programs.values()), faults, rng)
+        if has_disk_faults:
+            disks = DiskFaults(world, random.Random(f"disks {seed}"), faults.kept_store)
+        _play(world, list(programs.values()), faults, rng, has_disk_faults)
         _finish(world, list(programs.values()), shared)
         _check_saves(world, shared.saves, faults)
     shared.counts.update(faults.injected, seconds=world.now - began, events=world.clock.events)
     shared.counts.update(old_folders=faults.rolled_back)
+    shared.counts.update(disks.counts if has_disk_faults else {})
     return shared.counts
 
 
-def _play(world, programs, faults, rng):
+def _play(world, programs, faults, rng, uses_disk):
     mixture = dict(program.COMMON)
     for group in program.OPTIONAL:
         mixture.update(group if rng.random() < 0.5 else {})
     mixture.update(program.ON_DISK if rng.random() < 0.12 else {})
+    if uses_disk:
+        mixture.update({action: 4 * weight for action, weight in program.ON_DISK.items()})
     mixture.update(program.PLANS if rng.random() < 0.25 else {})
     fault_share = rng.choice((0.0, 0.04, 0.08, 0.15))
     for action in rng.choices(list(mixture), list(mixture.values()), k=rng.randrange(10, 60)):

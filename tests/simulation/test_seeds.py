@@ -26,6 +26,12 @@ def test_random_programs_under_random_faults_keep_every_promise():
     assert all(counts[name] >= 10 for name in [*faults, "replays", "saves", "old_folders"])
 
 
+def test_flipped_bytes_and_full_and_slow_disks_break_no_promise():
+    counts = simulate("--disks", "--seeds", 150)
+    assert counts["checked"] > 2 * counts["errors"]
+    assert all(counts[name] >= 20 for name in ("flips", "refused_writes", "slow_reads_and_writes"))
+
+
 def test_a_seed_runs_alike_whatever_ran_before_it():
     seeds = ("--first", 1000, "--seeds", 100)
     assert simulate(*seeds, "--jobs", 1) == simulate(*seeds, "--jobs", 2, hash_seed="1")

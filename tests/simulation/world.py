@@ -34,6 +34,8 @@ class World(contextlib.ExitStack):
         self.excuses = Excuses()
         self.clients = []
         self.story = []
+        self.is_expected = lambda record: False
+        """Whether a fault explains an error in the sites' logs."""
         self.observers = [checkers.check_books]
         self.calm_at = self.clock.time
         self.stopped_s = 0.0

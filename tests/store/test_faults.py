@@ -233,6 +233,15 @@ def test_an_old_copy_does_not_bring_a_deleted_dataset_back(store, folders, backu
         assert (state(store), store.list()) == (None, [])
 
 
+def test_a_full_disk_that_cannot_take_a_repair_stops_no_read(store, folders, backup, monkeypatch):
+    def full(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    restore(folders[0], backup)
+    monkeypatch.setattr(os, "pwrite", full)
+    assert (read_version(store), len(store.list())) == (2, 1)
+
+
 def test_lost_data_can_be_saved_again(store, folders, backup):
     for folder in folders:
         DAMAGE["data gone"](folder, backup)

@@ -287,7 +287,7 @@ class OpenedDatasets:
 
     def _paging_budget(self, view: StoredView, count: int, stack: contextlib.ExitStack) -> int:
         heap = self._heap
-        budget_bytes = min(heap.quota_left_bytes // (4 * count), view.paging_bytes)
+        budget_bytes = min(heap.quota_left_bytes // (2 * count), view.paging_bytes)
         while budget_bytes > PAGING_BYTES_MIN:
             with contextlib.suppress(errors.QuotaExceeded):
                 heap.make_room(budget_bytes, is_optional=True)

@@ -11,7 +11,7 @@ from typing import NamedTuple, NoReturn
 from msgspec.structs import replace
 from torch import Tensor
 
-from farpoint.errors import AccessDenied, FarpointError, ReleaseRefused
+from farpoint.errors import AccessDenied, FarpointError, OperationFailed, ReleaseRefused
 from farpoint.site.policy.audit import Audit, EventKind
 from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.grants import Grant, Grants
@@ -127,7 +127,7 @@ class Gate:
         )
         if sources:
             erase_taken(self._store, saved, Withdrawals(self._store))
-        self._record(
+        self._record_done(
             "save", [name, *sources], sum(each.span_bytes for each in saved.fields.values())
         )
 
@@ -141,7 +141,7 @@ class Gate:
             self._store.delete(name, owner=self._researcher, timing=timing)
         except AccessDenied as error:
             self.refuse(error, [name], 0, "")
-        self._record("delete", [name], 0)
+        self._record_done("delete", [name], 0)
 
     def catalogue(self) -> list[DatasetInfo]:
         """The researcher's own saves, and the imports on which they have a grant."""
@@ -333,6 +333,12 @@ class Gate:
             stream=self._stream_id,
         )
         raise error from None
+
+    def _record_done(self, event: str, datasets: list[str], size_bytes: int) -> None:
+        try:
+            self._record(event, datasets, size_bytes)
+        except OperationFailed as error:
+            raise OperationFailed(f"it has taken effect, but is not confirmed: {error}") from error
 
     def _record(self, event: str, datasets: list[str], size_bytes: int, to: str = "") -> None:
         names = list(dict.fromkeys(datasets))

@@ -7,7 +7,8 @@
   every folder before the catalogue names it. So a manifest that is newer than the entry is whole.
 - A withdrawal goes the other way: it counts once the entry has it, and the manifest follows. That
   finishes an interrupted one, and repeats it on folders that come back old.
-- Nothing is answered from a mark, and nothing older is removed, until every folder has synced it.
+- Nothing is answered from a mark, and nothing older is removed, until every folder has synced it
+  or the catalogue has.
 
 The manifest lock guards the marks and every write to a segment that is in place. The data lock,
 taken first, is held while a whole segment is copied, so listing datasets never waits for that.
@@ -129,7 +130,13 @@ class Copies:
             else:
                 self._remove_all_but(set())
             return None
-        self._spread(manifest)
+        try:
+            self._spread(manifest)
+        except OSError as error:
+            if not (entry and entry.generation >= manifest.generation):
+                raise
+            # The catalogue keeps that folder from being believed, so reading can go on.
+            _log.error("could not repair a copy of %r: %s", manifest.description.name, error)
         if entry and _is_of(entry, manifest):
             manifest = self._withdraw(manifest, entry.records)
             if manifest.description.records.added < entry.records.added:
@@ -144,10 +151,7 @@ class Copies:
         """Make this manifest, with one new and synced segment, the truth. Needs its lock."""
         manifest = replace(manifest, generation=self._next_generation())
         self._publish(manifest, segment, data, wanted)
-        try:
-            write_entry(self._catalogue, self.key, Entry.of(manifest))
-        except OperationFailed as error:
-            raise OperationFailed(f"the dataset is written, but not confirmed: {error}") from error
+        self._confirm(Entry.of(manifest), "written")
         # It is durable. The next look at this dataset removes whatever this could not.
         with contextlib.suppress(OSError):
             self._tidy(manifest, is_synced=True)
@@ -158,7 +162,7 @@ class Copies:
         generation = self._next_generation()
         self._mark_deleted(generation)
         _migration.remove_earlier(self.folders, self.key)
-        write_entry(self._catalogue, self.key, Entry(generation), urgent=True)
+        self._confirm(Entry(generation), "deleted")
 
     def withdraw(self, manifest: Manifest, ids: Sequence[int]) -> Manifest:
         """Needs both locks."""
@@ -214,6 +218,12 @@ class Copies:
         segment = Segment(manifest.description.name, paths, lambda *_: None)
         segment.read(extent.run, extent.start, memoryview(content))
         return bytes(content)
+
+    def _confirm(self, entry: Entry, done: str) -> None:
+        try:
+            write_entry(self._catalogue, self.key, entry, urgent=entry.version is None)
+        except OperationFailed as error:
+            raise OperationFailed(f"the dataset is {done}, but not confirmed: {error}") from error
 
     def _catch_up(self, entry: Entry) -> None:
         """The folders hold the truth, so reading goes on even if the catalogue's disk is full."""

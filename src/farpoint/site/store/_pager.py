@@ -30,6 +30,8 @@ _READERS = 6
 _LOAD_BYTES_MAX = 4 * MIB
 _SEQUENTIAL_BYTES_MAX = 256 * MIB
 """A kernel that reads straight through will not be back soon, so little of that is kept."""
+_AHEAD_BYTES_MAX = 32 * MIB
+_ROWS_AHEAD = 12
 _RECENT_MAX = 64
 _START_S = 5.0
 
@@ -48,7 +50,7 @@ def can_page() -> bool:
 
 
 def paging_bytes(rows: int) -> int:
-    return max(4 * rows * BLOCK_BYTES_MAX, 4 * _SEQUENTIAL_BYTES_MAX)
+    return max(2 * rows * BLOCK_BYTES_MAX, 4 * _SEQUENTIAL_BYTES_MAX)
 
 
 def _address_of(memory: mmap.mmap | memoryview) -> int:
@@ -59,12 +61,17 @@ class Pager:
     """When the kernel is done, call `check` before using its result, and then `close`."""
 
     def __init__(
-        self, read: Callable[[int, memoryview], None], size_bytes: int, rows: int, budget_bytes: int
+        self,
+        read: Callable[[int, memoryview], None],
+        size_bytes: int,
+        row_bytes: int,
+        budget_bytes: int,
     ) -> None:
         """`read` fills a buffer from an offset."""
-        self._read, self._size_bytes = read, size_bytes
+        self._read, self._size_bytes, self._row_bytes = read, size_bytes, row_bytes
+        self._last_offset, rows = 0, -(-size_bytes // row_bytes)
         # A reduction over axis 0 walks down the columns, and needs a piece of every row at once.
-        piece_bytes = min(budget_bytes // max(4 * rows, 64), BLOCK_BYTES_MAX)
+        piece_bytes = min(budget_bytes // max(3 * rows // 2, 64), BLOCK_BYTES_MAX)
         self._piece_bytes = max(1 << piece_bytes.bit_length() >> 1, mmap.PAGESIZE)
         pieces = -(-size_bytes // self._piece_bytes)
         self._budget = budget_bytes // self._piece_bytes
@@ -75,6 +82,7 @@ class Pager:
         self._counts = {False: 0, True: 0}
         self._streaks: deque[tuple[int, int]] = deque(maxlen=_RECENT_MAX)
         """The first and last piece of each stretch that has lately been read straight through."""
+        self._was_sequential = False
         self._error: BaseException | None = None
         self._buffers: queue.SimpleQueue[memoryview] = queue.SimpleQueue()
         self.memory = mmap.mmap(-1, pieces * self._piece_bytes, mmap.MAP_PRIVATE, mmap.PROT_READ)
@@ -109,14 +117,34 @@ class Pager:
         try:
             while all(descriptor != self._stop for descriptor, _ in events.poll()):
                 for address in self._faults.waiting():
-                    self._on_fault((address - self._address) // self._piece_bytes)
+                    self._on_fault(address - self._address)
         except BaseException as error:
             self._give_up(error)
 
-    def _on_fault(self, piece: int) -> None:
+    def _on_fault(self, offset: int) -> None:
+        piece, moved_bytes = offset // self._piece_bytes, offset - self._last_offset
+        self._last_offset = offset
+        rows, drift = divmod(moved_bytes + mmap.PAGESIZE, self._row_bytes)
+        is_column = 0 < rows <= _ROWS_AHEAD and drift <= 2 * mmap.PAGESIZE
+        # Reading straight through faults at steps that can be a row apart too.
+        is_in_streak = piece > 0 and self._is_loaded[piece - 1] and self._was_sequential
+        if is_column and not is_in_streak and self._row_bytes > 2 * self._piece_bytes:
+            end = min(offset + _ROWS_AHEAD * self._row_bytes, self._size_bytes)
+            for each in (
+                piece,
+                *(at // self._piece_bytes for at in range(offset, end, self._row_bytes)),
+            ):
+                if not self._is_loaded[each]:
+                    self._begin(range(each, each + 1), is_sequential=False)
+        else:
+            self._load_from(piece)
+
+    def _load_from(self, piece: int) -> None:
         ahead = self._streak_to(piece)
-        end = min(piece + 1 + min(ahead, self._sequential_max // 8), len(self._is_loaded))
-        step = max(min(_LOAD_BYTES_MAX // self._piece_bytes, self._sequential_max // 32), 1)
+        self._was_sequential = ahead > 1
+        most = min(_AHEAD_BYTES_MAX // self._piece_bytes, self._sequential_max // 3)
+        end = min(piece + 1 + min(ahead, most), len(self._is_loaded))
+        step = max(min(_LOAD_BYTES_MAX // self._piece_bytes, most // 5), 1)
         while (first := self._is_loaded.find(0, piece, end)) >= 0:
             # Whole steps only, or each fault would add one small load to the end of the streak.
             stop = min(first + min(step, ahead + 1), len(self._is_loaded))

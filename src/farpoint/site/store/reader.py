@@ -116,7 +116,7 @@ class StoredView:
     @property
     def paging_bytes(self) -> int:
         """The most memory that paging it could use well."""
-        return min(paging_bytes(self._rows), self.layout.span_bytes)
+        return min(paging_bytes(self._outermost[1]), self.layout.span_bytes)
 
     def pager(self, budget_bytes: int) -> tuple[Pager, torch.Tensor]:
         """The view over memory that is filled as it is read. See `Pager` before touching it."""
@@ -125,16 +125,17 @@ class StoredView:
         pager = Pager(
             lambda at, into: self.reader.read(start + at, into),
             size_bytes,
-            self._rows,
+            max(self._outermost[0] * self.layout.item_bytes, 1),
             budget_bytes,
         )
         whole = torch.frombuffer(pager.memory, dtype=torch.uint8)
         return pager, tensors.view(whole, self.layout, before)
 
     @property
-    def _rows(self) -> int:
+    def _outermost(self) -> tuple[int, int]:
+        """The stride and size of the axis with the longest stride."""
         axes = zip(self.layout.stride, self.layout.shape, strict=True)
-        return max(((step, size) for step, size in axes if size > 1), default=(0, 1))[1]
+        return max(((step, size) for step, size in axes if size > 1), default=(0, 1))
 
     def _span(self) -> torch.Tensor:
         span = torch.empty(self.layout.span_bytes, dtype=torch.uint8, device="cpu")
