@@ -10,11 +10,13 @@ from pathlib import Path
 import torch
 import torch.nn.functional as F
 import typer
+from sklearn.datasets import load_digits
+from torch import nn
 
 import farpoint as fp
 from benchmarks import harness
 from farpoint import reference
-from farpoint.training.batches import derived_seed
+from farpoint.training.generators import derived_seed
 
 SITES = [f"site-{number:02}" for number in range(4)]
 WARM_UP = 100
@@ -187,6 +189,42 @@ def large(
     print("later rounds, s:", *[f"{each:.2f}" for each in times[1:]])
     print("CPU s a round: " + ", ".join(f"{role} {spent:.2f}" for role, spent in cpu.items()))
     print(f"{median_s:.2f} s a round; floor {floor_s:.2f} s; {median_s / floor_s:.2f} x the floor")
+
+
+@app.command()
+def digits(sites: int = 4, epsilon: float = 8.0, passes: int = 50, seeds: int = 5) -> None:
+    """Private training of a small MLP on scikit-learn's digits, dealt out among the sites."""
+    source = load_digits()
+    fields = {
+        "scans": torch.tensor(source.data).float() / 5 - 1,
+        "labels": torch.tensor(source.target),
+    }
+    scores = []
+    with fp.LocalCluster(sites=sites, rtt_ms=40) as cluster:
+        for seed in range(seeds):
+            torch.manual_seed(seed)
+            train, test = torch.randperm(len(source.data)).split(1440)
+            for site, rows in zip(cluster.site_names, train.tensor_split(sites), strict=True):
+                cluster.add_dataset(site, f"digits-{seed}", {k: v[rows] for k, v in fields.items()})
+                cluster.grant(site, f"digits-{seed}", epsilon=epsilon)
+            with cluster.connect() as session:
+                run = fp.Trainer(
+                    session,
+                    nn.Sequential(nn.Linear(64, 32), nn.Tanh(), nn.Linear(32, 10)),
+                    f"digits-{seed}",
+                    loss=loss_of,
+                    optimizer=lambda model: torch.optim.Adam(model.parameters(), lr=0.03),
+                    privacy=fp.Privacy(epsilon=epsilon, passes=passes, clip=1),
+                )
+                began = time.perf_counter()
+                run.fit(progress=False)
+                took_s = time.perf_counter() - began
+                found = run.model()(fields["scans"][test]).argmax(1)
+            scores.append((found == fields["labels"][test]).float().mean().item())
+            print(
+                f"seed {seed}: {scores[-1]:.3f} in {took_s:.1f} s, epsilon {run.spending.epsilon:.2f}"
+            )
+    print(f"held-out accuracy {statistics.fmean(scores):.3f} ({min(scores):.3f}-{max(scores):.3f})")
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""`farpoint demo`: the main job on a local cluster, checked against one machine."""
+"""`farpoint demo`: the main job on a local cluster, exactly and then with privacy."""
 
 import time
 from collections import deque
@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 
 import torch
+import torch.nn.functional as F
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn
 
@@ -13,6 +14,7 @@ import farpoint as fp
 from farpoint import reference
 
 SITES, RTT_MS = 4, 40
+PRIVATE_RECORDS = 2048
 _STATUS_EVERY_S = 0.25
 
 
@@ -42,6 +44,7 @@ def main(steps: int = 200) -> None:
                     raise fp.FarpointError(f"the weights trained {title} differ from one machine's")
                 console.print("  [green]The weights at every site equal one machine's, bit for bit")
             _ask_for_a_scan(console, datasets[0]["scans"])
+        _train_privately(console, cluster)
 
 
 def _train(
@@ -79,3 +82,40 @@ def _ask_for_a_scan(console: Console, scans: torch.Tensor) -> None:
         console.print(f"  ReleaseRefused: {refusal}", style="yellow", markup=False)
     else:
         raise fp.FarpointError("the site released a scan")
+
+
+def _train_privately(console: Console, cluster: "fp.LocalCluster") -> None:
+    console.print("Grace has the default grant: no pointer to records, and a budget of epsilon 8")
+    for name in cluster.site_names:
+        cluster.grant(name, "chest", "grace")
+    with cluster.connect("grace") as session:
+
+        def trainer(epsilon: float) -> "fp.Trainer[torch.nn.Linear]":
+            return fp.Trainer(
+                session,
+                torch.nn.Linear(reference.FEATURES, reference.CLASSES),
+                "chest",
+                rows=range(PRIVATE_RECORDS),
+                loss=lambda model, batch: F.cross_entropy(model(batch["scans"]), batch["labels"]),
+                optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=10.0),
+                batch_size=512,
+                privacy=fp.Privacy(epsilon=epsilon, passes=3, clip=1, evaluations=1),
+            )
+
+        run = trainer(8)
+        run.fit()
+        scores = run.evaluate(_accuracy, rows=range(PRIVATE_RECORDS, PRIVATE_RECORDS + 1024))
+        shown = ", ".join(f"{score:.0%}" for score in scores.values())
+        console.print(f"  [green]Accuracy on held-out scans, with noise: {shown} (chance is 25%)")
+        console.print("Asking to train once more")
+        try:
+            trainer(1)
+        except fp.ReleaseRefused as refusal:
+            console.print(f"  ReleaseRefused: {refusal}", style="yellow", markup=False)
+        else:
+            raise fp.FarpointError("a spent budget allowed more training")
+
+
+def _accuracy(model: torch.nn.Module, batch: reference.Dataset) -> torch.Tensor:
+    is_right: torch.Tensor = model(batch["scans"]).argmax(1) == batch["labels"]
+    return is_right.float().mean()

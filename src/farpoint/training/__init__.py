@@ -3,6 +3,7 @@
 from farpoint.training.averaging import average
 from farpoint.training.events import SiteLost, SiteReturned, StepDone
 from farpoint.training.replication import replicate
+from farpoint.training.settings import Privacy
 from farpoint.training.trainer import Trainer
 
-__all__ = ["SiteLost", "SiteReturned", "StepDone", "Trainer", "average", "replicate"]
+__all__ = ["Privacy", "SiteLost", "SiteReturned", "StepDone", "Trainer", "average", "replicate"]

@@ -1,18 +1,12 @@
 """Which records a site trains on at each step. It depends on the seed and the step alone."""
 
-import hashlib
-
 import torch
 from torch import Tensor
 
+from farpoint.training.generators import derived_seed
 from farpoint.training.records import Records
 
 BATCH_SIZE = 32
-
-
-def derived_seed(*parts: int | str) -> int:
-    """The first 8 bytes of the SHA-256 of the parts, joined by slashes."""
-    return int.from_bytes(hashlib.sha256("/".join(map(str, parts)).encode()).digest()[:8], "big")
 
 
 def batch_size_for(records: Records, asked: int | None) -> int:

@@ -13,13 +13,13 @@ import torch
 from torch import Tensor, nn
 
 import farpoint as fp
-from farpoint.training.batches import batch_size_for, derived_seed
-from farpoint.training.generators import SiteGenerators
-from farpoint.training.member import in_passes
+from farpoint.training.batches import batch_size_for
+from farpoint.training.generators import drawing_afresh
+from farpoint.training.learner import in_passes
 from farpoint.training.records import Records
+from farpoint.training.results import UNNAMED, as_numbers, named
 from farpoint.training.settings import Batch, Metric, Settings
 
-_UNNAMED = ""
 _JOINED_MAX = 256
 """Tensors that one call joins."""
 _ROUNDING = 1e-5
@@ -64,14 +64,8 @@ class Evaluation:
         return results
 
     def _issue(self, work: Callable[..., Any], model: nn.Module, records: Records) -> Any:
-        """A metric that draws random numbers gives the same each time, and changes no training."""
-        seed = derived_seed(self._settings.seed, records.site.name, "evaluation")
-        generators = SiteGenerators({records.site: seed})
-        try:
-            with generators.drawing(seed):
-                return work(model, records)
-        finally:
-            generators.put_away()
+        with drawing_afresh(records.site, self._settings.seed):
+            return work(model, records)
 
     def _at_once(self, model: nn.Module, records: Records) -> _Arrivals:
         try:
@@ -80,7 +74,7 @@ class Evaluation:
             # A metric that reads a value meets the failure itself.
             failed: Future[Tensor] = Future()
             failed.set_exception(error)
-            return {_UNNAMED: failed}
+            return {UNNAMED: failed}
 
     def _in_batches(
         self, model: nn.Module, records: Records
@@ -105,20 +99,7 @@ class Evaluation:
         parts = [plan(rows) for rows in records.rows(torch.arange(records.count)).split(size)]
         joined = {key: _joined([part[key] for part in parts]) for key in parts[0]}
         del parts
-        return _fetched(named(self._summary(joined.get(_UNNAMED, joined)), "summary"))
-
-
-def named(result: Any, source: str) -> dict[str, Tensor]:
-    values = dict(result) if isinstance(result, Mapping) else {_UNNAMED: result}
-    if not values or not all(isinstance(value, Tensor) for value in values.values()):
-        raise TypeError(f"{source} must give a tensor or a dict of tensors")
-    return values
-
-
-def as_numbers(values: Mapping[str, Tensor]) -> Any:
-    """The reverse of `named`, in Python's numbers and lists."""
-    numbers = {key: value.tolist() for key, value in values.items()}
-    return numbers.get(_UNNAMED, numbers)
+        return _fetched(named(self._summary(joined.get(UNNAMED, joined)), "summary"))
 
 
 def _measure(metric: Metric, model: nn.Module, batch: Batch, share: float) -> dict[str, Tensor]:
@@ -164,7 +145,7 @@ def _pooled(
         if not is_mean:
             raise fp.QuotaExceeded(
                 f"{records.title} does not fit the session's memory as one batch, and "
-                f"{'the metric' if key == _UNNAMED else repr(key)} is not a plain mean of finite "
+                f"{'the metric' if key == UNNAMED else repr(key)} is not a plain mean of finite "
                 "values, one for each record, so batches cannot be pooled. Let metric give a value "
                 "for each record, and give the rest as summary="
             ) from cause

@@ -8,7 +8,7 @@ class StepDone:
     step: int
     """How many steps have been taken, this one included."""
     losses: dict[str, float]
-    """Each site's, on its own batch."""
+    """Each site's, on its own batch. A private run releases none."""
 
 
 @dataclass(frozen=True)

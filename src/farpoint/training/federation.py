@@ -2,9 +2,10 @@
 
 import functools
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -12,24 +13,37 @@ from torch import Tensor, nn
 import farpoint as fp
 from farpoint.training import packing, steps
 from farpoint.training.averaging import Weights, average
-from farpoint.training.batches import Batches, derived_seed
-from farpoint.training.generators import SiteGenerators
-from farpoint.training.member import Member, Recipe
+from farpoint.training.batches import Batches
+from farpoint.training.generators import SiteGenerators, derived_seed
+from farpoint.training.learner import Recipe
+from farpoint.training.member import Member
+from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
 from farpoint.training.state import Frozen, Snapshot
 
 _STATISTICS = ("running_mean", "running_var")
+_Step = Callable[..., Any]
 
 
 class Federation:
-    def __init__(self, recipe: Recipe, datasets: Sequence[Records], start: Snapshot | None) -> None:
+    def __init__(
+        self,
+        recipe: Recipe,
+        datasets: Sequence[Records],
+        start: Snapshot | None,
+        steps_per_pass: int | None,
+    ) -> None:
+        """`steps_per_pass` is for a private run, whose passes use every record."""
         settings = self._settings = recipe.settings
         self.step = start.step if start else 0
         self.members = [Member(recipe, each) for each in datasets]
         self.names = [each.site.name for each in datasets]
         self._batches = [
-            Batches.of_size(each, settings.seed, settings.batch_size) for each in datasets
+            Batches(each, settings.seed, steps_per_pass, each.count)
+            if steps_per_pass
+            else Batches.of_size(each, settings.seed, settings.batch_size)
+            for each in datasets
         ]
         records = [each.count for each in datasets]
         self._weights: Weights = None
@@ -44,16 +58,26 @@ class Federation:
         if start:
             self._load(start)
         learners = [member.learner for member in self.members]
-        self._local_step = fp.plan(functools.partial(steps.local_step, learners))
+        self._local_step: _Step = fp.plan(functools.partial(steps.local_step, learners))
         everyone = (learners, self._weights)
-        self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
-        self._delayed_step = fp.plan(functools.partial(steps.delayed_step, *everyone))
+        self._shared_step: _Step = fp.plan(functools.partial(steps.shared_step, *everyone))
+        self._delayed_step: _Step = fp.plan(functools.partial(steps.delayed_step, *everyone))
+        if settings.privacy:
+            # A private sum is a request, which no plan holds. It takes far longer than its issuing.
+            self._local_step = functools.partial(steps.local_step, learners)
+            self._shared_step = functools.partial(steps.shared_step, *everyone)
+            self._delayed_step = functools.partial(steps.delayed_step, *everyone)
         self._average_parameters = fp.plan(functools.partial(steps.average_parameters, *everyone))
 
     @property
     def is_between_rounds(self) -> bool:
         """Whether the parameters are equal at every site."""
         return self.step % self._settings.average_every == 0
+
+    def set_noise(self, clip: float, noise: float) -> None:
+        for member in self.members:
+            assert isinstance(member.learner, PrivateLearner)
+            member.learner.clip, member.learner.noise = clip, noise
 
     def advance(self) -> list[Tensor]:
         """Issue one step, and give each site's loss."""
@@ -75,7 +99,7 @@ class Federation:
         self.step += 1
         if settings.average_every > 1 and self.is_between_rounds:
             self._average_parameters()
-        return losses
+        return list(losses)
 
     def snapshot(self) -> Snapshot:
         """A copy of each site's state, which stays at that site. Nothing waits."""

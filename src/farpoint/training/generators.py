@@ -1,9 +1,11 @@
 """Random generators of a run's own, which stand in for the session's and the process's."""
 
 import contextlib
+import hashlib
 import random
 import threading
 from collections.abc import Iterator, Mapping
+from typing import Any
 
 import numpy as np
 import torch
@@ -15,22 +17,24 @@ _turn = threading.RLock()
 """Held while a run draws, since all threads share the generators that it stands in for."""
 _installed: "dict[fp.Site, tuple[SiteGenerators, Tensor]]" = {}
 """Whose generator a site has now, and the state of the session's own."""
+_set_aside: list[Any] = []
+"""The states of the process's own generators, while a run has seeded them."""
+
+
+def derived_seed(*parts: int | str) -> int:
+    """The first 8 bytes of the SHA-256 of the parts, joined by slashes."""
+    return int.from_bytes(hashlib.sha256("/".join(map(str, parts)).encode()).digest()[:8], "big")
 
 
 @contextlib.contextmanager
 def local_generators(seed: int) -> Iterator[None]:
     """Inside, PyTorch, NumPy and `random` draw from this seed. Outside, nothing has changed."""
     with _turn:
-        states = torch.get_rng_state(), np.random.get_state(legacy=False), random.getstate()
+        _seed_locally(seed)
         try:
-            torch.default_generator.manual_seed(seed)
-            np.random.seed([seed & 0xFFFFFFFF, seed >> 32])
-            random.seed(seed)
             yield
         finally:
-            torch.set_rng_state(states[0])
-            np.random.set_state(states[1])
-            random.setstate(states[2])
+            _restore_locally()
 
 
 class SiteGenerators:
@@ -44,7 +48,9 @@ class SiteGenerators:
 
     @contextlib.contextmanager
     def drawing(self, local_seed: int) -> Iterator[None]:
-        with local_generators(local_seed):
+        """The local generators draw from this seed. Call `put_away` before other code runs."""
+        with _turn:
+            _seed_locally(local_seed)
             for site in self._states:
                 if not self._is_installed(site):
                     _give_back(site)
@@ -53,8 +59,9 @@ class SiteGenerators:
             yield
 
     def put_away(self) -> None:
-        """Give the session its own generators back."""
+        """Give the session and the process their own generators back."""
         with _turn:
+            _restore_locally()
             for site in filter(self._is_installed, self._states):
                 # A lost site has no generator left to restore.
                 with contextlib.suppress(fp.FarpointError):
@@ -73,6 +80,18 @@ class SiteGenerators:
 
 
 @contextlib.contextmanager
+def drawing_afresh(site: "fp.Site", run_seed: int) -> Iterator[None]:
+    """A metric that draws random numbers gives the same each time, and changes no training."""
+    seed = derived_seed(run_seed, site.name, "evaluation")
+    generators = SiteGenerators({site: seed})
+    try:
+        with generators.drawing(seed):
+            yield
+    finally:
+        generators.put_away()
+
+
+@contextlib.contextmanager
 def made_usable(site: "fp.Site") -> Iterator[None]:
     """Seeds a generator that `reopen` left unusable, since its state could not be put back.
 
@@ -85,6 +104,22 @@ def made_usable(site: "fp.Site") -> Iterator[None]:
         failure = answer.exception()
     if failure:
         site.manual_seed(torch.initial_seed())
+
+
+def _seed_locally(seed: int) -> None:
+    if not _set_aside:
+        _set_aside[:] = torch.get_rng_state(), np.random.get_state(legacy=False), random.getstate()
+    torch.default_generator.manual_seed(seed)
+    np.random.seed(seed & 0xFFFFFFFF)
+    random.seed(seed)
+
+
+def _restore_locally() -> None:
+    if _set_aside:
+        torch.set_rng_state(_set_aside[0])
+        np.random.set_state(_set_aside[1])
+        random.setstate(_set_aside[2])
+        _set_aside.clear()
 
 
 def _give_back(site: "fp.Site") -> None:

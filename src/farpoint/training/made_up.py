@@ -7,8 +7,8 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from farpoint.training.evaluation import named
 from farpoint.training.generators import local_generators
+from farpoint.training.results import named
 from farpoint.training.settings import Batch, Metric
 
 
@@ -34,6 +34,6 @@ def tried(function: Metric, model: nn.Module, batch: Batch, seed: int = 0) -> Te
     """All that it gives, in one row. None if it fails: it may need real records, or a site."""
     with contextlib.suppress(Exception), local_generators(seed):
         values = named(function(model, {k: v.clone() for k, v in batch.items()}), "it").values()
-        row = torch.cat([value.double().reshape(-1) for value in values])
+        row = torch.cat([(value * 1.0).reshape(-1) for value in values])
         return row if row.is_cpu and row.isfinite().all() else None
     return None

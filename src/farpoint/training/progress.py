@@ -30,8 +30,10 @@ def progress_bar(first: int, last: int, is_shown: bool) -> Iterator[Callable[[Ev
 
         def show(event: Event) -> None:
             if is_shown and isinstance(event, StepDone):
-                loss = statistics.fmean(event.losses.values())
-                text = f"loss {loss:.4g} at {len(event.losses)} sites"
+                text = ""
+                if event.losses:
+                    loss = statistics.fmean(event.losses.values())
+                    text = f"loss {loss:.4g} at {len(event.losses)} sites"
                 bar.update(task, completed=event.step, description=text)
 
         yield show

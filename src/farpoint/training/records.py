@@ -123,12 +123,20 @@ class Records:
     def _check_grant(self, is_private: bool) -> None:
         if not is_private and self.info.owner is None and self.info.release != "aggregates":
             raise fp.ReleaseRefused(
-                f"your grant on {self.title} lets no loss or gradient leave: ask its "
-                "steward to allow aggregates, or leave it out of `sites`"
+                f"your grant on {self.title} lets no exact loss or gradient leave: give "
+                "privacy=fp.Privacy(epsilon=8, passes=30, clip=1), or ask its steward to allow "
+                "aggregates"
             )
 
     def _open(self, is_private: bool) -> Any:
-        return Reader(self.site.dataset(self.selection.dataset), None)
+        if not is_private:
+            return Reader(self.site.dataset(self.selection.dataset), None)
+        if self.selection.where:
+            raise ValueError(
+                "where would reveal how many records meet its condition, so it does not fit "
+                "privacy: multiply each record's loss or metric by the condition instead"
+            )
+        return self.site.private(self.selection.dataset)
 
     def _still_there(self) -> Tensor:
         """For each pinned record, whether the dataset has it. Appended ones come after them all."""

@@ -14,7 +14,9 @@ import farpoint as fp
 from farpoint.training.checkpoints import AtSites, Keeper
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.federation import Federation, not_finite
-from farpoint.training.member import Recipe
+from farpoint.training.learner import Recipe
+from farpoint.training.privacy import Spending
+from farpoint.training.private_steps import check_budgets
 from farpoint.training.records import Records
 from farpoint.training.reporting import Reporter, Stopped
 from farpoint.training.roster import LOSSES, Roster, log
@@ -52,6 +54,7 @@ class Run:
         datasets: Mapping[str, Records],
         start: Snapshot | None,
         saving: Saving | None,
+        spending: Spending | None,
         *,
         outlives_sites: bool,
     ) -> None:
@@ -59,6 +62,9 @@ class Run:
         self.events: list[SiteLost | SiteReturned] = []
         self.datasets = dict(datasets)
         self.roster = Roster(session)
+        self.spending = spending
+        self._paid_until = 0
+        """With privacy: the step at which the pass that is under way ends."""
         self._session, self._recipe, self._saving = session, recipe, saving
         self._outlives_sites = outlives_sites
         self._unreported: deque[_Issued] = deque()
@@ -66,7 +72,7 @@ class Run:
         self._reporter = Reporter()
         self._show: Callable[[Event], None] | None = None
         self._is_torn = False
-        self.federation = Federation(recipe, list(datasets.values()), start)
+        self.federation = self._federation_from(start, datasets)
         self._restore_point = RestorePoint(start)
         self._saved_step = self._finite_step = self.step
         if start is None and saving and isinstance(saving.keeper, AtSites):
@@ -108,6 +114,26 @@ class Run:
             self.federation.generators.put_away()
         return self.federation
 
+    def pay_for_evaluation(self, datasets: Sequence[Records]) -> float:
+        """Gives its noise. The sites count the rest of a pass that it interrupts as another."""
+        assert self.spending
+        spending = self.spending.with_evaluation()
+        interrupts = any(
+            each.selection.dataset == self.datasets[each.site.name].selection.dataset
+            for each in datasets
+        )
+        if interrupts and spending.steps - spending.steps_per_pass < self.step < spending.steps:
+            raise fp.ReleaseRefused(
+                "an evaluation within the last pass would leave nothing to finish that pass with: "
+                f"evaluate after step {spending.steps}"
+            )
+        check_budgets(datasets, spending.evaluation_noise**-2, "an evaluation")
+        self._check_finite()
+        self._spend(spending)
+        if interrupts:
+            self._paid_until = 0
+        return spending.evaluation_noise
+
     @contextlib.contextmanager
     def _tidied(self) -> Iterator[None]:
         try:
@@ -131,7 +157,8 @@ class Run:
 
     def _reach(self, steps: int) -> None:
         self._take_back_returned()
-        if self._reporter.report and self._restore_point.step < self.step < steps - 1:
+        may_go_back = self._reporter.report and not self.spending
+        if may_go_back and self._restore_point.step < self.step < steps - 1:
             # Between two fits, the researcher may have changed something that `loss` reads.
             self._catch_up()
             if successor := self._restore_point.successor(self.federation):
@@ -152,6 +179,8 @@ class Run:
         self._session.synchronize()
 
     def _take_step(self) -> None:
+        if self.spending and self.step >= self._paid_until:
+            self._pay_for_pass()
         self._unreported.append(issued := self._issue())
         is_due = self._saving and self.step % self._saving.every == 0
         if is_due:
@@ -159,14 +188,32 @@ class Run:
             if self.step == issued.step:
                 self._save()
         else:
-            if self._restore_point.is_old:
+            if self._restore_point.is_old and not self.spending:
                 issued.finiteness = self.federation.finiteness()
                 issued.restore_point = self._restore_point.successor(self.federation)
             if self._outlives_sites and self.federation.is_between_rounds:
                 self._rounds.waiting.append(Unconfirmed.of(self.federation))
             self._rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
-            self._report_losses(self._reporter.steps_ahead(self.step))
+            # A private step cannot be taken again for free, so none is issued ahead of a report.
+            is_in_step = self.spending and self._reporter.report
+            self._report_losses(0 if is_in_step else self._reporter.steps_ahead(self.step))
         self._take_back_returned()
+
+    def _pay_for_pass(self) -> None:
+        self._catch_up()
+        assert self.spending
+        spending = self.spending.with_pass(self.step)
+        datasets = [self.datasets[name] for name in self.federation.names]
+        check_budgets(datasets, spending.noise**-2, "the next pass")
+        self._spend(spending)
+        self._paid_until = (self.step // spending.steps_per_pass + 1) * spending.steps_per_pass
+        self.federation.set_noise(spending.privacy.clip, spending.noise)
+
+    def _spend(self, spending: Spending) -> None:
+        """The checkpoint says so first, so that no crash makes the run forget what it spent."""
+        if self._saving:
+            self._save(spending)
+        self.spending = spending
 
     def _issue(self) -> _Issued:
         self._is_torn = True
@@ -191,6 +238,7 @@ class Run:
         ):
             issued = waiting[0]
             losses = issued.loss_values()
+            losses = {} if self.spending else losses
             if not_finite(issued.finiteness):
                 self._fail_not_finite(issued.step)
             if issued.finiteness:
@@ -211,6 +259,11 @@ class Run:
 
     def _fail_not_finite(self, last: int) -> NoReturn:
         """Find the first step that left a value which is not finite, and go back to before it."""
+        if self.spending:
+            raise fp.OperationFailed(
+                f"by step {last}, updates had made weights NaN or infinite. Lower the learning "
+                "rate. No checkpoint was written from the bad values"
+            )
         self._dismiss_failures()
         self._restart_from_restore_point()
         checks = {self._issue().step: self.federation.finiteness() for _ in range(self.step, last)}
@@ -233,7 +286,7 @@ class Run:
 
     def _go_back_to(self, step: int) -> None:
         """As nearly as can be: steps from before a site left or came back cannot be taken again."""
-        if self.step > max(step, self._restore_point.step):
+        if self.step > max(step, self._restore_point.step) and not self.spending:
             self._restart_from_restore_point()
             self._advance_to(step)
 
@@ -269,12 +322,11 @@ class Run:
         self._rounds.restart(snapshot if self._outlives_sites else None)
         return snapshot
 
-    def _save(self) -> None:
+    def _save(self, spending: Spending | None = None) -> None:
         assert self._saving
-        snapshot = self._confirm_now()
-        self._saving.keeper.write(
-            dataclasses.replace(snapshot, notes={"terms": self._saving.terms})
-        )
+        snapshot, spending = self._confirm_now(), spending or self.spending
+        notes = {"terms": self._saving.terms, "spending": spending and dataclasses.asdict(spending)}
+        self._saving.keeper.write(dataclasses.replace(snapshot, notes=notes))
         self._saved_step = self.step
         self._restore_point = RestorePoint(snapshot)
 
@@ -336,9 +388,15 @@ class Run:
     def _go_on_from(self, start: Snapshot | None, names: Iterable[str]) -> None:
         self.federation.generators.put_away()
         self._is_torn = True
-        self.federation = Federation(self._recipe, [self.datasets[x] for x in sorted(names)], start)
+        self.federation = self._federation_from(start, names)
         self._is_torn = False
         self._finite_step = min(self._finite_step, self.step)
+        self._paid_until = 0
+
+    def _federation_from(self, start: Snapshot | None, names: Iterable[str]) -> Federation:
+        datasets = [self.datasets[name] for name in sorted(names)]
+        steps_per_pass = self.spending.steps_per_pass if self.spending else None
+        return Federation(self._recipe, datasets, start, steps_per_pass)
 
     def _announce(self, events: Sequence[SiteLost | SiteReturned]) -> None:
         """They are on record before any report can stop training."""

@@ -8,7 +8,7 @@ from torch import Tensor
 
 from farpoint.training import packing
 from farpoint.training.averaging import Weights, average, exchange, mean_of
-from farpoint.training.member import Learner
+from farpoint.training.learner import Learner
 
 Gradients = list[Tensor | None]
 

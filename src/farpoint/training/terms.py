@@ -11,8 +11,8 @@ from torch import Tensor
 
 import farpoint as fp
 from farpoint.training.batches import batch_size_for
+from farpoint.training.learner import Recipe
 from farpoint.training.made_up import made_up_batch, tried
-from farpoint.training.member import Recipe
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
 
@@ -59,6 +59,7 @@ def pins_in(saved: Terms, selections: Mapping[str, Selection]) -> dict[str, Pin]
 
 def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], source: str) -> None:
     """A checkpoint of an earlier release lacks some terms, and gains them when it is replaced."""
+    saved = {"privacy": None} | saved
     smaller = {site for site, each in datasets.items() if each.has_withdrawals}
     for name in [name for name in terms if name in saved and name != _PINS]:
         old, new = saved[name], terms[name]

@@ -1,6 +1,7 @@
 """The ready-made loop, as the researcher sees it."""
 
 import os
+import sys
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, Generic, Literal, TypeVar
 
@@ -10,12 +11,13 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 import farpoint as fp
-from farpoint.training import arguments, checkpoints, terms
+from farpoint.training import arguments, checkpoints, independence, private_steps, terms
 from farpoint.training.agreement import check_agreement
 from farpoint.training.evaluation import Evaluation
 from farpoint.training.events import Event, SiteLost, SiteReturned
 from farpoint.training.federation import Federation
-from farpoint.training.member import Recipe
+from farpoint.training.learner import Recipe
+from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
@@ -24,16 +26,19 @@ from farpoint.training.settings import (
     Batch,
     Loss,
     Metric,
+    Privacy,
     Rows,
     Settings,
     check_choice,
     check_count,
+    check_positive,
 )
 from farpoint.training.side_by_side import at_each
 
 M = TypeVar("M", bound=nn.Module)
 
 _CPU = torch.device("cpu")
+_METRIC_BOUND, _LOSS_BOUND = 1.0, 10.0
 
 
 class Trainer(Generic[M]):
@@ -57,6 +62,7 @@ class Trainer(Generic[M]):
         rows: Rows | Mapping[str, Rows] | None = None,
         where: Callable[[Batch], Tensor] | None = None,
         may_differ: Collection[str] = (),
+        privacy: Privacy | None = None,
         batch_size: int | None = None,
         micro_batch_size: int | None = None,
         average_every: int = 1,
@@ -70,7 +76,14 @@ class Trainer(Generic[M]):
         on_site_loss: Literal["raise", "continue"] = "raise",
     ) -> None:
         settings = Settings(
-            batch_size, micro_batch_size, average_every, delay, weighting, max_grad_norm, seed
+            batch_size,
+            micro_batch_size,
+            average_every,
+            delay,
+            weighting,
+            max_grad_norm,
+            seed,
+            privacy,
         )
         check_choice("checkpoint_at", checkpoint_at, "researcher", "sites")
         check_choice("on_site_loss", on_site_loss, "raise", "continue")
@@ -84,18 +97,27 @@ class Trainer(Generic[M]):
         self._recipe = Recipe(template, loss, optimizer, scheduler, settings)
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
         start = keeper.read() if keeper else None
-        # Nothing is lost by starting afresh from step 0.
-        start = start if start and start.step else None
+        spent = start.notes.get("spending") if start else None
+        if (
+            start
+            and not start.step
+            and not (spent and (spent["training_cost"] or spent["evaluations"]))
+        ):
+            # Nothing is lost by starting afresh.
+            start = spent = None
         saved = start.notes["terms"] if start else {}
         datasets = self._open(selections, terms.pins_in(saved, selections))
         check_agreement(datasets.values(), self._may_differ)
         saving = None
         if keeper:
             saving = Saving(keeper, checkpoint_every, terms.terms_of(self._recipe, datasets, saved))
-            terms.check_same(saved, saving.terms, datasets, keeper.title)
+            if start:
+                terms.check_same(saved, saving.terms, datasets, keeper.title)
+        spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
+        self._has_said_spending = False
         outlives_sites = on_site_loss == "continue"
         self._run = Run(
-            session, self._recipe, datasets, start, saving, outlives_sites=outlives_sites
+            session, self._recipe, datasets, start, saving, spending, outlives_sites=outlives_sites
         )
 
     @property
@@ -117,15 +139,31 @@ class Trainer(Generic[M]):
     def events(self) -> list[SiteLost | SiteReturned]:
         return self._run.events
 
+    @property
+    def spending(self) -> Spending | None:
+        """With privacy: what the run will spend, in how many steps, and what it has spent."""
+        return self._run.spending
+
     def fit(
-        self, steps: int, report: Callable[[Event], None] | None = None, progress: bool = True
+        self,
+        steps: int | None = None,
+        report: Callable[[Event], None] | None = None,
+        progress: bool = True,
     ) -> None:
         """Train until `steps` have been taken in all. Returns once every site has finished them.
 
         `report` is given each event in order, on this thread. If it raises, training stops at that
-        event's step, and the checkpoint is written.
+        event's step, and the checkpoint is written. With privacy, `steps` is by default all.
         """
+        spending = self.spending
+        steps = spending.steps if spending and steps is None else steps
         check_count("steps", steps, least=0)
+        assert steps is not None
+        if spending and steps > spending.steps:
+            raise fp.ReleaseRefused(f"{steps} steps are more than the budget covers: {spending}")
+        if spending and progress and not self._has_said_spending:
+            print(f"Privacy: {spending}.", file=sys.stderr)
+            self._has_said_spending = True
         with progress_bar(self.step, steps, progress) as show:
             self._run.fit(steps, report, show)
 
@@ -138,22 +176,34 @@ class Trainer(Generic[M]):
         rows: Rows | Mapping[str, Rows] | None = None,
         where: Callable[[Batch], Tensor] | None = None,
         summary: Callable[[Any], Tensor | Mapping[str, Tensor]] | None = None,
+        bound: float | None = None,
     ) -> dict[str, Any]:
         """For each site, `metric(model, batch)`, by default the loss, on all records as one batch.
 
         With a `summary`, the metric gives a value for each record, and the result is the summary of
         them all. The records are by default those of training. The model is that of `model()`, but
         with `local_statistics` it has each site's own BatchNorm statistics.
+
+        With privacy, the result is the noised mean of each record's value, cut to ±`bound`.
         """
         federation = self._run.as_reported()
         datasets = self._to_evaluate(dataset, rows, where)
-        settle = self._run.roster.settle
+        recipe, settle = self._recipe, self._run.roster.settle
+        if recipe.settings.privacy:
+            bound = (_METRIC_BOUND if metric else _LOSS_BOUND) if bound is None else bound
+            check_positive("bound", bound)
+            if summary:
+                raise ValueError("with privacy no value for each record is kept: leave summary out")
+            independence.check_metric(metric or recipe.loss, recipe.model, datasets[0])
+        metric = metric or recipe.loss
         try:
             models = federation.consensus(local_statistics=local_statistics)
-            evaluation = Evaluation(
-                metric or self._recipe.loss, summary, self._recipe.settings, settle
+            if bound is None or not recipe.settings.privacy:
+                return Evaluation(metric, summary, recipe.settings, settle).run(models, datasets)
+            noise = self._run.pay_for_evaluation(datasets)
+            return private_steps.noised_means(
+                metric, models, datasets, bound=bound, noise=noise, seed=recipe.settings.seed
             )
-            return evaluation.run(models, datasets)
         except fp.FarpointError:
             # One cause fails many operations. The session must not raise the rest at a later fit.
             settle((fp.FarpointError,))
@@ -169,11 +219,32 @@ class Trainer(Generic[M]):
     def _federation(self) -> Federation:
         return self._run.federation
 
+    def _spending(self, privacy: Privacy, spent: Any, datasets: list[Records]) -> Spending:
+        recipe = self._recipe
+        independence.check_layers(recipe.model)
+        independence.check_loss(recipe.loss, recipe.model, datasets[0])
+        if not spent:
+            spending = private_steps.planned_spending(recipe.settings, datasets)
+            private_steps.check_budgets(datasets, spending.whole_cost, "this run")
+            return spending
+        spending = Spending.from_notes(privacy, spent)
+        for each in datasets:
+            if each.count < spending.steps_per_pass:
+                raise ValueError(
+                    f"{each.title} has {each.count} records, and a pass of this run has "
+                    f"{spending.steps_per_pass} batches: leave it out of `sites`"
+                )
+        return spending
+
     def _open(
         self, selections: Mapping[str, Selection], pins: Mapping[str, Pin]
     ) -> dict[str, Records]:
+        is_private = self._recipe.settings.privacy is not None
+
         def open_at(site: str) -> Records:
-            return Records(self._sites[site], selections[site], pins.get(site), is_private=False)
+            return Records(
+                self._sites[site], selections[site], pins.get(site), is_private=is_private
+            )
 
         return at_each(selections, open_at)
 

@@ -1,0 +1,106 @@
+"""What a private run may spend, and what it has spent. Costs are `farpoint.accounting`'s."""
+
+import dataclasses
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import farpoint as fp
+from farpoint import accounting
+from farpoint.training.settings import Privacy
+
+EVALUATION_SHARE = 0.1
+"""Of a run's cost. It raises the noise of training by 5%."""
+_LEAST_SHARE = 1e-3
+"""With less of its cost left than this, for each pass to come, a run would learn only noise."""
+
+
+@dataclass(frozen=True)
+class Spending:
+    """It holds for each site's records, since every site makes the same passes."""
+
+    privacy: Privacy
+    delta: float
+    steps_per_pass: int
+    noise: float
+    """The multiplier of the clip, in the pass under way or the first."""
+    training_cost: float = 0.0
+    evaluations: int = 0
+    """Those made so far."""
+
+    @classmethod
+    def planned(cls, privacy: Privacy, delta: float, steps_per_pass: int) -> "Spending":
+        passes = privacy.passes / _training_share(privacy)
+        return cls(
+            privacy, delta, steps_per_pass, accounting.noise_for(privacy.epsilon, passes, delta)
+        )
+
+    @classmethod
+    def from_notes(cls, privacy: Privacy, notes: dict[str, Any]) -> "Spending":
+        fields: dict[str, Any] = notes | {"privacy": privacy}
+        return cls(**fields)
+
+    def __str__(self) -> str:
+        privacy = self.privacy
+        return (
+            f"this run spends at most epsilon {privacy.epsilon:g}, with delta {self.delta:g}, at "
+            f"each site: {privacy.passes} passes in {self.steps} steps with noise of "
+            f"{self.noise:.3g} times the clip, and {privacy.evaluations} evaluations. "
+            f"It has spent {self.epsilon:.3g}"
+        )
+
+    @property
+    def steps(self) -> int:
+        """How many the run has in all."""
+        return self.privacy.passes * self.steps_per_pass
+
+    @property
+    def epsilon(self) -> float:
+        """What the run has spent so far."""
+        return accounting.epsilon_of(self.cost, self.delta)
+
+    @property
+    def cost(self) -> float:
+        return self.training_cost + (
+            self.evaluations and self.evaluations / self.evaluation_noise**2
+        )
+
+    @property
+    def whole_cost(self) -> float:
+        return accounting.noise_for(self.privacy.epsilon, 1, self.delta) ** -2
+
+    @property
+    def evaluation_noise(self) -> float:
+        passes = self.privacy.evaluations / EVALUATION_SHARE
+        return accounting.noise_for(self.privacy.epsilon, passes, self.delta)
+
+    def with_pass(self, step: int) -> "Spending":
+        """After paying for the pass that this step lies in.
+
+        A pass that was interrupted is paid for again. The rest of the run then has more noise.
+        """
+        passes = self.privacy.passes - step // self.steps_per_pass
+        allowed = accounting.cost_of(self.privacy.epsilon, self.delta) * _training_share(
+            self.privacy
+        )
+        left, noise = allowed - self.training_cost, self.noise
+        if left < _LEAST_SHARE * passes * allowed / self.privacy.passes:
+            raise fp.ReleaseRefused(
+                f"this run has spent what epsilon={self.privacy.epsilon:g} allows for training, "
+                f"part of it on steps that were cut short. Its model is that of step {step}"
+            )
+        if passes / noise**2 > left:
+            noise = math.sqrt(passes / left) * (1 + 1e-9)
+        return dataclasses.replace(self, noise=noise, training_cost=self.training_cost + noise**-2)
+
+    def with_evaluation(self) -> "Spending":
+        if self.evaluations >= self.privacy.evaluations:
+            raise fp.ReleaseRefused(
+                f"this run has made the {self.evaluations} evaluations that its epsilon covers. "
+                "For more in another run, give fp.Privacy(evaluations=...)"
+            )
+        return dataclasses.replace(self, evaluations=self.evaluations + 1)
+
+
+def _training_share(privacy: Privacy) -> float:
+    return 1 - EVALUATION_SHARE if privacy.evaluations else 1.0

@@ -1,0 +1,285 @@
+"""The Trainer under the private grant."""
+
+import contextlib
+import itertools
+
+import pytest
+import torch
+import torch.nn.functional as F
+from torch import nn
+
+import farpoint as fp
+from farpoint import accounting
+from tests.private.one_machine import kept_keys, sum_on_one_machine
+from tests.training.one_machine import RECORDS, OneMachine, adamw, loss, scans_of, seed_of
+from tests.training.test_trainer import modes
+
+PRIVACY = fp.Privacy(epsilon=8, passes=3, clip=0.5)
+_numbers = itertools.count()
+
+
+def network():
+    with torch.random.fork_rng():
+        torch.default_generator.manual_seed(7)
+        layers = [nn.Linear(12, 8), nn.GroupNorm(2, 8), nn.ReLU(), nn.Dropout(0.2), nn.Linear(8, 2)]
+        return nn.Sequential(*layers)
+
+
+def accuracy(model, batch):
+    return (model(batch["scans"]).argmax(1) == batch["labels"]).float().mean()
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with fp.LocalCluster(sites=3, rtt_ms=2, keep_noise_keys=True) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def dataset(cluster):
+    """With budgets of its own."""
+    name = f"ward-{next(_numbers)}"
+    for site in RECORDS:
+        cluster.add_dataset(site, name, scans_of(site))
+        cluster.grant(site, name)
+    return name
+
+
+@pytest.fixture
+def session(cluster):
+    with cluster.connect() as session:
+        yield session
+
+
+@pytest.fixture
+def make_trainer(session, dataset):
+    def make(model=None, dataset=dataset, session=session, **settings):
+        settings = {"loss": loss, "optimizer": adamw, "privacy": PRIVACY} | settings
+        return fp.Trainer(session, model or network(), dataset, **settings)
+
+    return make
+
+
+def spent(session, dataset):
+    return [site.private(dataset).budget().spent_epsilon for site in session.sites.values()]
+
+
+class PrivateOneMachine(OneMachine):
+    """Three batches a pass, since the largest site has 96 records and `batch_size` is 40."""
+
+    def __init__(self, keys, **settings):
+        super().__init__(network(), **settings)
+        self.keys = {site: iter(own) for site, own in keys.items()}
+
+    def backward(self, site):
+        model, count = self.sites[site][0], RECORDS[site]
+        number, position = divmod(self.step, 3)
+        source = torch.Generator().manual_seed(seed_of(f"0/{site}/epoch/{number}"))
+        order = torch.randperm(count, generator=source)
+        rows = order[position * count // 3 : (position + 1) * count // 3]
+
+        def gradients(record):
+            value = loss(model, {field: each[None] for field, each in record.items()})
+            return torch.autograd.grad(value, list(model.parameters()))
+
+        generator = torch.Generator().set_state(self.generators[site])
+        terms = {"clip": 0.5, "noise": accounting.noise_for(8, 3 / 0.9), "generator": generator}
+        key = next(self.keys[site])
+        sums = sum_on_one_machine(gradients, scans_of(site), rows, key=key, **terms)
+        self.generators[site] = generator.get_state()
+        for parameter, total in zip(model.parameters(), sums, strict=True):
+            parameter.grad = total / len(rows)
+
+
+@modes
+def test_with_the_noise_keys_it_equals_one_machine(cluster, make_trainer, mode):
+    earlier = {site: len(kept_keys(cluster, site)) for site in RECORDS}
+    trainer = make_trainer(batch_size=40, **mode)
+    trainer.fit()
+    assert trainer.step == trainer.spending.steps == 9
+    keys = {site: kept_keys(cluster, site)[earlier[site] :] for site in RECORDS}
+    expected = PrivateOneMachine(keys, **mode).fit(9).model().state_dict()
+    torch.testing.assert_close(trainer.model().state_dict(), expected, rtol=0, atol=0)
+
+
+def test_a_run_says_what_it_will_spend_and_spends_just_that(session, dataset, make_trainer, capsys):
+    trainer = make_trainer(batch_size=40)
+    assert "at most epsilon 8" in str(trainer.spending) and "9 steps" in str(trainer.spending)
+    with pytest.raises(fp.ReleaseRefused, match="10 steps are more than the budget covers"):
+        trainer.fit(10)
+    assert spent(session, dataset) == [0] * 3
+    trainer.fit(4)
+    assert "at most epsilon 8" in capsys.readouterr().err
+    trainer.fit()
+    for _ in range(PRIVACY.evaluations):
+        trainer.evaluate(accuracy)
+    assert spent(session, dataset) == pytest.approx([8] * 3) == [trainer.spending.epsilon] * 3
+    with pytest.raises(fp.ReleaseRefused, match="made the 4 evaluations"):
+        trainer.evaluate(accuracy)
+    with pytest.raises(fp.ReleaseRefused, match=r"needs epsilon 0\.5, .* at site-00 allows only"):
+        make_trainer(privacy=fp.Privacy(epsilon=0.5, passes=1, clip=1))
+
+
+def test_a_budget_spent_by_another_run_stops_training_and_keeps_the_model(make_trainer):
+    first, second = make_trainer(), make_trainer()
+    first.fit(2)
+    second.fit(1)
+    before = first.model().state_dict()
+    with pytest.raises(fp.ReleaseRefused, match="the next pass needs"):
+        first.fit()
+    torch.testing.assert_close(first.model().state_dict(), before, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("where", ["researcher", "sites"])
+def test_resuming_after_crashes_never_overspends(cluster, dataset, make_trainer, tmp_path, where):
+    def crashing(model, batch):
+        if not batch["scans"].is_cpu and next(calls) == crash_at:
+            raise KeyboardInterrupt
+        return loss(model, batch)
+
+    privacy = fp.Privacy(epsilon=4, passes=5, clip=1, evaluations=0)
+    name = tmp_path / "run" if where == "researcher" else "run"
+    settings = {"checkpoint": name, "checkpoint_at": where, "privacy": privacy, "batch_size": 48}
+    starts = []
+    for crash_at in (4, 10, None):
+        calls = itertools.count()
+        with cluster.connect() as session, contextlib.suppress(KeyboardInterrupt):
+            trainer = make_trainer(session=session, loss=crashing, **settings)
+            starts.append(trainer.step)
+            trainer.fit()
+    assert starts == [0, 0, 2] and trainer.step == 10
+    assert trainer.spending.noise > accounting.noise_for(4, 5)
+    with cluster.connect() as session:
+        assert 3.99 < min(spent(session, dataset)) <= max(spent(session, dataset)) <= 4
+
+
+def test_stopping_between_passes_costs_nothing(session, dataset, make_trainer, tmp_path):
+    def stop(event):
+        assert event.losses == {}
+        if event.step == 2:
+            raise StopIteration
+
+    with pytest.raises(StopIteration):
+        make_trainer(checkpoint=tmp_path / "run").fit(report=stop)
+    trainer = make_trainer(checkpoint=tmp_path / "run")
+    assert trainer.step == 2
+    assert spent(session, dataset) == pytest.approx([trainer.spending.epsilon] * 3)
+    trainer.fit()
+    assert trainer.spending.noise == accounting.noise_for(8, 3 / 0.9)
+    trainer.evaluate()
+    assert make_trainer(checkpoint=tmp_path / "run").spending.evaluations == 1
+    with pytest.raises(fp.SetupError, match="differs in privacy"):
+        make_trainer(checkpoint=tmp_path / "run", privacy=fp.Privacy(epsilon=8, passes=9, clip=0.5))
+
+
+def test_evaluating_within_a_pass_is_paid_for(session, dataset, make_trainer):
+    trainer = make_trainer(batch_size=48, privacy=fp.Privacy(epsilon=4, passes=3, clip=1))
+    trainer.fit(1)
+    trainer.evaluate()
+    trainer.fit(5)
+    with pytest.raises(fp.ReleaseRefused, match="within the last pass"):
+        trainer.evaluate()
+    trainer.fit()
+    assert spent(session, dataset) == pytest.approx([trainer.spending.epsilon] * 3)
+    assert trainer.spending.epsilon < 4
+
+
+def test_a_lost_site_is_outlived_within_the_budget(cluster, session, dataset, make_trainer):
+    def kill(event):
+        if event.step == 3 and cluster.pids("site-02"):
+            cluster.kill("site-02")
+
+    privacy = fp.Privacy(epsilon=4, passes=5, clip=1, evaluations=0)
+    trainer = make_trainer(batch_size=48, privacy=privacy, on_site_loss="continue")
+    try:
+        trainer.fit(report=kill)
+    finally:
+        cluster.restart("site-02")
+    assert (trainer.step, trainer.sites) == (10, ["site-00", "site-01"])
+    assert session.sites["site-00"].private(dataset).budget().spent_epsilon <= 4
+
+
+def test_it_learns_and_its_evaluation_is_near_the_truth(cluster, make_trainer):
+    def measures(model, batch):
+        return {
+            "accuracy": accuracy(model, batch),
+            "classes": F.one_hot(batch["labels"], 2).float().mean(0),
+        }
+
+    data = scans_of("site-00", 2000)
+    cluster.add_dataset("site-00", "large", data)
+    cluster.grant("site-00", "large")
+    trainer = make_trainer(
+        nn.Linear(12, 2),
+        {"site-00": "large"},
+        rows=range(1000),
+        batch_size=100,
+        optimizer=lambda model: torch.optim.SGD(model.parameters(), 1.0),
+    )
+    trainer.fit()
+    held_out = {field: values[1000:] for field, values in data.items()}
+    got = trainer.evaluate(measures, rows=range(1000, 2000))["site-00"]
+    # The noise's deviations are 0.007 and 0.04.
+    for name, value in measures(trainer.model(), held_out).items():
+        assert got[name] == pytest.approx(value.tolist(), abs=0.04)
+    assert got["accuracy"] > 0.88
+    expected = loss(trainer.model(), held_out).item()
+    assert trainer.evaluate(rows=range(1000, 2000))["site-00"] == pytest.approx(expected, abs=0.25)
+    with pytest.raises(fp.OperationFailed, match="lay outside -1 to 1"):
+        trainer.evaluate(lambda model, batch: 100 * accuracy(model, batch))
+
+
+def class_weighted(model, batch):
+    weight = torch.tensor([1.0, 3.0], device=batch["labels"].device)
+    return F.cross_entropy(model(batch["scans"]), batch["labels"], weight=weight)
+
+
+def cox(model, batch):
+    risks = model(batch["scans"])[batch["scans"][:, 0].argsort(), 0]
+    return (risks.logcumsumexp(0) - risks).mean()
+
+
+def batch_dice(model, batch):
+    found = model(batch["scans"]).softmax(1)[:, 1]
+    return -2 * (found * batch["labels"]).sum() / (found + batch["labels"]).sum()
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        (
+            {"model": nn.Sequential(nn.Linear(12, 2), nn.BatchNorm1d(2))},
+            "'1' is a BatchNorm1d.*GroupNorm",
+        ),
+        ({"loss": class_weighted}, "across a batch's records"),
+        ({"loss": cox}, "across a batch's records"),
+        ({"loss": batch_dice}, "across a batch's records"),
+        ({"where": lambda data: data["labels"] > 0}, "where would reveal"),
+        ({"privacy": 8}, "must be an fp.Privacy"),
+    ],
+)
+def test_what_does_not_fit_is_named_before_anything_is_spent(make_trainer, settings, message):
+    with pytest.raises((TypeError, ValueError), match=message):
+        make_trainer(**settings)
+
+
+def test_frozen_batch_norm_fits(make_trainer):
+    trainer = make_trainer(nn.Sequential(nn.Linear(12, 2), nn.BatchNorm1d(2).eval()))
+    trainer.fit()
+    assert trainer.step == 3
+
+
+@pytest.mark.parametrize("metric", [batch_dice, lambda model, batch: batch["labels"].sum()])
+def test_a_metric_that_is_no_mean_is_refused_for_free(make_trainer, metric):
+    trainer = make_trainer()
+    with pytest.raises(ValueError, match="not a mean"):
+        trainer.evaluate(metric)
+    assert trainer.spending.epsilon == 0
+
+
+@pytest.mark.parametrize(
+    "wrong", [{"epsilon": 0}, {"epsilon": float("inf")}, {"passes": 1.5}, {"clip": "1"}], ids=str
+)
+def test_bad_privacy_settings_are_refused(wrong):
+    with pytest.raises(ValueError, match=f"{next(iter(wrong))} is"):
+        fp.Privacy(**{"epsilon": 8, "passes": 1, "clip": 1} | wrong)
