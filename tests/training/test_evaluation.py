@@ -4,6 +4,7 @@ import pytest
 import torch
 import torch.nn.functional as F
 from torch import nn
+from torchmetrics.functional import classification
 
 import farpoint as fp
 
@@ -138,3 +139,17 @@ def test_nor_does_a_cohort(trainer_on):
     trainer.fit(30)
     expected = truth(cross_entropy, trainer, "large", is_old(DATA["large"])).item()
     assert trainer.evaluate()[SITE] == pytest.approx(expected, rel=1e-5)
+
+
+def test_the_area_under_the_curve_of_torchmetrics(trainer_on):
+    def metrics(model, batch):
+        found = (model(batch["scans"])[:, 1] + batch["scans"][:, 0]).sigmoid()
+        return {
+            "exact": classification.binary_auroc(found, batch["labels"]),
+            "binned": classification.binary_auroc(found, batch["labels"], thresholds=200),
+            "precision": classification.binary_average_precision(found, batch["labels"]),
+        }
+
+    trainer = trainer_on("small")
+    expected = {name: value.item() for name, value in truth(metrics, trainer, "small").items()}
+    assert trainer.evaluate(metrics) == {SITE: expected}

@@ -17,6 +17,10 @@ SELECTIONS = {
     "unordered array": ({"rows": np.arange(44, 4, -1)}, lambda data: slice(5, 45)),
     "booleans by site": ({"rows": {site: is_kept(scans_of(site)) for site in RECORDS}}, is_kept),
     "condition": ({"where": is_kept}, is_kept),
+    "both": (
+        {"where": is_kept, "rows": list(range(48))},
+        lambda data: is_kept(data) & (torch.arange(len(data["scans"])) < 48),
+    ),
 }
 
 

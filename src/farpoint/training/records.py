@@ -11,6 +11,7 @@ from torch import Tensor
 
 import farpoint as fp
 from farpoint.training.generators import made_usable
+from farpoint.training.roster import log
 from farpoint.training.settings import Batch, Rows
 
 _RECORDS_FLOOR = 2
@@ -29,7 +30,8 @@ class Selection:
 class Pin(NamedTuple):
     """The records that a dataset had when a run began, by which the run numbers its rows."""
 
-    import_id: str
+    import_id: str | None
+    """None if a checkpoint of release 0.1.0 gave only the number of records."""
     record_ids: Sequence[Sequence[int]]
     """Ascending half-open ranges."""
 
@@ -69,8 +71,12 @@ class Records:
         self._check_grant(is_private)
         self.source: Any = self._open(is_private)
         """A `PrivateDataset` if that is asked for, and otherwise a `Reader`."""
-        self.pin = pin or _pin_of(self.info)
-        is_left = self._still_there()
+        # The steward may have changed the dataset between the two requests.
+        while _pin_of(info := self._info()) != _pin_of(self.info):
+            self.info, self.source = info, self._open(is_private)
+        self.pin = self._carried_over(pin) if pin else _pin_of(self.info)
+        # Ids ascend with the rows, so records that were appended come after all that are pinned.
+        is_left = torch.isin(self.pin.ids(), _pin_of(self.info).ids(), assume_unique=True)
         left = int(is_left.sum())
         self.has_withdrawals = left < len(is_left)
         self.chosen = self._chosen(len(is_left))
@@ -96,7 +102,10 @@ class Records:
     def reopened(self) -> "Records":
         """The same records, as far as they are still there, after the site was lost."""
         selection = replace(self.selection, rows=self.chosen)
-        return Records(self.site, selection, self.pin, is_private=self._is_private)
+        records = Records(self.site, selection, self.pin, is_private=self._is_private)
+        if records.pin != self.pin:
+            raise fp.SetupError(f"{self.title} was imported again during this run: start another")
+        return records
 
     def rows(self, positions: Tensor) -> Tensor:
         """What `source` takes for the records at these positions, from 0 to `count`."""
@@ -138,9 +147,19 @@ class Records:
             )
         return self.site.private(self.selection.dataset)
 
-    def _still_there(self) -> Tensor:
-        """For each pinned record, whether the dataset has it. Appended ones come after them all."""
-        return torch.ones(self.pin.size, dtype=torch.bool)
+    def _carried_over(self, pin: Pin) -> Pin:
+        """Ids mean nothing in another import, where only the number of records can be compared."""
+        now = _pin_of(self.info)
+        if pin.import_id is None and now.record_ids and pin.size <= now.record_ids[-1][1]:
+            if now.record_ids != pin.record_ids:
+                log.warning(
+                    "%s has changed since the checkpoint was written: going on with what is left "
+                    "of its first %d records",
+                    self.title,
+                    pin.size,
+                )
+            return pin._replace(import_id=now.import_id)
+        return pin if pin.import_id == now.import_id else now
 
     def _chosen(self, size: int) -> Tensor | None:
         given = self.selection.rows
@@ -183,4 +202,4 @@ class Records:
 
 
 def _pin_of(info: Any) -> Pin:
-    return Pin("", [(0, next(iter(info.fields.values())).shape[0])])
+    return Pin(info.import_id, [list(span) for span in info.record_ids])

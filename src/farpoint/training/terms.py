@@ -50,9 +50,11 @@ def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> T
 
 
 def pins_in(saved: Terms, selections: Mapping[str, Selection]) -> dict[str, Pin]:
+    if _PINS not in saved:
+        return {site: Pin(None, [[0, count]]) for site, count in saved.get("records", {}).items()}
     return {
         site: Pin(*pin)
-        for site, pin in saved.get(_PINS, {}).items()
+        for site, pin in saved[_PINS].items()
         if site in selections and selections[site].dataset == saved["dataset"][site]
     }
 

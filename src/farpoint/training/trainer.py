@@ -268,5 +268,8 @@ class Trainer(Generic[M]):
             if selections[site].dataset == names[site] and (dataset is None or rows is not None)
         }
         datasets = list(self._open(selections, pins).values())
+        for each in datasets:
+            if pins.get(each.site.name, each.pin) != each.pin:
+                raise fp.ObjectLost(f"{each.title} was imported again, so its rows have changed")
         check_agreement([*trained.values(), *datasets], self._may_differ)
         return datasets
