@@ -7,6 +7,7 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.training import snapshots
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine, scans_of
 from tests.training.test_checkpoints import FIRST_RELEASE, assert_goes_on, kept
@@ -52,6 +53,20 @@ def test_a_run_resumes_on_what_a_withdrawal_left(cluster, wards, make_trainer, k
     left = [row for row in range(50) if row not in (4, 49)]
     batch = {field: values[left] for field, values in scans_of("site-01").items()}
     assert resumed.evaluate()["site-01"] == one_machine.loss(resumed.model(), batch).item()
+
+
+def test_with_no_checkpoint_the_same_trainer_goes_on(cluster, wards, make_trainer, monkeypatch):
+    monkeypatch.setattr(snapshots, "RESTORE_POINT_EVERY_S", 0)
+    trainer = make_trainer()
+    trainer.fit(3)
+    cluster.withdraw("site-01", wards, [4])
+    with pytest.raises(fp.ObjectLost, match="withdr"):
+        trainer.fit(1000)
+    assert 3 <= trainer.step < 1000
+    expected = OneMachine().fit(trainer.step).model()
+    assert all(map(torch.equal, trainer.model().parameters(), expected.parameters()))
+    trainer.fit(last := trainer.step + 5)
+    assert list(trainer.losses) == list(range(1, last + 1))
 
 
 def test_a_withdrawal_moves_no_record_across_a_split(cluster, make_trainer, kept):

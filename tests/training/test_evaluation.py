@@ -117,6 +117,18 @@ def test_a_summary_is_right_at_any_size(trainer_on, settings):
     assert expected > 0.9
 
 
+@pytest.mark.parametrize("name", DATA)
+def test_a_metric_may_write_to_its_batch(trainer_on, name):
+    def doubled(model, batch):
+        batch["scans"].mul_(2)
+        return cross_entropy(model, batch)
+
+    trainer = trainer_on(name)
+    expected = doubled(trainer.model(), {field: x.clone() for field, x in DATA[name].items()})
+    assert trainer.evaluate(doubled)[SITE] == pytest.approx(expected.item(), rel=1e-5)
+    trainer.fit(1)
+
+
 def test_a_summary_needs_a_value_for_each_record(trainer_on):
     with pytest.raises(ValueError, match="a value for each record"):
         trainer_on("small").evaluate(cross_entropy, summary=torch.mean)

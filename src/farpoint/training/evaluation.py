@@ -7,7 +7,7 @@ not fit the session's memory, a mean can be pooled from batches, and anything el
 import functools
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
-from typing import Any
+from typing import Any, TypeVar
 
 import torch
 from torch import Tensor, nn
@@ -19,12 +19,14 @@ from farpoint.training.learner import in_passes
 from farpoint.training.records import Records
 from farpoint.training.results import UNNAMED, as_numbers, named
 from farpoint.training.settings import Batch, Metric, Settings
+from farpoint.training.side_by_side import at_each
 
 _JOINED_MAX = 256
 """Tensors that one call joins."""
 _ROUNDING = 1e-5
 """How far the two poolings of a mean may lie apart, as a share of its size."""
 
+T = TypeVar("T")
 _Arrivals = dict[str, Future[Tensor]]
 
 
@@ -44,33 +46,51 @@ class Evaluation:
         pairs = {
             each.site.name: (model, each) for model, each in zip(models, datasets, strict=True)
         }
-        first = self._summarise if self._summary else self._at_once
-        wholes = {name: self._issue(first, *pair) for name, pair in pairs.items()}
+        if self._summary:
+            wholes = {name: self._issue(self._summarise, *pair) for name, pair in pairs.items()}
+        else:
+            wholes = self._each_at_once(pairs)
         errors = {name: _failure_among(arrivals) for name, arrivals in wholes.items()}
-        too_large = [name for name, error in errors.items() if isinstance(error, fp.QuotaExceeded)]
-        for name, error in errors.items():
-            if error and (self._summary or name not in too_large):
+        for error in filter(None, errors.values()):
+            if self._summary or not isinstance(error, fp.QuotaExceeded):
                 raise error
+        too_large = [name for name in pairs if errors[name]]
         if too_large:
             self._settle((fp.QuotaExceeded,))
         batched = {name: self._issue(self._in_batches, *pairs[name]) for name in too_large}
-        results = {}
-        for name, (_, records) in pairs.items():
-            if name in batched:
-                values = _pooled(batched[name], records, errors[name])
-            else:
-                values = {key: arrival.result() for key, arrival in wholes[name].items()}
-            results[name] = as_numbers(values)
-        return results
+        return {
+            name: as_numbers(
+                _pooled(batched[name], records, errors[name])
+                if name in batched
+                else {key: arrival.result() for key, arrival in wholes[name].items()}
+            )
+            for name, (_, records) in pairs.items()
+        }
 
-    def _issue(self, work: Callable[..., Any], model: nn.Module, records: Records) -> Any:
+    def _issue(
+        self, work: Callable[[nn.Module, Records], T], model: nn.Module, records: Records
+    ) -> T:
         with drawing_afresh(records.site, self._settings.seed):
             return work(model, records)
 
-    def _at_once(self, model: nn.Module, records: Records) -> _Arrivals:
+    def _each_at_once(self, pairs: Mapping[str, tuple[nn.Module, Records]]) -> dict[str, _Arrivals]:
+        def issue(name: str, stored: Batch | None) -> _Arrivals:
+            return self._issue(functools.partial(self._at_once, stored), *pairs[name])
+
+        stored = at_each(pairs, lambda name: pairs[name][1].stored())
+        wholes = {name: issue(name, stored[name]) for name in pairs}
+        # The stored fields are read-only, and a metric may write to its batch.
+        denied = [
+            name for name in pairs if isinstance(_failure_among(wholes[name]), fp.AccessDenied)
+        ]
+        if denied:
+            self._settle((fp.AccessDenied, fp.QuotaExceeded))
+        return wholes | {name: issue(name, None) for name in denied}
+
+    def _at_once(self, stored: Batch | None, model: nn.Module, records: Records) -> _Arrivals:
         try:
-            return _fetched(named(self._metric(model, records.whole()), "metric"))
-        except fp.QuotaExceeded as error:
+            return _fetched(named(self._metric(model, stored or records.gathered()), "metric"))
+        except (fp.QuotaExceeded, fp.AccessDenied) as error:
             # A metric that reads a value meets the failure itself.
             failed: Future[Tensor] = Future()
             failed.set_exception(error)

@@ -32,7 +32,7 @@ class PrivateLearner(Learner):
     def _loss_and_gradients(self, rows: Tensor) -> tuple[Tensor, list[Tensor | None]]:
         """No loss is released. An element of the sum stands in, to show when the step is done."""
         sums = self.data.sum(self._gradients_of, rows, clip=self.clip, noise=self.noise)
-        means = [None if each is None else each / len(rows) for each in sums]
+        means = [None if each is None else each / max(1, len(rows)) for each in sums]
         return next(each for each in sums if each is not None).reshape(-1)[:1].sum(), means
 
     def _gradients_of(self, record: Batch) -> tuple[Tensor | None, ...]:

@@ -111,11 +111,19 @@ class Records:
         """What `source` takes for the records at these positions, from 0 to `count`."""
         return positions if self._rows is None else self._rows[positions]
 
-    def whole(self) -> dict[str, Tensor]:
-        """All the records as one batch. Without a selection, these are the stored fields."""
+    def stored(self) -> dict[str, Tensor] | None:
+        """All the records as one batch with no copy, unless some are selected.
+
+        The pointers are new, since an attempt to write through one spoils it.
+        """
+        if self._rows is not None or self.source.cohort is not None:
+            return None
+        fields = self.site.dataset(self.selection.dataset, revision=self.info.revision)
+        return _first(fields, self.count)
+
+    def gathered(self) -> dict[str, Tensor]:
+        """All the records as one batch, copied."""
         reader: Reader = self.source
-        if self._rows is None and reader.cohort is None:
-            return dict(reader.fields)
         return reader.batch(self.rows(torch.arange(self.count)).to(reader.device))
 
     def _info(self) -> Any:
@@ -183,7 +191,7 @@ class Records:
 
     def _narrow(self, left: int) -> None:
         """Leave out records appended since the pin, and those that fail the condition."""
-        fields = {k: v if len(v) == left else v[:left] for k, v in self.source.fields.items()}
+        fields = _first(self.source.fields, left)
         cohort = None
         if self.selection.where:
             is_kept = self.selection.where(dict(fields))
@@ -199,6 +207,10 @@ class Records:
             cohort = is_kept.nonzero()[:, 0]
             self._rows, self.count = None, len(cohort)
         self.source = Reader(fields, cohort)
+
+
+def _first(fields: Mapping[str, Tensor], count: int) -> dict[str, Tensor]:
+    return {field: each if len(each) == count else each[:count] for field, each in fields.items()}
 
 
 def _pin_of(info: Any) -> Pin:

@@ -20,6 +20,7 @@ from farpoint.training.private_steps import check_budgets
 from farpoint.training.records import Records
 from farpoint.training.reporting import Reporter, Stopped
 from farpoint.training.roster import LOSSES, Roster, log
+from farpoint.training.side_by_side import at_each
 from farpoint.training.snapshots import RestorePoint, Rounds, Unconfirmed
 from farpoint.training.state import Snapshot
 
@@ -151,9 +152,13 @@ class Run:
         while True:
             try:
                 return work()
-            except LOSSES:
-                if not self._outlives_sites or not self._leave_out_lost():
-                    raise
+            except LOSSES as loss:
+                if self._outlives_sites and self._leave_out_lost():
+                    continue
+                if isinstance(loss, fp.ObjectLost):
+                    with contextlib.suppress(fp.FarpointError):
+                        self._recover_from_withdrawal()
+                raise
 
     def _reach(self, steps: int) -> None:
         self._take_back_returned()
@@ -161,8 +166,7 @@ class Run:
         if may_go_back and self._restore_point.step < self.step < steps - 1:
             # Between two fits, the researcher may have changed something that `loss` reads.
             self._catch_up()
-            if successor := self._restore_point.successor(self.federation):
-                self._restore_point.move_to(successor)
+            self._restore_point.renew(self.federation)
         while True:
             while self.step < steps:
                 self._take_step()
@@ -206,6 +210,8 @@ class Run:
         datasets = [self.datasets[name] for name in self.federation.names]
         check_budgets(datasets, spending.noise**-2, "the next pass")
         self._spend(spending)
+        if not self._saving:
+            self._restore_point.renew(self.federation)
         self._paid_until = (self.step // spending.steps_per_pass + 1) * spending.steps_per_pass
         self.federation.set_noise(spending.privacy.clip, spending.noise)
 
@@ -360,6 +366,18 @@ class Run:
             self._announce(events)
             return True
         return False
+
+    def _recover_from_withdrawal(self) -> None:
+        """If the sites are there and records are not, get ready to go on with what is left."""
+        names = self.federation.names
+        if self.roster.lost_among(names):
+            return
+        reopened = at_each(names, lambda name: self.datasets[name].reopened())
+        if any(each.has_withdrawals for each in reopened.values()):
+            self._dismiss_failures()
+            self.datasets |= reopened
+            self._restart_from_restore_point()
+            self._forget_losses_after(self.step)
 
     def _take_back_returned(self) -> None:
         names = self.federation.names

@@ -85,3 +85,7 @@ class RestorePoint:
             self.snapshot = successor.confirmed()
         except (fp.QuotaExceeded, fp.ReleaseRefused):
             self._due_s = float("inf")
+
+    def renew(self, federation: Federation) -> None:
+        if successor := self.successor(federation):
+            self.move_to(successor)

@@ -223,17 +223,10 @@ class Trainer(Generic[M]):
         recipe = self._recipe
         independence.check_layers(recipe.model)
         independence.check_loss(recipe.loss, recipe.model, datasets[0])
-        if not spent:
-            spending = private_steps.planned_spending(recipe.settings, datasets)
-            private_steps.check_budgets(datasets, spending.whole_cost, "this run")
-            return spending
-        spending = Spending.from_notes(privacy, spent)
-        for each in datasets:
-            if each.count < spending.steps_per_pass:
-                raise ValueError(
-                    f"{each.title} has {each.count} records, and a pass of this run has "
-                    f"{spending.steps_per_pass} batches: leave it out of `sites`"
-                )
+        if spent:
+            return Spending.from_notes(privacy, spent)
+        spending = private_steps.planned_spending(recipe.settings, datasets)
+        private_steps.check_budgets(datasets, spending.whole_cost, "this run")
         return spending
 
     def _open(

@@ -1,0 +1,34 @@
+# Metrics over a whole dataset
+
+`evaluate` used to average a metric's values for each batch. That is right only for a plain mean over
+records. A perfect classifier at 3% prevalence got an AUROC of 0.60, a confusion matrix came back divided
+by the number of batches, and a class-weighted loss depended on `batch_size`. Nobody can look at a scan,
+so nobody would notice.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One call on all the records | Right for every metric, by definition. It needs memory for all the activations |
+| One call, with a model that cuts its input into batches | Not built. It guesses that axis 0 of every argument is the records, which sliding windows and sequence models break, and a segmentation's outputs are as large as the dataset anyway |
+| Batches, and a test that the metric is a mean | Needs little memory, and twice the work. The test is evidence and not proof: the precision among the top 100 looks like a mean on batches of 32 and of 64 |
+| Two functions: values for each record, then a summary | Right at any size, but existing programs have one function |
+
+The single call comes first, because it is the only one that cannot be wrong. The site's quota decides
+whether it fits, so the client needs no estimate of memory. If it does not fit, the test of a mean keeps
+existing programs working on large datasets, and its error names the form with two functions. Testing
+first would have kept memory lower, but would have exposed small datasets to the test's blind spot too.
+
+The test computes each group of two batches twice, in passes of two sizes, and adds up the absolute
+differences. Comparing only the totals would let differences of opposite signs cancel. The records are
+shuffled first: in a dataset sorted by class, almost every batch has one class, and there a
+class-weighted loss is a plain mean.
+
+@@EVAL@@
+
+## What went wrong
+
+- The single call hands the metric the stored fields, so that nothing is copied. They are read-only, and a
+  loss that normalises its batch in place had always worked. A failed call is now repeated on a copy.
+- The gate refused TorchMetrics' exact AUROC, and a cohort within a split. Both are honest, so the labels
+  changed and the Trainer did not work around them.
