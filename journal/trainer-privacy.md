@@ -43,4 +43,9 @@ time. Every record keeps its place in the batch, and so its random draws.
 
 ## Digits
 
-@@DIGITS@@
+The settings of the benchmark came from a grid in plain PyTorch on one split, with the same clipping and
+noise: 20 or 50 full-batch passes, Adam or SGD at five rates, 32 or 64 hidden units, and two scales of the
+input. All of the six best had 50 passes, and gave 95.2 to 96.1% at one site and 94.5 to 94.9% at four.
+The chosen setting gave 94.7% there at four sites. On five new splits and real sites it gives what
+[the manual](../docs/trainer.md#private-training) states, 0.8 points less, so choosing on one split had
+flattered it. The grid's own privacy cost is not counted, since digits are public.

@@ -90,7 +90,7 @@ def _train_privately(console: Console, cluster: "fp.LocalCluster") -> None:
         cluster.grant(name, "chest", "grace")
     with cluster.connect("grace") as session:
 
-        def trainer(epsilon: float) -> "fp.Trainer[torch.nn.Linear]":
+        def trainer() -> "fp.Trainer[torch.nn.Linear]":
             return fp.Trainer(
                 session,
                 torch.nn.Linear(reference.FEATURES, reference.CLASSES),
@@ -99,21 +99,21 @@ def _train_privately(console: Console, cluster: "fp.LocalCluster") -> None:
                 loss=lambda model, batch: F.cross_entropy(model(batch["scans"]), batch["labels"]),
                 optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=10.0),
                 batch_size=512,
-                privacy=fp.Privacy(epsilon=epsilon, passes=3, clip=1, evaluations=1),
+                privacy=fp.Privacy(epsilon=8, passes=3, clip=1),
             )
 
-        run = trainer(8)
+        run = trainer()
         run.fit()
         scores = run.evaluate(_accuracy, rows=range(PRIVATE_RECORDS, PRIVATE_RECORDS + 1024))
         shown = ", ".join(f"{score:.0%}" for score in scores.values())
         console.print(f"  [green]Accuracy on held-out scans, with noise: {shown} (chance is 25%)")
-        console.print("Asking to train once more")
+        console.print("Asking for a second run like it")
         try:
-            trainer(1)
+            trainer()
         except fp.ReleaseRefused as refusal:
             console.print(f"  ReleaseRefused: {refusal}", style="yellow", markup=False)
         else:
-            raise fp.FarpointError("a spent budget allowed more training")
+            raise fp.FarpointError("the budget allowed a second run")
 
 
 def _accuracy(model: torch.nn.Module, batch: reference.Dataset) -> torch.Tensor:

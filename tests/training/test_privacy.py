@@ -104,7 +104,7 @@ def test_with_the_noise_keys_it_equals_one_machine(cluster, make_trainer, mode):
 
 def test_a_run_says_what_it_will_spend_and_spends_just_that(session, dataset, make_trainer, capsys):
     trainer = make_trainer(batch_size=40)
-    assert "at most epsilon 8" in str(trainer.spending) and "9 steps" in str(trainer.spending)
+    assert "at most epsilon 8" in str(trainer.spending) and "steps: 9" in str(trainer.spending)
     with pytest.raises(fp.ReleaseRefused, match="10 steps are more than the budget covers"):
         trainer.fit(10)
     assert spent(session, dataset) == [0] * 3

@@ -44,8 +44,8 @@ class Spending:
         privacy = self.privacy
         return (
             f"this run spends at most epsilon {privacy.epsilon:g}, with delta {self.delta:g}, at "
-            f"each site: {privacy.passes} passes in {self.steps} steps with noise of "
-            f"{self.noise:.3g} times the clip, and {privacy.evaluations} evaluations. "
+            f"each site (passes: {privacy.passes}, steps: {self.steps}, evaluations: "
+            f"{privacy.evaluations}, noise: {self.noise:.3g} times the clip). "
             f"It has spent {self.epsilon:.3g}"
         )
 
@@ -56,7 +56,7 @@ class Spending:
 
     @property
     def epsilon(self) -> float:
-        """What the run has spent so far."""
+        """What the run has spent so far. A site may have charged less."""
         return accounting.epsilon_of(self.cost, self.delta)
 
     @property
