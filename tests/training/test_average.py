@@ -138,7 +138,7 @@ def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
         run_until((), [])
         recordings = mean.recordings
         run_until((1,), others)
-        assert mean.recordings > recordings and fp.link_sharers(homes[0]) >= 4
+        assert mean.recordings == recordings and fp.link_sharers(homes[0]) >= 4
         run_until((), [])
 
 

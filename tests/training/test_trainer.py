@@ -50,6 +50,7 @@ def test_steps_are_replayed(make_trainer, mode):
     plans = [each for each in vars(trainer._federation).values() if hasattr(each, "replays")]
     assert sum(plan.recordings for plan in plans) <= 10
     assert sum(plan.replays for plan in plans) >= 20
+    assert sum(plan.skips for plan in plans) >= 15, [plan.why_not_skipped for plan in plans]
 
 
 @modes

@@ -2,10 +2,9 @@
 
 import functools
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager
-from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -23,7 +22,6 @@ from farpoint.training.replication import copy_on
 from farpoint.training.state import Frozen, Snapshot
 
 _STATISTICS = ("running_mean", "running_var")
-_Step = Callable[..., Any]
 
 
 class Federation:
@@ -58,15 +56,10 @@ class Federation:
         if start:
             self._load(start)
         learners = [member.learner for member in self.members]
-        self._local_step: _Step = fp.plan(functools.partial(steps.local_step, learners))
+        self._local_step = fp.plan(functools.partial(steps.local_step, learners))
         everyone = (learners, self._weights)
-        self._shared_step: _Step = fp.plan(functools.partial(steps.shared_step, *everyone))
-        self._delayed_step: _Step = fp.plan(functools.partial(steps.delayed_step, *everyone))
-        if settings.privacy:
-            # A private sum is a request, which no plan holds. It takes far longer than its issuing.
-            self._local_step = functools.partial(steps.local_step, learners)
-            self._shared_step = functools.partial(steps.shared_step, *everyone)
-            self._delayed_step = functools.partial(steps.delayed_step, *everyone)
+        self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
+        self._delayed_step = fp.plan(functools.partial(steps.delayed_step, *everyone))
         self._average_parameters = fp.plan(functools.partial(steps.average_parameters, *everyone))
 
     @property
@@ -99,7 +92,7 @@ class Federation:
         self.step += 1
         if settings.average_every > 1 and self.is_between_rounds:
             self._average_parameters()
-        return list(losses)
+        return losses
 
     def snapshot(self) -> Snapshot:
         """A copy of each site's state, which stays at that site. Nothing waits."""

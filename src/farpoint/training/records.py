@@ -71,9 +71,6 @@ class Records:
         self._check_grant(is_private)
         self.source: Any = self._open(is_private)
         """A `PrivateDataset` if that is asked for, and otherwise a `Reader`."""
-        # The steward may have changed the dataset between the two requests.
-        while _pin_of(info := self._info()) != _pin_of(self.info):
-            self.info, self.source = info, self._open(is_private)
         self.pin = self._carried_over(pin) if pin else _pin_of(self.info)
         # Ids ascend with the rows, so records that were appended come after all that are pinned.
         is_left = torch.isin(self.pin.ids(), _pin_of(self.info).ids(), assume_unique=True)
@@ -146,14 +143,15 @@ class Records:
             )
 
     def _open(self, is_private: bool) -> Any:
+        name, revision = self.selection.dataset, self.info.revision
         if not is_private:
-            return Reader(self.site.dataset(self.selection.dataset), None)
+            return Reader(self.site.dataset(name, revision=revision), None)
         if self.selection.where:
             raise ValueError(
                 "where would reveal how many records meet its condition, so it does not fit "
                 "privacy: multiply each record's loss or metric by the condition instead"
             )
-        return self.site.private(self.selection.dataset)
+        return self.site.private(name, revision=revision)
 
     def _carried_over(self, pin: Pin) -> Pin:
         """Ids mean nothing in another import, where only the number of records can be compared."""
