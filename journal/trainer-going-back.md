@@ -21,8 +21,6 @@ the client runs only about 2 s ahead, since slow steps would otherwise waste min
 at the model makes training go back once. After that the Trainer waits at multiples of the greatest
 common divisor of the steps at which it has looked, so looking every 50 steps costs one wait each time.
 
-@@STOP@@
-
 ## NaN
 
 A loss of NaN is neither necessary nor sufficient. The square root of zero has a finite value and a bad

@@ -24,8 +24,6 @@ differences. Comparing only the totals would let differences of opposite signs c
 shuffled first: in a dataset sorted by class, almost every batch has one class, and there a
 class-weighted loss is a plain mean.
 
-@@EVAL@@
-
 ## What went wrong
 
 - The single call hands the metric the stored fields, so that nothing is copied. They are read-only, and a

@@ -23,7 +23,15 @@ if TYPE_CHECKING:
     from farpoint.client.session import Session, connect, fetch, link_sharers, share
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
-    from farpoint.training import SiteLost, SiteReturned, StepDone, Trainer, average, replicate
+    from farpoint.training import (
+        Privacy,
+        SiteLost,
+        SiteReturned,
+        StepDone,
+        Trainer,
+        average,
+        replicate,
+    )
     from farpoint.wire.descriptions import FieldDescription
     from farpoint.wire.replies import Budget
 
@@ -40,6 +48,7 @@ __all__ = [
     "Plan",
     "PlanError",
     "PlanWarning",
+    "Privacy",
     "PrivateDataset",
     "QuotaExceeded",
     "ReleaseRefused",
@@ -68,6 +77,7 @@ _MODULES = {
     "LocalCluster": "farpoint.cluster",
     "Plan": "farpoint.client.plans",
     "PlanWarning": "farpoint.client.plans",
+    "Privacy": "farpoint.training",
     "PrivateDataset": "farpoint.client.private",
     "Session": "farpoint.client.session",
     "Site": "farpoint.client.site",
