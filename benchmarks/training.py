@@ -221,9 +221,8 @@ def digits(sites: int = 4, epsilon: float = 8.0, passes: int = 50, seeds: int = 
                 took_s = time.perf_counter() - began
                 found = run.model()(fields["scans"][test]).argmax(1)
             scores.append((found == fields["labels"][test]).float().mean().item())
-            print(
-                f"seed {seed}: {scores[-1]:.3f} in {took_s:.1f} s, epsilon {run.spending.epsilon:.2f}"
-            )
+            spent = run.spending.epsilon
+            print(f"seed {seed}: {scores[-1]:.3f} in {took_s:.1f} s, epsilon {spent:.2f}")
     print(f"held-out accuracy {statistics.fmean(scores):.3f} ({min(scores):.3f}-{max(scores):.3f})")
 
 

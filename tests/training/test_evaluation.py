@@ -104,7 +104,9 @@ def test_a_mean_is_pooled_where_the_dataset_does_not_fit(trainer_on, settings):
 @pytest.mark.parametrize("metric", NO_MEANS)
 def test_anything_else_is_then_an_error_that_names_the_cure(trainer_on, metric):
     trainer = trainer_on("large")
-    with pytest.raises(fp.QuotaExceeded, match=r"not a plain mean.*summary="):
+    # A batch has too few of the rare class for its counts to leave.
+    kind = fp.ReleaseRefused if metric is counts else fp.QuotaExceeded
+    with pytest.raises(kind, match=r"does not fit the session's memory.*summary="):
         trainer.evaluate(metric)
     trainer.fit(2)
 

@@ -133,7 +133,7 @@ def test_a_budget_spent_by_another_run_stops_training_and_keeps_the_model(make_t
 @pytest.mark.parametrize("where", ["researcher", "sites"])
 def test_resuming_after_crashes_never_overspends(cluster, dataset, make_trainer, tmp_path, where):
     def crashing(model, batch):
-        if not batch["scans"].is_cpu and next(calls) == crash_at:
+        if not batch["scans"].is_cpu and next(calls_left) == 0:
             raise KeyboardInterrupt
         return loss(model, batch)
 
@@ -141,8 +141,8 @@ def test_resuming_after_crashes_never_overspends(cluster, dataset, make_trainer,
     name = tmp_path / "run" if where == "researcher" else "run"
     settings = {"checkpoint": name, "checkpoint_at": where, "privacy": privacy, "batch_size": 48}
     starts = []
-    for crash_at in (4, 10, None):
-        calls = itertools.count()
+    for crash_at in (4, 10, 1000):
+        calls_left = itertools.count(crash_at, -1)
         with cluster.connect() as session, contextlib.suppress(KeyboardInterrupt):
             trainer = make_trainer(session=session, loss=crashing, **settings)
             starts.append(trainer.step)

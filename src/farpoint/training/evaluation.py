@@ -152,6 +152,13 @@ def _failure_among(arrivals: _Arrivals) -> BaseException | None:
 def _pooled(
     groups: list[tuple[int, _Arrivals, _Arrivals]], records: Records, cause: BaseException | None
 ) -> dict[str, Tensor]:
+    too_large = f"{records.title} does not fit the session's memory as one batch"
+    cure = "Let metric give a value for each record, and give the rest as summary="
+    for arrivals in (each for _, *both in groups for each in both):
+        if isinstance(refusal := _failure_among(arrivals), fp.ReleaseRefused):
+            raise fp.ReleaseRefused(
+                f"{too_large}, and a batch's value is refused ({refusal}). {cure}"
+            )
     means = {}
     for key, first in groups[0][1].items():
         dtype = first.result().dtype
@@ -163,11 +170,10 @@ def _pooled(
             small, large = totals * torch.tensor([size for size, *_ in groups], dtype=torch.double)
             is_mean = bool(((small - large).abs().sum(-1) <= rounding * large.abs().sum(-1)).all())
         if not is_mean:
+            what = "the metric" if key == UNNAMED else repr(key)
             raise fp.QuotaExceeded(
-                f"{records.title} does not fit the session's memory as one batch, and "
-                f"{'the metric' if key == UNNAMED else repr(key)} is not a plain mean of finite "
-                "values, one for each record, so batches cannot be pooled. Let metric give a value "
-                "for each record, and give the rest as summary="
+                f"{too_large}, and {what} is not a plain mean of finite values, one for each "
+                f"record, so batches cannot be pooled. {cure}"
             ) from cause
         means[key] = large.sum(-1) / records.count
     return means
