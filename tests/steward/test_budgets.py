@@ -7,10 +7,11 @@ import os
 import pytest
 import torch
 
-from farpoint.accounting import cost_of
+import farpoint as fp
+from farpoint.accounting import cost_of, noise_for
 from farpoint.errors import AccessDenied, OperationFailed, ReleaseRefused
 from tests.catalogue.helpers import fail_in
-from tests.steward.helpers import FOLDERS, back_up, restore, steward_in
+from tests.steward.helpers import FOLDERS, back_up, command, json_of, restore, steward_in
 from tests.store.helpers import exit_code, start_process
 
 FIELDS = {"x": torch.ones(3)}
@@ -128,3 +129,32 @@ def test_nothing_is_spent_that_a_mirror_would_not_know_of(steward, tmp_path, mon
     with pytest.raises(OperationFailed, match="catalogue"):
         steward.budgets.charge("chest", "ada", 1)
     assert steward.budgets.balance("chest", "ada").spent == 0
+
+
+def test_a_running_site_shows_the_budget_and_an_old_disk_gives_none_back():
+    def passes(most):
+        with cluster.connect("ada") as session:
+            data = session.sites["site-00"].private("chest")
+            for count in range(most):
+                try:
+                    data.sum(lambda record: record["x"], range(3), clip=1, noise=noise).cpu()
+                except ReleaseRefused:
+                    return count
+        return most
+
+    noise = noise_for(2, passes=5)
+    with fp.LocalCluster(1, rtt_ms=0) as cluster:
+        config = cluster.config("site-00")
+        folders = [config.state, config.stores[0]]
+        cluster.add_dataset("site-00", "chest", FIELDS)
+        assert command(cluster, "grant", "chest", "ada", "--epsilon", "2").returncode == 0
+        back_up(folders, "old")
+        assert passes(3) == 3
+        cluster.kill("site-00")
+        restore(folders, ["old", "empty"])
+        cluster.restart("site-00")
+        assert passes(5) == 2
+        listed = json_of(cluster, "grants")
+        assert listed["grants"][0]["epsilon_spent"] == pytest.approx(2)
+        assert listed["caps"][0]["budgets_spent"] == pytest.approx(cost_of(2) / BUDGET)
+        assert "of 20 default budgets" in command(cluster, "cap", "chest", "20").stdout

@@ -52,6 +52,16 @@ def test_a_revoked_researcher_is_told_once_at_their_next_wait(cluster, steward):
             derived.sum().item()
 
 
+def test_so_is_one_whose_grant_was_private(cluster, steward):
+    steward.grant("chest", "ada")
+    with cluster.connect("ada") as session:
+        session.sites[SITE].private("chest")
+        session.synchronize()
+        steward.revoke("chest", "ada")
+        with pytest.raises(fp.AccessDenied, match="no grant, or one that has ended"):
+            session.synchronize()
+
+
 def test_a_fetch_that_is_denied_is_notice_enough(cluster, steward):
     with cluster.connect("ada") as session:
         x = session.sites[SITE].dataset("chest")["x"]

@@ -175,7 +175,9 @@ class Requests:
     def _open_private(self, request: ins.OpenPrivate) -> Waiting[DatasetInfo]:
         opening = functools.partial(self._gate.open_for_sums, request.name, request.revision)
         stored, source, info = yield from self._on_disk(opening)
-        self.sums.open(request.result, Records(stored, source))
+        records = Records(stored, source)
+        self.sums.open(request.result, records)
+        self.revocations.watch_sums(source, records.label)
         return info
 
     def _write(self, write: ins.Save | ins.Delete) -> Waiting[bool]:

@@ -14,6 +14,7 @@ class Revocations:
         self.has_watched = False
         self._opened: dict[int, Cell] = {}
         self._unannounced: dict[frozenset[Source], Label] = {}
+        self._summed: dict[Source, Label] = {}
         self._datasets: set[str] = set()
         self._narrowed: dict[str, Failure] = {}
 
@@ -24,6 +25,10 @@ class Revocations:
             self._unannounced[cell.label.sources] = cell.label
             self.remember(cell.label)
         return cell
+
+    def watch_sums(self, source: Source, label: Label) -> None:
+        """For each dataset that is opened for sums, which gives no cell."""
+        self._summed[source] = label
 
     def remember(self, label: Label) -> None:
         """For each value that comes from protected data and from no other value."""
@@ -57,7 +62,7 @@ class Revocations:
                     self._heap.poison(cell, failure)
 
     def announce(self) -> AccessDenied | None:
-        """The error for a grant that has ended since the last call, if any value needs it."""
+        """The error for a grant that has ended since the last call, if the session needs it."""
         found = None
         for sources, label in list(self._unannounced.items()):
             if denial := self._gate.revoked(label):
@@ -66,4 +71,7 @@ class Revocations:
                 needs = (sources & cell.label.sources for cell in self._heap.cells.values())
                 if isinstance(denial, AccessDenied) and any(needs):
                     found = denial
+        for source in [each for each in self._summed if not self._gate.has_grant(each)]:
+            if isinstance(denial := self._gate.revoked(self._summed.pop(source)), AccessDenied):
+                found = denial
         return found

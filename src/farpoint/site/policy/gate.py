@@ -84,6 +84,10 @@ class Gate:
             return lost("this value") if Withdrawals(self._store).takes(label) else error
         return None
 
+    def has_grant(self, source: Source) -> bool:
+        """Of any kind."""
+        return self._grants.find(source.dataset, self._researcher) is not None
+
     def open(self, name: str, revision: str | None = None) -> tuple[Stored, dict[str, Label]]:
         """A saved field that held records since withdrawn has no label."""
         try:
