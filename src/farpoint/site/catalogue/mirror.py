@@ -62,7 +62,8 @@ class Mirror:
     def read(self) -> list[Commit]:
         """The commits since the last call, or all from the snapshot on if the file was replaced."""
         try:
-            with opened(self.path) as file:
+            # Noting the time of access is a write, and could wait for a busy disk's journal.
+            with opened(self.path, os.O_RDONLY | os.O_NOATIME) as file:
                 if self._header and os.pread(file, _HEADER_BYTES, self._header_at) == self._header:
                     return list(self._follow(file))
                 self.rewind()
