@@ -15,9 +15,10 @@ def check_terms(rows: Rows, records: int, clip: float | None, noise: float) -> N
     """Raises `ValueError` unless one record could move the sum by no more than the clip."""
     if len(rows) > ROWS_MAX:
         raise ValueError(f"a sum takes {ROWS_MAX} rows at most, not {len(rows)}")
-    if len(rows) and not 0 <= rows.min() <= rows.max() < records:
+    ordered = np.sort(rows)
+    if len(rows) and not 0 <= ordered[0] <= ordered[-1] < records:
         raise ValueError(f"the rows must lie between 0 and {records - 1}")
-    if len(np.unique(rows)) < len(rows):
+    if (ordered[1:] == ordered[:-1]).any():
         raise ValueError(
             "a row may appear only once in a sum: draw the rows with `randperm`, not `randint`"
         )

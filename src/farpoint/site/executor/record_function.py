@@ -91,21 +91,34 @@ class BoundFunction:
             original, inputs[slot] = inputs[slot], tensors.allocate(function.inputs[slot])
             self._copies.append((_storage_bytes(inputs[slot]), _storage_bytes(original)))
         self._runs = []
+        self._kept: dict[int, Tensor] = {}
         for part in function.parts:
             slots = part.block.inputs
             passed = [(at, slot) for at, slot in enumerate(slots) if slot >= len(inputs)]
             held = [inputs[slot] if slot < len(inputs) else NOTHING for slot in slots]
-            outputs: list[Tensor | None] = [None] * len(part.block.outputs)
+            outputs = [
+                tensors.allocate(function.output) if self._refills(part, at) else None
+                for at in range(len(part.block.outputs))
+            ]
             # A detour would let one record's values choose the code that runs the next.
             run = part.runner.bind(held, outputs, [at for at, _ in passed], may_detour=False)
             self._runs.append((part, run, held, passed))
+            self._kept |= {
+                slot: tensor
+                for slot, tensor in zip(part.block.outputs, outputs, strict=True)
+                if tensor is not None
+            }
+
+    def _refills(self, part: _Part, at: int) -> bool:
+        """Whether each run can write the whole vector over the last one."""
+        return at in part.runner.refills and part.block.outputs[at] == self._function.output_slot
 
     def run(self) -> Iterator[None]:
         """Yields between parts. A failure is raised."""
         self.output = NOTHING
         for copy, original in self._copies:
             copy.copy_(original)
-        live: dict[int, Tensor] = {}
+        live = self._kept.copy()
         for part, run, held, passed in self._runs:
             self.part = part
             for at, slot in passed:

@@ -17,11 +17,14 @@ from farpoint.wire import tensors
 
 _WARM_UP_RUNS, _WARM_UP_S = 40, 0.02
 """Kernels are slower for their first calls, which would lengthen the padding."""
+_SHORT_S = 0.002
+"""A record this short takes several times as long on cold caches, so it gets one untimed run."""
 _ROWS_A_TRIAL, _TRIALS_MAX = 16, 64
 _MADE_UP_INTEGERS = (0, 1)
 """Tried in turn, since classes are numbered from either."""
 
-_warm: weakref.WeakSet[Runner] = weakref.WeakSet()
+_record_s: weakref.WeakKeyDictionary[Runner, float] = weakref.WeakKeyDictionary()
+"""At each function's last rehearsal."""
 
 
 class Summation:
@@ -60,11 +63,12 @@ class Summation:
         trials = min(max(rows // _ROWS_A_TRIAL, 1), _TRIALS_MAX)
         for integer in _MADE_UP_INTEGERS:
             self._make_up(integer)
-            if runner not in _warm:
-                until_s = worked_s() + _WARM_UP_S
-                for _ in range(_WARM_UP_RUNS):
-                    if not (yield from self._try()) or worked_s() > until_s:
-                        break
+            runs = _WARM_UP_RUNS if runner not in _record_s else int(_record_s[runner] < _SHORT_S)
+            until_s = worked_s() + _WARM_UP_S
+            for _ in range(runs):
+                if not (yield from self._try()) or worked_s() > until_s:
+                    break
+            self.sum.total()
             began_s, has_worked = worked_s(), True
             for _ in range(trials):
                 has_worked &= yield from self._try()
@@ -72,7 +76,7 @@ class Summation:
             self.record_s = (worked_s() - began_s) / trials
             if has_worked:
                 break
-        _warm.add(runner)
+        _record_s[runner] = self.record_s
         self.sum.clear()
 
     def _make_up(self, integer: int) -> None:

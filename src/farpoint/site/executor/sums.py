@@ -34,6 +34,8 @@ from farpoint.site.policy.privacy.records import Records
 from farpoint.site.store.reader import StoredView
 from farpoint.wire import instructions as ins
 from farpoint.wire import passes, tensors
+from farpoint.wire.frames import encode
+from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB
 from farpoint.wire.replies import Answer, Failure
 
@@ -97,6 +99,7 @@ class Sums:
         self._on_disk = on_disk
         self._opened: dict[int, tuple[Cell, Records]] = {}
         self._timed: _Timed | None = None
+        self._last_function: tuple[object, RecordFunction] | None = None
 
     @functools.cached_property
     def _generator(self) -> Generator:
@@ -174,9 +177,9 @@ class Sums:
         inputs = fields + [cell.layout for cell in captured if cell.layout]
         view, labels = self._interpreter.datasets.view, [cell.label for cell in captured]
         values = [view(cell, cell.layout, 0) for cell in captured if cell.layout]
-        unlocked = self._interpreter.unlocked
-        admission = unlocked(self._gate.admit, records, len(rows), request.noise, labels)
-        function = unlocked(RecordFunction, request, definitions, inputs, self._threads)
+        terms = (records, len(rows), request.noise, labels)
+        admission = self._interpreter.unlocked(self._gate.admit, *terms)
+        function = self._function(request, definitions, inputs)
         workspace_bytes = yield from self._probe_workspaces(request, definitions)
         record_bytes = sum(layout.span_bytes for layout in fields)
         rows_a_read = max(_READ_BYTES // max(record_bytes, 1), 1)
@@ -197,6 +200,17 @@ class Sums:
         summation = Summation(function, loaded, request.clip)
         dtype = tensors.DTYPES[function.output.dtype]
         return _Job(request, records, rows, admission, summation, seeds, dtype, rows_a_read)
+
+    def _function(
+        self, request: ins.Sum, definitions: Mapping[int, Defined], inputs: list[Layout]
+    ) -> RecordFunction:
+        """Training sends the same one at every step. Bytes tell 1 from 1.0, and 0.0 from -0.0."""
+        body = encode((len(request.fields), request.copied, request.calls, request.output, inputs))
+        key = body, [definitions.get(call.definition) for call in request.calls]
+        if self._last_function is None or self._last_function[0] != key:
+            arguments = (request, definitions, inputs, self._threads)
+            self._last_function = key, self._interpreter.unlocked(RecordFunction, *arguments)
+        return self._last_function[1]
 
     def _probe_workspaces(
         self, request: ins.Sum, definitions: Mapping[int, Defined]

@@ -1,5 +1,7 @@
 """Adds up records' vectors in float64, each scaled down to a norm of at most the clip."""
 
+import math
+
 import torch
 from torch import Tensor
 
@@ -48,11 +50,14 @@ class ClippedSum:
         if self._clip is None:
             self._total += chunk.sum(0)
             return
-        norms = torch.linalg.vector_norm(chunk, dim=1)
-        if not (is_finite := norms.isfinite()).all():
-            chunk.masked_fill_(~is_finite[:, None], 0)
-            norms.masked_fill_(~is_finite, 0)
-        self._total.addmv_(chunk.t(), self._clip / norms.clamp_(min=self._clip))
+        scales = []
+        for row, norm in zip(
+            self._rows, torch.linalg.vector_norm(chunk, dim=1).tolist(), strict=False
+        ):
+            if not math.isfinite(norm):
+                row.zero_()
+            scales.append(self._clip / norm if norm > self._clip else 1.0)
+        self._total.addmv_(chunk.t(), torch.tensor(scales, dtype=torch.float64))
 
 
 def _chunk_rows(elements: int) -> int:
