@@ -21,6 +21,9 @@ the client runs only about 2 s ahead, since slow steps would otherwise waste min
 at the model makes training go back once. After that the Trainer waits at multiples of the greatest
 common divisor of the steps at which it has looked, so looking every 50 steps costs one wait each time.
 
+With the reference model at four sites and 40 ms, averaging at every step, stopping at step 300 took 7.9 s,
+about as long as the 300 steps had. That is near the worst case, since no copy had been made yet.
+
 ## NaN
 
 A loss of NaN is neither necessary nor sufficient. The square root of zero has a finite value and a bad

@@ -24,9 +24,13 @@ differences. Comparing only the totals would let differences of opposite signs c
 shuffled first: in a dataset sorted by class, almost every batch has one class, and there a
 class-weighted loss is a plain mean.
 
+The single call is also faster. With the reference model and 4,096 records at each of four sites at 40 ms,
+`evaluate` took 0.16 to 0.22 s, against 0.74 to 1.12 s in batches, on a shared machine in the same minute.
+
 ## What went wrong
 
 - The single call hands the metric the stored fields, so that nothing is copied. They are read-only, and a
-  loss that normalises its batch in place had always worked. A failed call is now repeated on a copy.
+  loss that normalises its batch in place had always worked. A refused write also spoils the pointer, so the
+  call gets pointers of its own, and is repeated on a copy if it writes.
 - The gate refused TorchMetrics' exact AUROC, and a cohort within a split. Both are honest, so the labels
   changed and the Trainer did not work around them.

@@ -1,5 +1,6 @@
 """The reference step on four sites at 40 ms, with TLS and the gate on."""
 
+import re
 import subprocess
 import sys
 
@@ -86,7 +87,9 @@ def test_demo_runs():
     ]
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     assert output.count("bit for bit") == 2
-    assert "ReleaseRefused" in output
+    assert output.count("ReleaseRefused") == 2
+    scores = re.search(r"with noise: (.*) \(chance", output)[1].split(", ")
+    assert min(int(score[:-1]) for score in scores) > 70
 
 
 def test_a_small_consortium_gives_right_answers():

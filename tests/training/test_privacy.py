@@ -199,6 +199,41 @@ def test_a_lost_site_is_outlived_within_the_budget(cluster, session, dataset, ma
     assert session.sites["site-00"].private(dataset).budget().spent_epsilon <= 4
 
 
+@pytest.mark.parametrize("error", [KeyboardInterrupt, fp.ObjectLost])
+def test_an_interruption_or_a_withdrawal_costs_one_pass(
+    cluster, session, dataset, make_trainer, error
+):
+    def interrupted(model, batch):
+        if interrupts:
+            raise interrupts.pop()
+        return loss(model, batch)
+
+    privacy, interrupts = fp.Privacy(epsilon=4, passes=5, clip=1, evaluations=0), []
+    trainer = make_trainer(loss=interrupted, privacy=privacy)
+    trainer.fit(2)
+    before = trainer.model().state_dict()
+    if error is KeyboardInterrupt:
+        interrupts.append(error)
+    else:
+        cluster.withdraw("site-01", dataset, [3])
+    with pytest.raises(error):
+        trainer.fit()
+    torch.testing.assert_close(trainer.model().state_dict(), before, rtol=0, atol=0)
+    trainer.fit()
+    assert trainer.step == 5 and max(spent(session, dataset)) <= 4
+
+
+def test_a_private_run_goes_on_after_an_append(cluster, session, dataset, make_trainer, tmp_path):
+    settings = {"batch_size": 48, "checkpoint": tmp_path / "run"}
+    trainer = make_trainer(**settings)
+    trainer.fit(1)
+    cluster.append("site-01", dataset, scans_of("site-02", 30))
+    trainer.fit(4)
+    resumed = make_trainer(**settings)
+    resumed.fit()
+    assert spent(session, dataset) == pytest.approx([resumed.spending.epsilon] * 3)
+
+
 def test_it_learns_and_its_evaluation_is_near_the_truth(cluster, make_trainer):
     def measures(model, batch):
         return {

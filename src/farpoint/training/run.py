@@ -433,6 +433,10 @@ class Run:
             self._reporter.tell(event)
 
     def _check_whole(self) -> None:
+        if self._is_torn and self.spending:
+            # What a private run has learnt cannot be had again, so it only loses the pass.
+            self._dismiss_failures()
+            self._restart_from_restore_point()
         if self._is_torn:
             raise fp.OperationFailed(
                 "a step was cut short, so the sites may disagree: make a new Trainer, which goes "
