@@ -1,0 +1,47 @@
+# Four million pointers, and sessions that nobody holds
+
+Figures are from a 32-core virtual machine under other load, where a full collection with no pointers took 0.26 s.
+
+## The problem
+
+Each second the client [searches](collector.md) for every storage, holding the interpreter. At a million that takes longer
+than a second, so the program nearly stopped. Making three million had not finished after 8 minutes. Promise 4 rules out
+searching less often, or for a sample.
+
+## Options
+
+| With 2 million pointers | A full collection |
+|---|---|
+| As they are: a tensor, its dictionary, a tuple and a storage each | 2.5 to 2.7 s |
+| With the last three untracked | 1.1 to 1.2 s |
+| With all four untracked (chosen, 2c75d76) | 0.40 to 0.48 s |
+
+Not built: `gc.freeze`, which would keep a dropped cycle for ever; searching in a forked child, which copies the heap and
+still takes too long; and proving that a long list is unchanged, which helps one shape of program only.
+
+A pointer with no attribute or hook cannot be part of a cycle, so the collector need not see it. Above 50,000 storages
+the client untracks such pointers, at about 1 µs each, and collects every 2 s.
+
+| Live pointers | Making one, µs | Round trip, median | Longest pause | A dropped cycle goes in |
+|---|---|---|---|---|
+| None | | 7.7 ms | 10 ms | 2.2 s |
+| 30,000 | 21 | 7.7 ms | 0.35 s | 1.2 s |
+| 1,000,000 | 17 | 8.0 ms | 0.44 s | 2.1 s |
+| 3,990,000 | 20 | 8.0 ms | 0.80 s | 2.4 s |
+
+Each round trip includes a sleep of 5 ms. The pauses took a third of the client's time at the largest size.
+
+## Traps
+
+- A pointer may get an attribute later. A `__setattr__` would tell us, but the native module sets an attribute at every
+  operation, and must run no Python there. CPython tracks a dictionary again when it is given a container, so each round
+  looks for such a dictionary with no tracked owner. Python 3.14 tracks all dictionaries, so there nothing is untracked.
+- Python runs a full collection when a quarter more objects are tracked than after the last. Untracked objects do not count,
+  so it would collect every 20,000 pointers or so. Its threshold is set aside meanwhile.
+- `gc.get_objects` holds other threads' unfinished tuples, so the list is made and filtered in one chain of C calls.
+
+## Closing a session
+
+A finalizer on `Session` would close too early: programs keep only a site, a pointer, a future or a device. The process now
+keeps the streams, and the user's objects share a handle that it holds weakly. A `torch.device` takes no weak reference, so
+the references to `site.device` are counted. A device that was rebuilt from its name cannot be seen.
