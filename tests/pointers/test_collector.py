@@ -269,6 +269,24 @@ def test_one_of_many_pointers_goes_in_two_rounds_from_a_later_cycle(
     assert number not in stream.live
 
 
+def test_untracking_holds_no_tuple_that_another_thread_is_building(many):
+    """Python resizes such a tuple in place, and fails if anything else refers to it."""
+    untracker, is_done = Untracker(Pointer), threading.Event()
+
+    def scan():
+        for _ in range(15):
+            untracker.untrack_plain()
+        is_done.set()
+
+    thread = threading.Thread(target=scan)
+    thread.start()
+    try:
+        while not is_done.is_set():
+            assert len(tuple(number for number in range(5000))) == 5000
+    finally:
+        thread.join()
+
+
 def test_searching_resumes_once_the_pointers_are_few(many, rounds):
     del many[10:]
     rounds(1)

@@ -107,6 +107,16 @@ def test_workspace_that_has_been_learned_is_charged_in_plans_too(small_site):
         assert total().item() == 1023 * 10 * MB + 1
 
 
+def test_compiling_a_plan_stays_within_the_quota(small_site):
+    with small_site.connect() as session:
+        scans = torch.ones(16, 16, 256, 256, device=session.sites[SITE].device)
+        pooled = fp.plan(lambda: functional.max_pool2d(scans, 2).relu().max())
+        session.synchronize()
+        with growth_of(small_site) as peak:
+            assert [pooled().item() for _ in range(5)] == [1] * 5
+        assert pooled.replays and scans.nbytes + peak[0] < QUOTA_BYTES + OVERHEAD_BYTES
+
+
 def test_small_objects_are_charged_what_they_take(small_site):
     with small_site.connect() as session:
         one = torch.ones((), device=session.sites[SITE].device)

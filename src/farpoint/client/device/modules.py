@@ -13,6 +13,7 @@ from torch import nn
 
 from farpoint.client import pytorch
 from farpoint.client.devices import names_a_site
+from farpoint.client.transport import untracking
 
 _MOVES = ("to", "to_empty", "cpu", "cuda")
 
@@ -77,6 +78,7 @@ def _become(old: torch.Tensor, new: torch.Tensor) -> None:
     """Make `old` the tensor that `new` is, with its own attributes and hooks still."""
     pytorch.swap_contents(old, new)
     old.__class__, new.__class__ = type(new), type(old)
+    untracking.track(old, new)
     mine, theirs = vars(old), vars(new)
     for name in ("_location", "_is_param"):
         given, taken = mine.pop(name, None), theirs.pop(name, None)

@@ -41,8 +41,20 @@ def _every_tracked() -> Iterator[Any]:
 
 
 def _of_types(kinds: Iterable[type], objects: Callable[[], Iterator[Any]]) -> list[Any]:
-    items, same = itertools.tee(objects())
-    return list(itertools.compress(items, map(frozenset(kinds).__contains__, map(type, same))))
+    def selection() -> Iterator[Any]:
+        """It alone holds the copies, so that they are gone when `list` returns."""
+        items, same = itertools.tee(objects())
+        is_wanted = frozenset(map(id, kinds)).__contains__
+        return itertools.compress(items, map(is_wanted, map(id, map(type, same))))
+
+    # A collection would run finalizers, and so let other threads run.
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return list(selection())
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def _every_referent() -> Iterator[Any]:
@@ -69,12 +81,12 @@ class Untracker:
             pointer = pointers.pop()
             attributes = vars(pointer)
             changed.discard(id(attributes))
-            if len(attributes) != 1 or pointer.requires_grad or "_location" not in attributes:
+            location = attributes.get("_location")
+            if location is None or not self._is_plain(pointer):
                 continue
-            location = attributes["_location"]
             for part in (location[0], location, attributes, pointer):
                 _untrack(part)
-            if len(attributes) != 1 or pointer.requires_grad:
+            if not self._is_plain(pointer):
                 track(pointer, attributes)
         if changed:
             held = _of_types((self._pointer_type,), _every_referent)
@@ -88,3 +100,7 @@ class Untracker:
             track(each)
             if location := getattr(each, "_location", None):
                 track(vars(each), location, location[0])
+
+    def _is_plain(self, pointer: Any) -> bool:
+        is_bare = type(pointer) is self._pointer_type and len(vars(pointer)) == 1
+        return is_bare and not pointer.requires_grad

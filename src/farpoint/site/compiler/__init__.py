@@ -6,12 +6,13 @@
 """
 
 from farpoint.site.compiler.memory import arena
+from farpoint.site.compiler.proof import sample_bytes
 from farpoint.site.compiler.runner import Runner
 from farpoint.site.compiler.stages import StepFailed
 from farpoint.site.kernels.block import Block
 from farpoint.wire.layout import Layout
 
-__all__ = ["Runner", "StepFailed", "compile_block", "release_scratch"]
+__all__ = ["Runner", "StepFailed", "compile_block", "compiling_bytes", "release_scratch"]
 
 
 def compile_block(block: Block, layouts: tuple[Layout, ...], threads: int) -> Runner:
@@ -20,6 +21,11 @@ def compile_block(block: Block, layouts: tuple[Layout, ...], threads: int) -> Ru
     The caller has checked that every operand lies inside its storage, since native steps do not.
     """
     return Runner(block, layouts, threads)
+
+
+def compiling_bytes(block: Block) -> int:
+    """The memory that `compile_block` may take for a while."""
+    return max(map(sample_bytes, {step.kernel for step in block.steps}))
 
 
 def release_scratch() -> None:

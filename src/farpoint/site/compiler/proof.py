@@ -41,6 +41,7 @@ TRIALS_MIN, TRIALS_MAX = 2, 32
 # Two orders of a short sum often agree, so each element of a product must be seen several times.
 PRODUCT_TRIALS = 5
 POOL_VALUES = 8191  # A prime, so that rows differ whatever their length.
+_SAMPLE_BYTES_COUNTED_MIN = 32 << 20
 
 # Their third place holds indices, which their last parameter bounds.
 _INDEXED = ("gather", "nll", "nll_backward")
@@ -61,6 +62,19 @@ _SCALARS: dict[type, Sequence[int | float]] = {
 def proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
     """The recipe for calls of `kernel` at these offsets. The thread count must be set."""
     return _proven(kernel, tuple(offset % ALIGNMENT_BYTES for offset in offsets), threads)
+
+
+def sample_bytes(kernel: Kernel) -> int:
+    """About the most memory that `proven` takes, where that is much."""
+    size_bytes = sum(each.span_bytes for each in kernel.operands) + 3 * kernel.result_bytes
+    if size_bytes < _SAMPLE_BYTES_COUNTED_MIN or kernel.operation.elementwise:
+        return 0
+    try:
+        guesses = recipes.guesses(kernel)
+    except Exception:  # Then there is nothing to prove.
+        return 0
+    own = (each for each in guesses if not (each.is_lent or each.out_form))
+    return size_bytes if any(_affordable(kernel, each) is kernel for each in own) else 0
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import torch
 
 from farpoint import errors
-from farpoint.site.compiler import StepFailed
+from farpoint.site.compiler import StepFailed, compiling_bytes
 from farpoint.site.executor.binding import Binding
 from farpoint.site.executor.definitions import Defined, Refused, Runnable
 from farpoint.site.executor.generator import Generator
@@ -227,6 +227,10 @@ class Interpreter:
             return None
         layouts = list(map(_layout, cells))
         if layouts != fused.input_layouts:
+            try:
+                self._heap.make_room(compiling_bytes(fused.block), is_optional=True)
+            except errors.QuotaExceeded:
+                return None
             fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), self._threads)
             fused.input_layouts = layouts
             # A dataset's handle is poisoned if its grant was revoked meanwhile.

@@ -14,6 +14,7 @@ import msgspec
 from farpoint import errors
 from farpoint.site import orders
 from farpoint.site.executor.arrivals import Arrivals
+from farpoint.site.executor.build import site_build
 from farpoint.site.executor.definitions import Defined, define
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
@@ -31,7 +32,7 @@ from farpoint.site.policy.labels import OPEN, Label
 from farpoint.wire import frames, limits, tensors
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
-from farpoint.wire.replies import Answer, Failed, Failure
+from farpoint.wire.replies import Answer, Failed, Failure, Welcome
 
 _decode_command: frames.Decoder[ins.Command] = frames.Decoder(ins.Command)
 _decode_instructions: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
@@ -80,6 +81,7 @@ class Session:
         self.heap = Heap(config.name, host.room, config.session_memory_bytes)
         self.arrivals = Arrivals(self.heap, config.name, host.room)
         self.replies = Replies(host, begin)
+        self.replies.add(Welcome(site_build()))
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
         policy = (host.grants, host.budgets, host.audit)
         gate = Gate(config.name, begin.researcher, begin.stream, *policy, host.store)
