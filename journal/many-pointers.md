@@ -39,6 +39,9 @@ Each round trip includes a sleep of 5 ms. The pauses took a third of the client'
 - Python runs a full collection when a quarter more objects are tracked than after the last. Untracked objects do not count,
   so it would collect every 20,000 pointers or so. Its threshold is set aside meanwhile.
 - `gc.get_objects` holds other threads' unfinished tuples, so the list is made and filtered in one chain of C calls.
+  The first chain used `itertools.tee`, whose own buffer was among the objects. That made a cycle which kept them all, and
+  another thread got a `SystemError`. No test of the collector showed it. Running the pointers' and the plans' tests with the
+  threshold at zero did.
 
 ## Closing a session
 

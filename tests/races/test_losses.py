@@ -40,6 +40,13 @@ def test_a_lost_pointer_raises_object_lost_whatever_else_it_raises(world, ada, f
             assert type(error).__name__ in fp.__all__
 
 
+def test_a_pointer_made_for_a_site_that_is_down_is_lost_too(world, ada):
+    world.sites["a"].crash()
+    with pytest.raises(fp.ObjectLost) as caught:
+        ones(ada)
+    assert isinstance(caught.value, fp.SiteUnreachable)
+
+
 def test_a_site_that_was_never_reached_has_lost_nothing(world, ada):
     world.sites["a"].crash()
     with pytest.raises(fp.SiteUnreachable) as caught:

@@ -45,6 +45,14 @@ def test_one_in_a_reference_cycle_closes_too(own_cluster, monkeypatch):
     assert within(15, lambda: own_cluster.stats(SITE).sessions == 0)
 
 
+def test_a_device_that_was_kept_by_name_says_why_its_session_closed(own_cluster):
+    name = str(used(own_cluster).sites[SITE].device)
+    assert within(15, lambda: own_cluster.stats(SITE).sessions == 0)
+    time.sleep(1)
+    with pytest.raises(fp.ObjectLost, match=r"keep what `fp\.connect` returns"):
+        torch.ones(2, device=name)
+
+
 def test_a_site_a_device_a_pointer_or_a_pending_value_keeps_it_open(own_cluster):
     def site():
         opened = fp.connect(own_cluster.profile()).sites[SITE]

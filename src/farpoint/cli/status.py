@@ -1,5 +1,6 @@
 """A researcher's view of every site in their profile."""
 
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -9,7 +10,7 @@ import typer
 
 from farpoint.cli import shared
 from farpoint.cli.shared import AsJson
-from farpoint.errors import FarpointError
+from farpoint.errors import BuildWarning, FarpointError
 
 if TYPE_CHECKING:
     from farpoint.client.site import Site, SiteStatus
@@ -18,14 +19,17 @@ if TYPE_CHECKING:
 def status(
     profile: Annotated[Path, typer.Argument(help="Your profile.")], as_json: AsJson = False
 ) -> None:
-    """Show each site's round trip, your datasets, grants and usage. Exits with 1 if one fails."""
+    """Show each site's build, and your datasets, grants and usage. Exits with 1 if one fails."""
+    from farpoint.client.build import client_build
     from farpoint.client.session import connect
+    from farpoint.wire.builds import differences
 
     session = connect(profile)
     pool = ThreadPoolExecutor(max(len(session.sites), 1))
     try:
         # All at once, so that silent sites cost one timeout between them.
-        found = dict(zip(session.sites, pool.map(_ask, session.sites.values()), strict=True))
+        with warnings.catch_warnings(action="ignore", category=BuildWarning):
+            found = dict(zip(session.sites, pool.map(_ask, session.sites.values()), strict=True))
     finally:
         session.close()
         pool.shutdown()
@@ -33,6 +37,11 @@ def status(
         shared.print_json({name: _json(answer) for name, answer in found.items()})
     else:
         _print(found)
+    builds = {
+        name: each.build for name, each in found.items() if not isinstance(each, FarpointError)
+    }
+    for message in differences(client_build(), builds).values():
+        typer.echo(f"warning: {message}", err=as_json)
     if any(isinstance(answer, FarpointError) for answer in found.values()):
         raise typer.Exit(1)
 
@@ -51,6 +60,7 @@ def _json(answer: "SiteStatus | FarpointError") -> dict[str, object]:
         "reachable": True,
         "round_trip_ms": answer.round_trip_s * 1000,
         "usage": answer.other_sessions,
+        "build": answer.build,
         "datasets": [
             {**msgspec.structs.asdict(each), "fields": shared.fields_json(each.fields)}
             for each in answer.datasets
@@ -62,20 +72,21 @@ def _print(found: dict[str, "SiteStatus | FarpointError"]) -> None:
     sites, datasets = [], []
     for name, answer in found.items():
         if isinstance(answer, FarpointError):
-            sites.append([name, "-", f"unreachable: {answer}"])
+            sites.append([name, "-", "-", "-", f"unreachable: {answer}"])
             continue
         usage = answer.other_sessions
         held = (
             f"{usage.objects} objects, {shared.size_text(usage.bytes)}, {usage.sessions} sessions"
         )
-        sites.append([name, f"{answer.round_trip_s * 1000:.1f} ms", held])
+        round_trip, build = f"{answer.round_trip_s * 1000:.1f} ms", answer.build
+        sites.append([name, round_trip, build.pytorch, build.processor, held])
         for each in answer.datasets:
             terms = shared.release_text(each.release, each.min_records)
             if each.owner:
                 terms = f"as its sources allow (saved by {each.owner})"
             fields = shared.fields_text(each.fields)
             datasets.append([name, each.name, terms, shared.time_text(each.expires), fields])
-    shared.print_table(["site", "round trip", "your usage"], sites)
+    shared.print_table(["site", "round trip", "PyTorch", "processor", "your usage"], sites)
     if datasets:
         typer.echo()
         shared.print_table(["site", "dataset", "may leave", "expires", "fields"], datasets)

@@ -1,9 +1,16 @@
-"""This client's build."""
+"""This client's build, and the warnings about how the sites' differ."""
+
+import importlib.util
+import warnings
+from collections.abc import Mapping
 
 from farpoint.client import device_guard
 from farpoint.client.dispatch import repeats
 from farpoint.client.transport import collector
-from farpoint.wire.builds import Build
+from farpoint.errors import BuildWarning
+from farpoint.wire.builds import Build, differences
+
+_TRIPWIRES = "farpoint.client.plans.skipping._tripwires"
 
 
 def client_build() -> Build:
@@ -13,5 +20,19 @@ def client_build() -> Build:
             "_repeats": repeats.native is not None,
             "_device_guard": device_guard.native is not None,
             "_alive": collector.CAN_SEARCH,
+            "_tripwires": importlib.util.find_spec(_TRIPWIRES) is not None,
         }
     )
+
+
+class BuildWarner:
+    """Warns a session of each difference once, however many sites have it."""
+
+    def __init__(self) -> None:
+        self._told: set[tuple[str, ...]] = set()
+
+    def __call__(self, sites: Mapping[str, Build]) -> None:
+        for key, message in differences(client_build(), sites).items():
+            if key not in self._told:
+                self._told.add(key)
+                warnings.warn(message, BuildWarning, stacklevel=1)

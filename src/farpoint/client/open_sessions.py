@@ -56,7 +56,7 @@ def is_open(courier: Courier) -> bool:
     return courier in _entries
 
 
-def close(courier: Courier, cause: Failure | None = None) -> None:
+def close(courier: Courier) -> None:
     if _entries.pop(courier, None):
         courier.close(_CLOSE_TIMEOUT_S)
 
@@ -88,10 +88,16 @@ def close_abandoned() -> None:
             is_collection_due |= is_due and bool(courier.streams)
         elif entry.unused_rounds >= _UNUSED_ROUNDS:
             # It waits for the sites, and the collector's rounds must not.
-            arguments = (courier, _ABANDONED)
-            threading.Thread(target=close, args=arguments, name="farpoint-close").start()
+            threading.Thread(target=_abandon, args=[courier], name="farpoint-close").start()
     if is_collection_due:
         gc.collect()
+
+
+def _abandon(courier: Courier) -> None:
+    if entry := _entries.pop(courier, None):
+        courier.close(_CLOSE_TIMEOUT_S, _ABANDONED)
+        for site in entry.sites:
+            site.forget()
 
 
 def _streams() -> list[Stream]:

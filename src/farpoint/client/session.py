@@ -10,6 +10,7 @@ import torch
 
 from farpoint import errors
 from farpoint.client import devices, engine, open_sessions
+from farpoint.client.build import BuildWarner
 from farpoint.client.device import backend
 from farpoint.client.pointer import Pointer, location_of, point_at
 from farpoint.client.site import Site, checked_name
@@ -39,6 +40,7 @@ class Session:
         with engine.holding_interrupts(), open_sessions.lock:
             backend.register(open_sessions.seed_all)
         self._courier = Courier(loop, threads)
+        self._courier.on_builds = BuildWarner()
         seed, self._handle = torch.initial_seed(), open_sessions.Handle()
         self._streams = {
             name: SiteStreams(self._courier, name, seed) for name in sorted(site_names)

@@ -17,6 +17,7 @@ from farpoint.client.transport.storage import Place, Storage
 from farpoint.client.transport.stream import Note
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits
+from farpoint.wire.builds import Build
 from farpoint.wire.replies import Answer, DatasetInfo, Usage
 from farpoint.wire.tensors import interned
 
@@ -31,6 +32,8 @@ class SiteStatus:
     """What this session holds there."""
     other_sessions: Usage
     """What the researcher's other sessions held when this one first used the site."""
+    build: Build
+    """The site's PyTorch and processor, and the native modules that it lacks."""
 
 
 class Site:
@@ -111,7 +114,8 @@ class Site:
         self._ask(ins.Mark)
         round_trip_s = time.perf_counter() - began_s
         assert answer.usage and answer.other_sessions
-        return SiteStatus(round_trip_s, answer.datasets, answer.usage, answer.other_sessions)
+        build = self._courier.builds[self.name]
+        return SiteStatus(round_trip_s, answer.datasets, answer.usage, answer.other_sessions, build)
 
     def place(self) -> Place:
         """The current stream, dialled on first use."""

@@ -41,7 +41,7 @@ class SiteStreams:
         if self._device is not None and sys.getrefcount(self._device) > 2:
             return True
         place = self.current_place()
-        is_awaited = place is not None and bool(place.stream._requests)
+        is_awaited = place is not None and place.stream.has_requests
         return is_awaited or any(each.stream.live for each in self._places)
 
     def manual_seed(self, seed: int) -> None:
@@ -70,6 +70,10 @@ class SiteStreams:
                 self._is_open, self._seed = False, None
                 self.courier.abandon(place.stream, REOPENED)
                 self._places = [old for old in self._places if _has_pointers(old)]
+
+    def forget(self) -> None:
+        """For a closed session with no pointers: any further use says why it was closed."""
+        self._is_open = False
 
     def is_vacated(self) -> bool:
         return self.courier.is_stopped and not any(map(_has_pointers, self._places))

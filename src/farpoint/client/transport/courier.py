@@ -16,6 +16,7 @@ from farpoint import errors
 from farpoint.client.transport.holding import Held, Hold, Holds
 from farpoint.client.transport.stream import Note, Run, Stream, Waiter
 from farpoint.wire import instructions as ins
+from farpoint.wire.builds import Build
 from farpoint.wire.caller import Caller
 from farpoint.wire.limits import TICK_S
 from farpoint.wire.network import Network
@@ -75,6 +76,11 @@ class Courier:
         """The open ones, by id."""
         self.ticket_order = threading.RLock()
         """Held from taking a transfer's ticket to queueing it, so that tickets rise."""
+        self.builds: dict[str, Build] = {}
+        """By site. The loop replaces it, and never changes it."""
+        self.on_builds: Callable[[dict[str, Build]], None] = lambda _: None
+        """Called when there are new ones, on the next thread that has waited for an answer."""
+        self._told_builds = self.builds
         self.is_flush_due = False
         self._end: Failure | None = None
         self._flush_delay_s = _FLUSH_DELAY_S
@@ -170,6 +176,9 @@ class Courier:
         """Flush every stream, since what is awaited may hang on another, and wait."""
         self.loop.post(self.flush)
         self.loop.wait(waiter)
+        if self.builds is not self._told_builds:
+            self._told_builds = self.builds
+            self.on_builds(self._told_builds)
         return waiter.answer
 
     def run(self, action: Callable[[], None]) -> None:
@@ -210,9 +219,9 @@ class Courier:
                 return failure
         return None
 
-    def close(self, timeout_s: float) -> None:
+    def close(self, timeout_s: float, cause: Failure | None = None) -> None:
         """End every stream. A site that does not answer in time reclaims at the lease's end."""
-        self._end = _CLOSED
+        self._end = cause or _CLOSED
         all_ended, stopped = Waiter(), Waiter()
 
         def ask() -> None:
@@ -271,6 +280,9 @@ class Courier:
     def reached(self, report: Reached) -> None:
         if target := self.streams.get(report.stream):
             target.caller.require_incarnation(report.incarnation)
+
+    def welcomed(self, site: str, build: Build) -> None:
+        self.builds = {**self.builds, site: build}
 
     def lost(self, stream: Stream, failure: Failure, had_work: bool) -> None:
         self.streams = {key: other for key, other in self.streams.items() if other is not stream}

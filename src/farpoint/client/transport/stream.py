@@ -15,11 +15,23 @@ from typing import Any, Protocol
 from msgspec import Raw
 from msgspec.structs import replace
 
+from farpoint import errors
 from farpoint.wire import frames, limits
 from farpoint.wire import instructions as ins
+from farpoint.wire.builds import Build
 from farpoint.wire.caller import Caller
 from farpoint.wire.network import Network
-from farpoint.wire.replies import Answer, Done, Failed, Failure, Piece, Reached, Reply, Undelivered
+from farpoint.wire.replies import (
+    Answer,
+    Done,
+    Failed,
+    Failure,
+    Piece,
+    Reached,
+    Reply,
+    Undelivered,
+    Welcome,
+)
 
 WORK_MIN = 4096
 """Calls that may be unexecuted, however slow the site."""
@@ -102,6 +114,8 @@ class Watcher(Protocol):
 
     def reached(self, report: Reached) -> None: ...
 
+    def welcomed(self, site: str, build: Build) -> None: ...
+
     def lost(self, stream: "Stream", failure: Failure, had_work: bool) -> None: ...
 
 
@@ -153,6 +167,10 @@ class Stream:
         self._overdue: list[tuple[int, int, int]] = []
         """A heap of (position of the last use, position of the free, id)."""
         self._executed_position = 0
+
+    @property
+    def has_requests(self) -> bool:
+        return bool(self._requests)
 
     def add(self, instruction: ins.Instruction | Raw, note: Note) -> None:
         if self.failure:
@@ -248,9 +266,11 @@ class Stream:
                     self._watcher.undelivered(self, reply)
                 case Reached():
                     self._watcher.reached(reply)
+                case Welcome():
+                    self._watcher.welcomed(self.site, reply.build)
 
     def ended(self, failure: Failure) -> None:
-        failure = replace(failure, origin=self.id)
+        failure = replace(failure.also(errors.ObjectLost) if self.live else failure, origin=self.id)
         had_work = self._unexecuted_work + self._next_work > 0
         self._unexecuted.clear()
         self._pieces.clear()

@@ -41,18 +41,21 @@ def _every_tracked() -> Iterator[Any]:
 
 
 def _of_types(kinds: Iterable[type], objects: Callable[[], Iterator[Any]]) -> list[Any]:
-    def selection() -> Iterator[Any]:
-        """It alone holds the copies, so that they are gone when `list` returns."""
-        items, same = itertools.tee(objects())
-        is_wanted = frozenset(map(id, kinds)).__contains__
-        return itertools.compress(items, map(is_wanted, map(id, map(type, same))))
-
+    """Filling, filtering and emptying the list of all objects happen within one call."""
+    every: list[Any] = []
+    is_wanted = frozenset(map(id, kinds)).__contains__
+    selection = itertools.chain(
+        filter(None, map(every.extend, [objects()])),
+        itertools.compress(every, map(is_wanted, map(id, map(type, every)))),
+        filter(None, itertools.starmap(every.clear, [()])),
+    )
     # A collection would run finalizers, and so let other threads run.
     was_enabled = gc.isenabled()
     gc.disable()
     try:
-        return list(selection())
+        return list(selection)
     finally:
+        every.clear()
         if was_enabled:
             gc.enable()
 
@@ -75,7 +78,9 @@ class Untracker:
         pointers = _of_types((self._pointer_type,), found.__iter__)
         deque(map(_untrack, _of_types((Release,), found.__iter__)), 0)
         located = filter(_has_location, _of_types((dict,), found.__iter__))
-        changed = {id(each) for each in located if len(each) > 1}
+        changed = {
+            id(each) for each in located if len(each) > 1 and type(each.get("_location")) is tuple
+        }
         del found
         while pointers:
             pointer = pointers.pop()
