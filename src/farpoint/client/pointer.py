@@ -27,6 +27,10 @@ _GRAD_DTYPE: Any = getattr(torch.Tensor, "grad_dtype", None)
 """Older releases of PyTorch lack it."""
 
 
+class _Edit:
+    __slots__ = ()
+
+
 class Pointer(torch.Tensor):
     # In the instance's dictionary, not a slot, since `Module.to` swaps that with a parameter's.
     _location: Location
@@ -34,7 +38,7 @@ class Pointer(torch.Tensor):
     handler_for: ClassVar[Callable[[Any], Handler]]
     """Set when the device is registered."""
 
-    edits: ClassVar[object] = object()
+    edits: ClassVar[_Edit] = _Edit()
     """Replaced at each change to a pointer that a plan's guards would not see otherwise."""
 
     __torch_function__ = pytorch.NO_TORCH_FUNCTION
@@ -89,7 +93,7 @@ class Pointer(torch.Tensor):
     if _GRAD_DTYPE:
 
         def _set_grad_dtype(self, dtype: torch.dtype | None) -> None:
-            Pointer.edits = object()
+            Pointer.edits = _Edit()
             _GRAD_DTYPE.__set__(self, dtype)
 
         grad_dtype = property(_GRAD_DTYPE.__get__, _set_grad_dtype)

@@ -13,6 +13,7 @@ from typing import Any, Generic, ParamSpec, TypeVar
 from farpoint import errors
 from farpoint.client.plans.matching.capture import CallCapture, CallHold, Matchers
 from farpoint.client.plans.skipping.skipper import Skipper
+from farpoint.client.plans.turns import TurnTaker
 from farpoint.client.transport import issue
 
 P = ParamSpec("P")
@@ -62,7 +63,7 @@ class Plan(Generic[P, R]):
     # The dictionary is left to the attributes that users set, which the guards cover.
     __slots__ = (
         *("__dict__", "__weakref__", "_function", "_matchers", "_skipper", "_tally"),
-        *("_earlier_skips", "_is_busy", "_has_warned"),
+        *("_turns", "_earlier_skips", "_is_busy", "_has_warned"),
     )
 
     def __init__(self, function: Callable[P, R]) -> None:
@@ -72,7 +73,7 @@ class Plan(Generic[P, R]):
         self._function = function
         self._matchers = Matchers()
         self._skipper = Skipper(function, self._matchers)
-        self._tally = _Tally()
+        self._tally, self._turns = _Tally(), TurnTaker()
         self._earlier_skips = 0
         self._is_busy = self._has_warned = False
 
@@ -150,7 +151,8 @@ class Plan(Generic[P, R]):
             self._has_warned = True
             warnings.warn(f"a plan runs op by op: {self.reason}", PlanWarning, stacklevel=4)
         try:
-            return capture.run(self._function, args, kwargs)
+            courier = next(iter(self._matchers.last_used), None)
+            return self._turns.run(capture, courier, self._function, args, kwargs)
         finally:
             tally.pending.append(capture.holds)
 

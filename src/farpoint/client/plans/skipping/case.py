@@ -149,7 +149,7 @@ class Case:
             finally:
                 # Only after the count, since from here on another thread can hold one.
                 for leaf, gradient in fresh.items():
-                    snapshot.leaves[leaf].grad = gradient
+                    snapshot.pointers[leaf].grad = gradient
         elif not (self._ignores_gradients and gradients.pointers):
             scope.gradients = gradients
         return result

@@ -123,7 +123,7 @@ def is_barred_attribute(name: str) -> bool:
 
 
 _PURE_BUILTINS = _words("""
-    abs all any bool callable complex dict divmod enumerate filter float frozenset hasattr int
+    abs all any bool callable complex dict divmod enumerate filter float frozenset int
     isinstance issubclass iter len list map max min next pow range repr reversed round set slice
     sorted str sum super tuple zip
 """)
@@ -141,12 +141,13 @@ def _pure() -> dict[int, object]:
         if name not in _SEEING_PAST_THE_ELEMENTS
         and (name.startswith("_foreach_") or not name.startswith(("_", "sparse_")))
     ]
+    operators = [each for name, each in vars(operator).items() if not name.startswith(("is_", "_"))]
     values = [
         *operations,
         *[getattr(builtins, name) for name in _PURE_BUILTINS],
         *[getattr(itertools, name) for name in _PURE_ITERTOOLS],
         *[each for each in vars(builtins).values() if _is_exception(each)],
-        *filter(is_built_in, [*vars(math).values(), *vars(operator).values()]),
+        *filter(is_built_in, [*vars(math).values(), *operators]),
         *(torch.Size, torch.device, torch.finfo, torch.iinfo, torch.is_grad_enabled),
         *(torch.get_default_dtype, torch.is_autocast_enabled, torch.is_inference_mode_enabled),
         *(collections.OrderedDict, collections.defaultdict, collections.deque),

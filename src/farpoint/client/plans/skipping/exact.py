@@ -18,6 +18,7 @@ PLAIN = frozenset(
     | NUMPY_SCALARS
 )
 """Immutable, and referring to nothing."""
+_INEXACT = NUMPY_SCALARS | {float, complex}
 _DTYPES = frozenset(tensors.DTYPES.values())
 
 
@@ -40,12 +41,14 @@ def is_local_tensor(value: Any) -> bool:
 def frozen(value: Any) -> Hashable:
     """For a plain value, a tuple of them, or a CPU tensor."""
     kind: Any = type(value)
+    if kind in _INEXACT and value != value:
+        raise NotClosed("it uses a NaN, which containers compare by identity")
     if kind is float or kind is complex:
         return kind, struct.pack("dd", value.real, value.imag)
     if kind is range:
         return kind, value.start, value.stop, value.step
     if kind in NUMPY_SCALARS:
-        return kind, value.tobytes()
+        return kind, value.tobytes(), *np.geterr().values()
     if kind in PLAIN:
         return kind, value
     if kind is tuple:

@@ -34,7 +34,7 @@ def _references_of_a_leaf() -> int:
 class Gradients:
     def __init__(self, snapshot: Snapshot, fresh: dict[int, Pointer] | None = None) -> None:
         """`fresh` alone holds the gradients that these leaves are about to be given."""
-        self.of_leaves: list[Pointer | None] = list(map(grad_of, snapshot.leaves))
+        self.of_leaves: list[Pointer | None] = list(map(grad_of, snapshot.pointers))
         for leaf in (fresh := fresh or {}):
             self.of_leaves[leaf] = fresh[leaf]
         self.pointers: list[Pointer] = []
@@ -52,12 +52,12 @@ class Gradients:
         self._own: list[Pointer] = []
         self._own_parts: list[object] = []
         self._least_references = 0
-        self._leaves = snapshot.leaves
+        self._leaves = snapshot.pointers
         # A tripwire needs the attributes in a dictionary, and `vars` makes sure that they are.
         self._attribute_counts = list(map(len, map(vars, self.pointers)))
         self.are_plain = not any(self._flags) and set(self._attribute_counts) <= {1}
         layouts = tripwires.layouts()
-        self._same_gradients = Shortcut((snapshot.leaves, layouts.gradient))
+        self._same_gradients = Shortcut((snapshot.pointers, layouts.gradient))
         self._same_attributes = Shortcut((self.pointers, layouts.attributes))
         self._same_flags = Shortcut((self.pointers, layouts.autograd))
         self._same_references = Shortcut()

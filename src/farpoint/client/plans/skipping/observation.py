@@ -3,6 +3,7 @@
 import enum
 import inspect
 import sys
+from collections import Counter
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from types import CodeType, FrameType
@@ -65,7 +66,7 @@ class Effects(NamedTuple):
     result_count: int
     """The first new storages are the results', and the rest the gradients'."""
     gradients: tuple[tuple[int, Node], ...]
-    """By index among the snapshot's leaves."""
+    """By index among the snapshot's pointers."""
     allocations: tuple[tuple[Place, int], ...]
     written: tuple[Origin, ...]
     """The pointers whose version counters rose."""
@@ -185,7 +186,8 @@ class Observation(Tracing):
         describer = Describer(self._snapshot, self._arguments)
         returned = describer.describe(result)
         result_count = len(describer.new)
-        changed, written = self._gradient_effects(Gradients(self._snapshot), describer)
+        gradients = Gradients(self._snapshot)
+        changed, written = self._gradient_effects(gradients, describer)
         matcher, traces = self._traces(describer.new)
         effects = Effects(
             (*[trace.key for trace in traces], *ranks_of_tickets(traces)),
@@ -195,7 +197,7 @@ class Observation(Tracing):
                 for trace in traces
             ),
             *(returned, result_count, changed, tuple(describer.allocations)),
-            (*written, *self._written()),
+            self._written(written, gradients),
             *(tuple(self._steps), tuple(self.consultations)),
         )
         return Sample(effects, matcher, traces, self._sources)
@@ -226,10 +228,14 @@ class Observation(Tracing):
         """Each function of the user's must be in the snapshot, or be defined by one that ran."""
         ran = self.tracer.ran.values()
         inner = {id(it) for each in ran for it in each.code.co_consts if type(it) is CodeType}
-        for code, _, _, author in ran:
+        for code, scope, _, author in ran:
             is_known = id(code) in self._snapshot.functions or id(code) in inner
             if author is Author.USER and not is_known:
                 raise NotClosed(f"{line_of(code)} ran, and no guard leads to it")
+            # Python shows such a warning again whenever the filters have been touched.
+            warned = {key[-1] for key in list(scope.get("__warningregistry__", ()))}
+            if warned and not warned.isdisjoint(line for _, _, line in code.co_lines()):
+                raise NotClosed(f"{line_of(code)} gives a warning")
         if self._snapshot.copies_unseen and self._arguments.local_tensors:
             raise NotClosed("it takes a CPU tensor, and builds tensors in a way that could read it")
 
@@ -264,15 +270,24 @@ class Observation(Tracing):
             raise NotClosed("it leaves a gradient with a graph or with attributes")
         return tuple(changed), written
 
-    def _written(self) -> list[Origin]:
-        count = len(self._snapshot.pointers)
-        pairs = zip(
-            self._snapshot.pointers + self._arguments.pointers, self._old_states, strict=True
+    def _written(self, old_gradients: list[Origin], gradients: Gradients) -> tuple[Origin, ...]:
+        pointers, count = (
+            self._snapshot.pointers + self._arguments.pointers,
+            len(self._snapshot.pointers),
         )
-        return [
-            (Table.SNAPSHOT, at) if at < count else (Table.ARGUMENTS, at - count)
-            for at, (pointer, state) in enumerate(pairs)
-            if pytorch.version_of(pointer) != state[2]
+        risen = [
+            at
+            for at, state in enumerate(self._old_states)
+            if pytorch.version_of(pointers[at]) != state[2]
+        ]
+        # Two views may or may not share a version counter, and nothing tells which.
+        every = {id(each): each._location[0] for each in pointers + gradients.pointers}
+        sharers = Counter(map(storage_key, every.values()))
+        written = [pointers[at] for at in risen] + gradients.pointers * bool(old_gradients)
+        if any(sharers[storage_key(each._location[0])] > 1 for each in written):
+            raise NotClosed("it writes to a tensor of which it can reach two views")
+        return *old_gradients, *[
+            (Table.SNAPSHOT, at) if at < count else (Table.ARGUMENTS, at - count) for at in risen
         ]
 
     def _traces(self, new: dict[StorageKey, int]) -> tuple[Matcher, list[Trace]]:

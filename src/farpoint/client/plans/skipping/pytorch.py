@@ -28,9 +28,9 @@ HOOK_COUNTER = (RemovableHandle, "next_id")
 """An attribute that rises whenever a hook is registered on anything."""
 MODULE_TABLES = frozenset(
     name for name, value in vars(torch.nn.Module()).items() if isinstance(value, dict | set)
-)
-"""Every module has them, and a step reads few. Only code that names one can read it."""
-OPTIMIZER_STATE = "an optimizer's state"
+) - {"_parameters", "_buffers", "_modules"}
+"""Every module has them, for hooks and for `state_dict`. Only code that names one reads it."""
+FUNCTION_BASE = _C._FunctionBase
 
 _DEVICE_TYPE = "privateuseone"
 """PyTorch's own name for it, which works before the first `connect` too."""
@@ -94,6 +94,11 @@ def kind_of(tensor: torch.Tensor) -> Hashable:
 
 def has_hooks(tensor: torch.Tensor) -> bool:
     return any(getattr(tensor, name) for name in TENSOR_HOOKS)
+
+
+def name_nodes(function: Any, name: str) -> None:
+    """Give the nodes that a custom function adds to a graph this name."""
+    function._backward_cls.__name__ = function._backward_cls.__qualname__ = name
 
 
 def spent_graph_of(tensor: torch.Tensor) -> tuple[str, list[torch.Tensor]]:

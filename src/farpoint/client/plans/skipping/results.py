@@ -1,5 +1,6 @@
 """What a call returns and leaves in `.grad`, described so that a replay can build it afresh."""
 
+import functools
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -16,6 +17,16 @@ from farpoint.client.transport.storage import Place, Storage
 from farpoint.wire.layout import Layout
 
 _DEPTH_MAX = 16
+
+
+class Graph(NamedTuple):
+    """One that a call has already run backward through."""
+
+    name: str
+    error: str
+    """What another backward pass raises."""
+    leaves: tuple[int, ...]
+    """Positions among the snapshot's pointers."""
 
 
 class Materials(NamedTuple):
@@ -56,13 +67,12 @@ class NewPointer:
     layout: Layout
     offset: int
     is_inference: bool
-    spent_graph: tuple[str, tuple[int, ...]] | None
-    """What a backward pass from it raises, and the numbers of its leaves."""
+    spent_graph: Graph | None
 
     def build(self, materials: Materials) -> Any:
         location = materials.storages[self.number], self.layout, self.offset
         if self.spent_graph:
-            return _with_spent_graph(location, *self.spent_graph, materials)
+            return _with_spent_graph(location, self.spent_graph, materials)
         if self.is_inference == torch.is_inference_mode_enabled():
             return point_at(*location)
         with inference_mode(self.is_inference):
@@ -116,23 +126,23 @@ class Describer:
         storage, layout, offset = pointer._location
         if storage_key(storage) in self.new:
             raise NotClosed("two of its results or gradients share their memory")
-        is_plain = len(vars(pointer)) == 1 and not is_known_zero(pointer)
+        is_plain = len(vars(pointer)) == 1 and not is_known_zero(pointer) and pointer._base is None
         if not is_plain or (
             pointer.is_leaf and (pointer.requires_grad or pointer.grad is not None)
         ):
-            raise NotClosed("it returns a tensor with attributes, or one that collects a gradient")
+            raise NotClosed("it gives a view, a tensor with attributes, or a new parameter")
         number = self.new[storage_key(storage)] = len(self.new)
         self.allocations.append((storage.place, storage.size_bytes))
         return NewPointer(number, layout, offset, pointer.is_inference(), self._graph_of(pointer))
 
-    def _graph_of(self, pointer: Pointer) -> tuple[str, tuple[int, ...]] | None:
+    def _graph_of(self, pointer: Pointer) -> Graph | None:
         if not pointer.requires_grad:
             return None
         error, leaves = pytorch.spent_graph_of(pointer)
         numbers = {self._snapshot.pointer_numbers.get(id(leaf), -1) for leaf in leaves}
-        if not error or -1 in numbers or pointer._base is not None:
+        if not error or -1 in numbers:
             raise NotClosed("it returns a tensor whose graph a replay cannot stand in for")
-        return error, tuple(sorted(numbers))
+        return Graph(type(pointer.grad_fn).__name__, error, tuple(sorted(numbers)))
 
 
 class SpentGraph(torch.autograd.Function):
@@ -148,12 +158,17 @@ class SpentGraph(torch.autograd.Function):
         raise RuntimeError(ctx.error)
 
 
-def _with_spent_graph(
-    location: Any, error: str, leaves: tuple[int, ...], materials: Materials
-) -> Any:
-    apply: Any = SpentGraph.apply
+@functools.cache
+def _named(name: str) -> Any:
+    function: Any = type(name, (SpentGraph,), {})
+    pytorch.name_nodes(function, name)
+    return function.apply
+
+
+def _with_spent_graph(location: Any, graph: Graph, materials: Materials) -> Any:
+    apply = _named(graph.name)
     with inference_mode(False):  # which also switches grad mode on
-        if (source := materials.graphs.get(leaves)) is None:
-            pointers = map(materials.snapshot.pointers.__getitem__, leaves)
-            source = materials.graphs[leaves] = apply(error, None, *pointers)
-        return apply(error, location, source)
+        if (source := materials.graphs.get(graph.leaves)) is None:
+            pointers = map(materials.snapshot.pointers.__getitem__, graph.leaves)
+            source = materials.graphs[graph.leaves] = apply(graph.error, None, *pointers)
+        return apply(graph.error, location, source)

@@ -30,12 +30,11 @@ class Snapshot:
     visits: dict[int, int] = field(default_factory=dict)
     """By `id`, a number for each object that it has. The guards keep them alive."""
     pointers: list[Pointer] = field(default_factory=list)
+    """All are leaves."""
     pointer_numbers: dict[int, int] = field(default_factory=dict)
     """Positions in `pointers`, by `id`."""
     storages: list[Storage] = field(default_factory=list)
     storage_numbers: dict[StorageKey, int] = field(default_factory=dict)
-    leaves: list[Pointer] = field(default_factory=list)
-    """The pointers whose `.grad` is followed."""
     optimizers: list[torch.optim.Optimizer] = field(default_factory=list)
     """PyTorch's own, whose settings and counters may change from one replay to the next."""
     functions: set[int] = field(default_factory=set)
@@ -43,7 +42,7 @@ class Snapshot:
     copies_unseen: bool = False
     """Whether the code could read a CPU tensor in a way that `passing` would miss."""
 
-    def add_pointer(self, pointer: Pointer, *, follows_grad: bool) -> Hashable:
+    def add_pointer(self, pointer: Pointer) -> Hashable:
         """Gives its part of the fingerprint."""
         storage, layout, offset = pointer._location
         self.pointer_numbers[id(pointer)] = len(self.pointers)
@@ -51,6 +50,4 @@ class Snapshot:
         number = self.storage_numbers.setdefault(storage_key(storage), len(self.storages))
         if number == len(self.storages):
             self.storages.append(storage)
-        if follows_grad:
-            self.leaves.append(pointer)
         return storage.place.stream.id, number, storage.size_bytes, layout, offset

@@ -136,14 +136,18 @@ class Tracer:
             self._on_surprise()
 
     def _check_caller(self, frame: FrameType, author: Author) -> None:
-        caller = frame.f_back
+        caller, responsible = frame.f_back, None
         while caller and (responsible := self._authors.get(id(caller.f_code))) is _HELPER:
             caller = caller.f_back
         if author is _HELPER and responsible is _LISTED:
-            self.ran.setdefault(id(frame.f_code), Ran(frame.f_code, {}, {}, author))
-        elif (author is _BARRED or responsible is not _CLIENT) and not self._is_the_clients_own(
-            frame
-        ):
+            if id(frame.f_code) not in self.ran:
+                self._note(frame, author)
+            return
+        is_allowed = responsible is _CLIENT and author is not _BARRED
+        # An inner plan calls its function for the user.
+        if author is _HELPER and caller and caller.f_code.co_qualname == "Plan.__call__":
+            is_allowed = False
+        if not (is_allowed or self._is_the_clients_own(frame)):
             self.refuse(f"it calls {line_of(frame.f_code)}")
 
 

@@ -45,7 +45,12 @@ _COMPILED_BASES = (object, tuple, str, int, float, types.SimpleNamespace)
 _METACLASSES = (type, abc.ABCMeta, enum.EnumType, type(torch.autograd.Function))
 _ALWAYS_WHOLE = (torch.nn.Module, torch.optim.Optimizer)
 _UNSAFE_METHODS = frozenset({"__getattribute__", "__del__", "__class__"})
-_FIELDS = (types.MemberDescriptorType, types.GetSetDescriptorType, type(Ran.code))
+_INERT = (
+    *(types.MemberDescriptorType, types.GetSetDescriptorType, type(Ran.code)),
+    *(type(vars(abc.ABC)["_abc_impl"]), type(Pointer.edits)),
+)
+"""Entries of a class that only lead to an instance's fields, or that nothing can read."""
+_METHODS = (types.FunctionType, types.MethodDescriptorType, property)
 _CLIENT_PARTS = {
     "Plan": ("_function",),
     "Site": (),
@@ -77,7 +82,12 @@ class _Walk:
         self._whole: set[int] = set()
         self._hidden: set[str] = set()
         """Attributes that lead to unguarded state, which the user's code may not name."""
-        self._names = {name for each in ran.values() for name in each.code.co_names}
+        texts = (text for each in ran.values() for text in each.code.co_names + each.code.co_consts)
+        self._names = {text for text in texts if type(text) is str}
+        users = (each.code for each in ran.values() if each.author is Author.USER)
+        self._users_names = {name for code in users for name in code.co_names}
+        self._referents: list[Any] = []
+        self._counters: dict[int, int] = {}
         self._has_numpy = False
 
     def run(self, roots: Iterable[Any]) -> None:
@@ -94,6 +104,11 @@ class _Walk:
             if len(self._tokens) > VALUES_MAX:
                 raise NotClosed(f"it can reach over {VALUES_MAX} values")
         self._check_hidden()
+        # A snapshot must not be all that keeps a weak reference alive.
+        numbers = [self.snapshot.visits.get(id(each)) for each in self._referents]
+        if not self._whole.issuperset(map(id, self._referents)):
+            raise NotClosed("it can reach an object only through a weak reference")
+        self._tokens += numbers
         if self._has_numpy:
             self._tokens.append(guards.contents(lambda: tuple(np.geterr().values())))
         guards.seal()
@@ -109,7 +124,7 @@ class _Walk:
             self._tokens.append(value)
         elif kind in PLAIN:
             self._has_numpy |= kind in NUMPY_SCALARS
-            self._tokens.append(frozen(value))
+            self._tokens.append(frozen(value) if is_whole else (kind, repr(value)))
         else:
             self._tokens.append(...)
             self._pending.append((value, is_whole, name))
@@ -205,8 +220,8 @@ class _Walk:
         """For the small compiled objects that only hold others."""
         self._tokens.append(type(value))
         if type(value) is weakref.ref:
-            self._guards.contents(lambda: value() is None)
-            self._add(self._guards.entry({0: value()}, 0), is_whole, name)
+            self._tokens.append((referent := value()) is None)
+            self._referents += [] if referent is None else [referent]
         elif type(value) is types.MappingProxyType:
             self._push(gc.get_referents(value), is_whole, name)
         elif type(value) is functools.partial:
@@ -220,8 +235,8 @@ class _Walk:
         ran = self._ran.get(id(code))
         self._tokens.append(id(function))
         if is_whole:
-            self._tokens.append(function.__qualname__)
-            self._attributes(guards.items(guards.attribute(function, "__dict__")), True)
+            self._tokens.append(guards.attribute(function, "__qualname__"))
+            self._attributes(_readable(guards.items(guards.attribute(function, "__dict__"))), True)
         if ran is None:
             return
         is_users = ran.author is Author.USER
@@ -240,13 +255,11 @@ class _Walk:
                 self._tokens.append(guards.contents(functools.partial(_is_empty, cell)))
 
     def _attributes(self, pairs: Iterable[tuple[Any, Any]], is_whole: bool) -> None:
-        """Only Python itself reads those with special names, and only those that it can call."""
         for name, value in pairs:
             if type(name) is not str:
                 raise NotClosed("it can reach an attribute whose name is no string")
-            if not name.startswith("__") or (name != "__wrapped__" and _is_method(value)):
-                self._tokens.append(name)
-                self._add(value, is_whole, name)
+            self._tokens.append(name)
+            self._add(value, is_whole, name)
 
     def _class(self, kind: type, is_whole: bool, name: object) -> None:
         author = closed_set.author_of_class(kind)
@@ -257,21 +270,27 @@ class _Walk:
         if (is_whole and is_tensor) or not (is_known or kind in Pointer.__mro__[:2]):
             return self._unknown(kind, is_whole, name)
         self.snapshot.copies_unseen |= is_whole and issubclass(kind, torch.autograd.Function)
-        self._tokens += id(kind), kind.__qualname__
+        self._tokens.append(id(kind))
         (table,) = gc.get_referents(vars(kind))
         is_users = author is Author.USER
-        pairs = self._guards.items(table)
-        if is_users and not _UNSAFE_METHODS.isdisjoint(table):
-            raise NotClosed(f"it can reach a {kind.__qualname__}, which hooks lookups or deletion")
-        self._attributes([it for it in pairs if self._matters(*it, is_users)], is_users)
-        bases = self._guards.attribute(kind, "__bases__") if is_users else kind.__bases__
-        self._push(bases, False, name)
+        pairs = [it for it in _readable(self._guards.items(table)) if type(it[1]) not in _INERT]
+        if is_users:
+            if not (_UNSAFE_METHODS.isdisjoint(table) and all(map(_is_closed_base, kind.__mro__))):
+                raise NotClosed(f"it can reach {kind.__qualname__}, which is not a plain class")
+            self._attributes(pairs, True)
+            for part in ("__name__", "__qualname__", "__bases__"):
+                self._add(self._guards.attribute(kind, part), False, name)
+        else:
+            self._library_attributes(pairs)
+            self._push(kind.__bases__, False, name)
 
-    def _matters(self, name: str, value: Any, is_users: bool) -> bool:
-        if type(value) in _FIELDS or name in ("_abc_impl", "edits"):
-            return False
-        is_idle = type(value) is types.FunctionType and id(value.__code__) not in self._ran
-        return is_users or name in self._names or not is_idle
+    def _library_attributes(self, pairs: list[tuple[Any, Any]]) -> None:
+        """The user may have added some, and those that the user's code names are taken whole."""
+        for name, value in pairs:
+            is_idle = type(value) is types.FunctionType and id(value.__code__) not in self._ran
+            if name in self._names or not is_idle:
+                is_whole = name in self._users_names and type(value) not in _METHODS
+                self._attributes([(name, value)], is_whole)
 
     def _object(self, value: Any, is_whole: bool, name: object) -> None:
         kind, guards = type(value), self._guards
@@ -312,9 +331,10 @@ class _Walk:
             for key, value in guards.items(state if type(state) is dict else {0: state}):
                 self._add(key, True, "state")
                 if is_local_tensor(value):
-                    self._tokens.append((value.dtype, value.shape))
+                    alias = self._counters.setdefault(value.data_ptr(), len(self._counters))
+                    self._tokens.append((value.dtype, value.shape, alias))
                 else:
-                    self._add(value, True, pytorch.OPTIMIZER_STATE)
+                    self._add(value, True, "state")
 
     def _client_object(self, value: Any, name: object) -> None:
         self._tokens.append(id(value))
@@ -333,9 +353,8 @@ class _Walk:
         pairs = self._guards.items(self._guards.attributes(pointer))
         if not pointer.is_leaf or pytorch.has_hooks(pointer):
             raise NotClosed(f"it can reach a tensor with a graph or hooks, through {name}")
-        follows_grad = name is not pytorch.OPTIMIZER_STATE
         self._tokens += (
-            self.snapshot.add_pointer(pointer, follows_grad=follows_grad),
+            self.snapshot.add_pointer(pointer),
             self._guards.flag(pointer),
             pytorch.kind_of(pointer),
             getattr(pointer, "grad_dtype", None),
@@ -362,8 +381,19 @@ def _is_empty(cell: types.CellType) -> bool:
     return not gc.get_referents(cell)
 
 
-def _is_method(value: Any) -> bool:
-    return callable(value) or hasattr(type(value), "__get__")
+def _readable(pairs: list[tuple[Any, Any]]) -> list[tuple[Any, Any]]:
+    """Only Python itself reads special attributes of a class or function, to call or show them."""
+    return [
+        (name, value)
+        for name, value in pairs
+        if not (type(name) is str and name.startswith("__"))
+        or name == "__module__"
+        or (name != "__wrapped__" and (callable(value) or hasattr(type(value), "__get__")))
+    ]
+
+
+def _is_closed_base(kind: type) -> bool:
+    return _is_plain_class(kind) or closed_set.is_pure(kind) or kind is pytorch.FUNCTION_BASE
 
 
 def _is_plain_class(kind: type) -> bool:
