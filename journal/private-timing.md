@@ -32,7 +32,7 @@ The function above, on one record of random bits, one bit a sum, on a local site
 | Sums | Time for a 0 | Time for a 1 |
 |---|---|---|
 | 1 to 30, leaving out the first | 24 to 111 ms, rising | 53 to 280 ms: mostly four times a 0's, so most bits can be read |
-| 31 to 200 | 80 to 140 ms | The same, but for two chance overruns in one run |
+| 31 to 200 | 80 to 140 ms | The same, but for two more overruns in one run |
 
 Two runs ended with 14 and 16 overruns. Honest training of two MLPs, on a machine with a load of 20 on 32
 cores, had no overrun in 2,412 sums.

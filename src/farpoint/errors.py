@@ -37,7 +37,7 @@ class QuotaExceeded(FarpointError):
 
 
 class PlanError(FarpointError):
-    """A function cannot be replayed faithfully."""
+    """A function cannot be replayed faithfully, or run on one record at a time."""
 
 
 class SetupError(FarpointError):
