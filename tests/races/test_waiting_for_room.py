@@ -151,6 +151,19 @@ def test_a_session_that_ends_while_it_waits_leaves_the_queue(crowded, end):
     del kept
 
 
+def test_a_waiting_session_whose_executor_stops_holds_up_nobody_for_long(crowded):
+    world, ada, held, small = crowded
+    stream = world.clients[1].stream("a").id
+    waiting = fp.fetch(small.repeat(2 * UNIT).sum())
+    world.run(1)
+    world.pause(next(ex for ex in world.sites["a"].executors if stream in ex.worker.streams), 20)
+    held.clear()
+    began = world.now
+    ones(ada, elements=4 * UNIT)
+    assert world.now - began < 5
+    assert world.result(waiting).item() == 8 * UNIT
+
+
 def test_shares_of_closed_sessions_count_against_their_researcher():
     with World(memory_bytes=8 * MIB, session_memory_bytes=MIB) as world:
         for name in ("ada", "ada#2"):

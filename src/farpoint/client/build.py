@@ -1,16 +1,14 @@
 """This client's build, and the warnings about how the sites' differ."""
 
-import importlib.util
 import warnings
 from collections.abc import Mapping
 
 from farpoint.client import device_guard
 from farpoint.client.dispatch import repeats
+from farpoint.client.plans.skipping import tripwires
 from farpoint.client.transport import collector
 from farpoint.errors import BuildWarning
 from farpoint.wire.builds import Build, differences
-
-_TRIPWIRES = "farpoint.client.plans.skipping._tripwires"
 
 
 def client_build() -> Build:
@@ -20,7 +18,7 @@ def client_build() -> Build:
             "_repeats": repeats.native is not None,
             "_device_guard": device_guard.native is not None,
             "_alive": collector.CAN_SEARCH,
-            "_tripwires": importlib.util.find_spec(_TRIPWIRES) is not None,
+            "_tripwires": tripwires.BUILT,
         }
     )
 

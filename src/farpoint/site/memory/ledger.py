@@ -13,7 +13,7 @@ from farpoint.site.durable import opened
 SLOTS = 4096
 PLACES = 4
 """How many of one executor's waiting sessions the others can see."""
-_NUMBERS_A_SLOT = 4 + 2 * PLACES
+_NUMBERS_A_SLOT = 4 + 3 * PLACES
 
 
 class Ledger:
@@ -32,8 +32,10 @@ class Ledger:
         self.refused_ms = numbers[3 * slots : 4 * slots]
         self.tickets = numbers[4 * slots : (4 + PLACES) * slots]
         """When each waiting session began to wait, in microseconds."""
-        self.shortfalls = numbers[(4 + PLACES) * slots :]
+        self.shortfalls = numbers[(4 + PLACES) * slots : (4 + 2 * PLACES) * slots]
         """The bytes that each waiting session lacks, or 0 for an empty place."""
+        self.confirmed_ms = numbers[(4 + 2 * PLACES) * slots :]
+        """When its executor last said so."""
 
     @classmethod
     def open(cls, run_dir: Path, limit_bytes: int) -> "Ledger":

@@ -32,6 +32,8 @@ _UNKNOWN_GROWTH = 16
 """A session that passes its known peak claims this many times what it needs so far."""
 _PEAK_MEMORY_S = 60.0
 _LEVEL_S = 1.0
+_PLACE_KEPT_S = 3.0
+"""Each tick confirms a place in the queue, so that a stopped executor holds up nobody for long."""
 
 _ticket = operator.attrgetter("ticket")
 
@@ -55,6 +57,7 @@ class RoomQueue:
         self.slot = slot
         self._reserved, self._returnable = map(np.asarray, (ledger.reserved, ledger.returnable))
         self._tickets, self._shortfalls = map(np.asarray, (ledger.tickets, ledger.shortfalls))
+        self._confirmed_ms = np.asarray(ledger.confirmed_ms)
 
     @property
     def attainable_bytes(self) -> int:
@@ -87,7 +90,8 @@ class RoomQueue:
         if not self.is_contended:
             return False
         will_fit = (self._shortfalls > 0) & (self._shortfalls <= attainable_bytes)
-        return bool((self._tickets[will_fit] < ticket).any())
+        is_fresh = self._confirmed_ms[will_fit] > (self.now() - _PLACE_KEPT_S) * 1000
+        return bool((is_fresh & (self._tickets[will_fit] < ticket)).any())
 
     def note_work(self) -> None:
         self.ledger.worked_ms[self.slot] = int(self.now() * 1000)
@@ -127,6 +131,7 @@ class RoomQueue:
         first, shown = self.slot * PLACES, self.waiting[:PLACES]
         for place, reservation in enumerate(shown, first):
             self.ledger.tickets[place] = reservation.ticket
+            self.ledger.confirmed_ms[place] = int(self.now() * 1000)
             self.ledger.shortfalls[place] = max(reservation.shortfall_bytes, 1)
         self._shortfalls[first + len(shown) : first + PLACES] = 0
 

@@ -33,6 +33,7 @@ try:
     _read: Any = importlib.import_module("farpoint.client.plans.skipping._tripwires").read
 except ImportError:
     _read = None
+BUILT = _read is not None
 
 
 class Layouts(NamedTuple):
