@@ -57,6 +57,7 @@ def test_functions_that_do_not_fit(clinic, data):
     for function, cause in [
         (lambda record: record["x"] * record["y"].item(), "read a value"),
         (lambda record: record["x"] if record["y"] > 3 else -record["x"], "read a value"),
+        (lambda record: record["x"][record["y"]], r"label\[None\]"),
         (lambda record: record["x"][record["x"] > 0].sum(), "shape depends"),
         (lambda record: record["x"].to(other), "between sites"),
         (lambda record: torch.ones(1, device=other), "may not use tensors at site-01"),
@@ -72,6 +73,18 @@ def test_functions_that_do_not_fit(clinic, data):
         with pytest.raises(fp.PlanError, match=cause):
             data.sum(function, range(20), **TERMS)
     assert not total.cpu().any() and not norm.running_mean.cpu().any()
+
+
+def test_a_tensor_that_an_earlier_function_kept(clinic, data):
+    cache = []
+
+    def caching(record):
+        cache[:] = cache or [torch.ones(4, device=clinic.device)]
+        return record["x"] * cache[0]
+
+    clinic.open(FIELDS).sum(caching, range(20), **TERMS)
+    with pytest.raises(fp.PlanError, match="call it once outside"):
+        data.sum(caching, range(20), **TERMS)
 
 
 def test_a_kernel_whose_time_has_no_bound(data):

@@ -117,6 +117,19 @@ def test_backward_gives_one_records_gradient_and_leaves_earlier_ones_alone(clini
     assert earlier.cpu().eq(1).all()
 
 
+def test_sums_inside_one_autocast_region(clinic):
+    fields, local = scans(16), nn.Linear(16, 4)
+    remote, data = copy.deepcopy(local).to(clinic.device), clinic.open(fields)
+    with torch.autocast(clinic.device.type, torch.bfloat16):
+        for _ in range(2):
+            found = data.sum(gradient_of(remote), range(ROWS), clip=1, noise=1)
+        assert remote(torch.ones(1, 16, device=clinic.device)).cpu().dtype == torch.bfloat16
+    terms = {"clip": 1, "noise": 1, "key": clinic.last_key()}
+    with torch.autocast("cpu", torch.bfloat16):
+        expected = sum_on_one_machine(gradient_of(local), fields, range(ROWS), **terms)
+    assert_same_bits(found, expected)
+
+
 def results_of_many_kinds(record):
     x = record["x"]
     counter = torch.tensor([1.0, 2.0]).to(x.device)

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -27,7 +28,10 @@ Function = Callable[[dict[str, Tensor]], Any]
 _EXACT_IN_FLOAT32 = {torch.bool, torch.uint8, torch.int8, torch.int16, torch.uint16}
 _EXACT_IN_FLOAT32 |= {torch.float16, torch.bfloat16, torch.float32}
 _REFUSED: dict[type, str] = {
-    ins.Fetch: "read a value, as `.item()`, `.cpu()` and `if` do. Use `torch.where` to choose",
+    ins.Fetch: (
+        "read a value, as `.item()`, `.cpu()`, `if` and an index with no axis do. Use "
+        "`torch.where` to choose, and index with `label[None]`"
+    ),
     ins.Measure: "use an operation whose shape depends on values. Multiply by a mask instead",
     ins.Send: "move a tensor between sites. Move it beforehand",
     ins.Receive: "move a tensor between sites. Move it beforehand",
@@ -35,6 +39,9 @@ _REFUSED: dict[type, str] = {
     ins.SaveGenerator: "save the generator's state: each record has one of its own",
     ins.LoadGenerator: "restore the generator's state: each record has one of its own",
 }
+
+_never_made: weakref.WeakSet[Storage] = weakref.WeakSet()
+"""What functions have computed from made-up records, and have kept."""
 
 
 @dataclass(slots=True)
@@ -95,14 +102,23 @@ class _Sink:
         self.calls.append(instruction)
         self.definitions.update((item.number, item) for item in note.definitions)
         self.made.update(dict.fromkeys(instruction.results))
-        self.storages.update((item.id, item) for item in storages if item.id not in self.made)
+        for storage in storages:
+            if storage.id in self.made:
+                _never_made.add(storage)
+            elif storage in _never_made:
+                raise errors.PlanError(
+                    "a function of one record may not use a tensor that an earlier sum's function "
+                    "made and kept. If the model fills a cache, call it once outside the sum first"
+                )
+            else:
+                self.storages[storage.id] = storage
 
 
 def record(function: Function, fields: Mapping[str, Layout], place: Place) -> Recording:
     """`fields` are one record's. What the function uploads is issued, and nothing else."""
     made_up = {name: Storage(place, layout.span_bytes) for name, layout in fields.items()}
     sink = _Sink(place)
-    with issue.diverted(sink), _with_no_gradients_so_far():
+    with issue.diverted(sink), _leaving_no_trace():
         returned = function({name: point_at(made_up[name], fields[name]) for name in fields})
         leaves, nesting = _pytree.tree_flatten(returned)
         output, vector, _ = location_of(_joined(leaves, place))
@@ -174,8 +190,11 @@ def _name_and_writes(definition: Definition) -> tuple[str, tuple[int, ...]]:
 
 
 @contextlib.contextmanager
-def _with_no_gradients_so_far() -> Iterator[None]:
-    """`backward` gives one record's `.grad`, and the earlier ones are put back afterwards."""
+def _leaving_no_trace() -> Iterator[None]:
+    """PyTorch must keep no tensor that the function makes, in a `.grad` or in autocast's cache.
+
+    So `backward` gives one record's `.grad`, and the earlier ones are put back afterwards.
+    """
     earlier: dict[int, tuple[Tensor, Tensor | None]] = {}
 
     def set_aside(leaf: Tensor) -> None:
@@ -187,5 +206,6 @@ def _with_no_gradients_so_far() -> Iterator[None]:
         with engine.before_accumulating(set_aside):
             yield
     finally:
+        torch.clear_autocast_cache()
         for leaf, gradient in earlier.values():
             leaf.grad = gradient
