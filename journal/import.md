@@ -5,12 +5,14 @@
 Nobody downstream can look at an imported scan, because it never leaves. A mirrored volume or a label
 on the wrong scan would train without complaint. So an import is right or refused.
 
+This page has the first design. [Readers](import-readers.md) and [records, grids and types](import-records.md) build on it.
+
 ## What the libraries' own samples showed
 
 | Sample | What it showed | So |
 |---|---|---|
 | pydicom's `CT5N` | File names and instance numbers both run from head to feet | Slices are sorted by position along their normal |
-| pydicom's `CT2` | Gaps of 202.5, 1.25 and 1.25 mm | A gap over 10% wider than the least is refused |
+| pydicom's `CT2` | Gaps of 202.5, 1.25 and 1.25 mm | Uneven gaps are refused |
 | pydicom's `CT2N`, `MR700` | One series can hold images at different angles | Refused |
 | pydicom's `CR1` | `MONOCHROME1`, where higher is darker | Inverted, so that a mixed folder agrees |
 | nibabel's `philips_mprage` | Positions and scales are nested in each frame, where `apply_modality_lut` does not look | Each frame's own are read |
