@@ -61,7 +61,8 @@ def _read(path: Path, is_colour: bool | None) -> Array:
     with Image.open(path, formats=_FORMATS) as image:
         # Decoding a PNG does not look at the checksums of its values.
         image.verify()
-    with Image.open(path, formats=_FORMATS) as image:
+    # Given a path, Pillow 11 maps a TIFF that is to be turned with the wrong shape.
+    with path.open("rb") as file, Image.open(file, formats=_FORMATS) as image:
         pages = zip(range(_pages(image)), ImageSequence.Iterator(image), strict=False)
         return np.concatenate([_page(page, is_colour, path) for _, page in pages])
 
