@@ -35,14 +35,15 @@ def without_rule(call: RuleCall, role: Role | None = Role.DATA) -> Results:
     if call.arguments.keys() & {"dim", "dims"} and not _crosses_records(call):
         return results
     # It may have moved values from one row to another.
-    return [_blurred(call, view) if view and view.factors else view for view in results]
+    return [blurred(call, view) if view and view.factors else view for view in results]
 
 
 def _crosses_records(call: RuleCall) -> bool:
     return any(f.axis in call.axes(len(v.shape)) for v in call.tensors() for f in v.factors)
 
 
-def _blurred(call: RuleCall, view: View) -> View:
+def blurred(call: RuleCall, view: View) -> View:
+    """The same records, any of which may now lie in any row."""
     return view.but(rows=call.trace.compute(rows.holding, view.rows, view.rows))
 
 

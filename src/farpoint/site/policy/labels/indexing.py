@@ -12,6 +12,7 @@ from farpoint.site.policy.labels import pooling, rows
 from farpoint.site.policy.labels.arithmetic import (
     IMAGE_ELEMENTS_MIN,
     Results,
+    blurred,
     each,
     total,
     without_rule,
@@ -239,7 +240,7 @@ def _placed(
         )
         new = [view.rows for view in written if view.rows]
         if all(call.trace.holds(rows.includes, base.rows, other) for other in new):
-            return kept
+            return blurred(call, kept) if new else kept
     if any(view.factors for view in views) or are_unlike(call, views):
         return side_by_side(call, views, axis)
     return pooling.combine(call, views, call.shape)

@@ -71,9 +71,10 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
         kind = Kind.AGGREGATE if any(view.form.sources for view in views) else Kind.OPEN
         return View(derived(kind, views, role=role), shape)
     data = [view for view in partials if view.role is not Role.WEIGHTS] or partials
-    # A masked loss counts no record, but its gradient is still that of its batch.
-    counted = [view for view in data if view.form.support or role is not Role.GRADIENT] or data
-    lead = min(counted, key=lambda view: view.form.support)
+    # A gradient is its loss's records', or its batch's if a mask left the loss none.
+    counted = [view for view in data if view.form.support and role is Role.GRADIENT]
+    leading = [view for view in counted if view.role is Role.GRADIENT] or counted or data
+    lead = min(leading, key=lambda view: view.form.support)
     form = derived(Kind.PARTIAL, views, support=lead.form.support, cause=lead.form.cause, role=role)
     value = carrying(call, Value(form, lead.rows), data)
     if lead.form.support == 1 and role not in _TRAINING:
