@@ -32,7 +32,7 @@ def without_rule(call: RuleCall, role: Role | None = Role.DATA) -> Results:
     views = call.tensors()
     role = None if call.family in _MOVES else role
     results = [None if s is None else guess(call, views, s, role) for s in call.shapes]
-    if call.arguments.keys() & {"dim", "dims"} and not _crosses_records(call):
+    if call.arguments.keys() & {"dim", "dims", "pad"} and not _crosses_records(call):
         return results
     # It may have moved values from one row to another.
     return [blurred(call, view) if view and view.factors else view for view in results]

@@ -48,7 +48,9 @@ class RuleCall:
         return [item for item in items if isinstance(item, View)]
 
     def axes(self, dimensions: int) -> set[int]:
-        """Those that the `dim` or `dims` argument names. Without one it is all of them."""
+        """Those that the `dim`, `dims` or `pad` argument names. Without one it is all of them."""
+        if widths := self.arguments.get("pad"):
+            return {dimensions - 1 - at // 2 for at, width in enumerate(widths) if width}
         dim = self.arguments.get("dim", self.arguments.get("dims"))
         dims = [dim] if isinstance(dim, int) else dim or range(dimensions)
         return {item % max(dimensions, 1) for item in dims}

@@ -39,7 +39,8 @@ def role_of(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
         return Role.NOISE if any(view.role is Role.NOISE for view in views) else Role.DATA
     data = [view for view in protected if view.role not in _TRAINING]
     if "_backward" in call.family or any(view.role is Role.GRADIENT for view in protected):
-        if call.family not in UPDATES:
+        # The gradient of `logcumsumexp` adds logarithms where others multiply.
+        if call.family not in UPDATES or any(view.form.blended for view in data):
             return Role.GRADIENT
         if not any(view.rows or view.role is Role.SUMMARY for view in data):
             bases = [view for view in views if view.role is not Role.GRADIENT]

@@ -7,6 +7,7 @@ can only undercount, and lets scans in one dataset meet labels in another.
 import functools
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from typing import cast
 
 Entry = int | tuple[int, ...]
 """One record, or the group of records that were added up in the row."""
@@ -22,7 +23,7 @@ RESULTS_CACHED_MAX = 64
 class Rows:
     """Immutable. The entries are in the rows' order, or spread evenly if their number differs."""
 
-    __slots__ = ("also", "entries", "support")
+    __slots__ = ("_counted", "also", "entries", "support")
 
     def __init__(
         self,
@@ -36,21 +37,33 @@ class Rows:
         """Records that any row may hold too. They never count, but a withdrawal must find them."""
         self.support = len(entries)
         """The number of records that a sum of all the rows hides among."""
-        if not (distinct or isinstance(entries, range)):
-            weights = Counter(records_in(entries))
-            is_dominated = 2 * max(weights.values(), default=0) > weights.total()
-            self.support = 1 if is_dominated else len(weights)
+        self._counted: frozenset[int] | None = None
+        if distinct or isinstance(entries, range):
+            return
+        records = tuple(records_in(entries)) if tuple in map(type, entries) else entries
+        self._counted = frozenset(cast(Sequence[int], records))
+        self.support = len(self._counted)
+        may_dominate = 2 * (len(records) - self.support + 1) > len(records) > self.support
+        if may_dominate and 2 * max(Counter(records).values()) > len(records):
+            self.support = 1
+
+    def but_holding(self, also: frozenset[int]) -> "Rows":
+        twin = Rows(self.entries, also, distinct=True)
+        twin.support, twin._counted = self.support, self._counted
+        return twin
 
     def __repr__(self) -> str:
         return f"Rows({self.entries!r})"
 
     @property
     def counted(self) -> frozenset[int]:
-        return frozenset(records_in(self.entries))
+        if self._counted is None:
+            self._counted = frozenset(cast(Sequence[int], self.entries))
+        return self._counted
 
     @property
     def held(self) -> frozenset[int]:
-        return self.also.union(records_in(self.entries))
+        return self.also | self.counted if self.also else self.counted
 
 
 def records_in(entries: Iterable[Entry]) -> Iterator[int]:
@@ -89,8 +102,8 @@ def includes(a: Rows, b: Rows) -> bool:
 @functools.lru_cache(maxsize=RESULTS_CACHED_MAX)
 def holding(rows: Rows, *others: Rows) -> Rows:
     """The same rows, any of which may now hold any of the others' records."""
-    also = rows.also.union(*(other.held for other in others))
-    return rows if also == rows.also else Rows(rows.entries, also)
+    also = rows.also.union(*[other.held for other in others])
+    return rows if also == rows.also else rows.but_holding(also)
 
 
 def exactly(rows: Rows, count: int) -> Rows:
@@ -102,11 +115,13 @@ def exactly(rows: Rows, count: int) -> Rows:
     return Rows(tuple(picked), rows.held)
 
 
+@functools.lru_cache(maxsize=RESULTS_CACHED_MAX)
 def scattered(rows: Rows, count: int) -> Rows:
     """Records that lie in `count` rows in an order that is not known."""
     return exactly(rows, count) if count < len(rows.entries) else holding(rows, rows)
 
 
+@functools.lru_cache(maxsize=RESULTS_CACHED_MAX)
 def sliced(rows: Rows, total: int, start: int, count: int, step: int) -> Rows:
     """Some of the `total` rows."""
     stop = start + (count - 1) * step + 1
@@ -132,6 +147,8 @@ def kept(rows: Rows, keeps: Sequence[object]) -> Rows:
 
 
 def as_one_row(rows: Rows) -> Rows:
+    if len(rows.entries) == 1:
+        return rows
     group = tuple(sorted(rows.counted))
     return Rows((group[0] if len(group) == 1 else group,), rows.also)
 
@@ -172,5 +189,5 @@ def combined(a: Rows, b: Rows, is_product: bool) -> Rows:
         return Rows(tuple([y if x == BLANK else x for x, y in pairs]), held)
     if mine >= theirs or theirs >= mine:
         narrow, wide = (b, a) if mine > theirs else (a, b)
-        return Rows((narrow if is_product else wide).entries, held)
+        return (narrow if is_product else wide).but_holding(held)
     return united(a, b)

@@ -1,5 +1,7 @@
 """The rule for each family of operations. One that is not listed keeps its records apart."""
 
+import re
+
 from farpoint.site.policy.labels import arithmetic, indexing, joining
 from farpoint.site.policy.labels.arithmetic import RuleFunction, layer, product
 from farpoint.wire import allow_list
@@ -20,6 +22,8 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     # Later rows win, so the general ones come first.
     (" ".join(map(family_of, allow_list.ELEMENTWISE)), arithmetic.elementwise),
     (" ".join(allow_list.LAYERS | allow_list.LOSSES), layer()),
+    (" ".join(name for name in allow_list.REARRANGING if re.match("re.*_pad", name)), layer()),
+    ("embedding pixel_shuffle pixel_unshuffle channel_shuffle im2col col2im", layer()),
     ("log_sigmoid_forward log_sigmoid_backward", arithmetic.elementwise),
     ("_prelu_kernel _prelu_kernel_backward lift_fresh_copy alias_copy", arithmetic.elementwise),
     ("copy fill", arithmetic.overwrite),
