@@ -10,7 +10,7 @@ from monai import transforms as T
 from torch import nn
 from torch.nn import functional as F
 
-from tests.gate.honest import classify, cnn, mlp, one_hot, unet
+from tests.gate.honest.common import classify, cnn, mlp, one_hot, unet
 from tests.gate.wards import fields
 
 ACCIDENTS = {}

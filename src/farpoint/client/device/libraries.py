@@ -89,6 +89,14 @@ def _adjust_contrast(original: Function, transform: Any, img: Any, gamma: Any = 
     return -result if transform.invert_image else result
 
 
+def _bias_field(original: Function, transform: Any, img: Any, *args: Any, **kwargs: Any) -> Any:
+    """MONAI multiplies by the field in NumPy, so it is given ones in place of the scan."""
+    if not isinstance(img, Pointer):
+        return original(transform, img, *args, **kwargs)
+    field = original(transform, torch.ones(img.shape, dtype=img.dtype), *args, **kwargs)
+    return img * field.to(img.device)
+
+
 def _resample(
     original: Function, transform: Any, img: Any, grid: Any = None, *args: Any, **kwargs: Any
 ) -> Any:
@@ -116,6 +124,7 @@ _REPLACEMENTS: list[tuple[str, str, Function]] = [
     ("monai.transforms.intensity.array", "NormalizeIntensity._normalize", _normalize),
     ("monai.transforms.intensity.array", "percentile", _percentile),
     ("monai.transforms.intensity.array", "AdjustContrast.__call__", _adjust_contrast),
+    ("monai.transforms.intensity.array", "RandBiasField.__call__", _bias_field),
     ("monai.transforms.spatial.array", "Resample.__call__", _resample),
     ("torchsurv.loss.cox", "_searchsorted", _searchsorted),
 ]

@@ -144,6 +144,12 @@ def total(call: RuleCall) -> Results:
     ]
 
 
+def least_squares(call: RuleCall) -> Results:
+    design: View = call["self"]
+    fits_records = [factor.axis for factor in design.factors] == [0] and len(design.shape) == 2
+    return total(call) if fits_records else without_rule(call)
+
+
 def unique(call: RuleCall) -> Results:
     """The classes and their counts are aggregates. The inverse has a value for each record."""
     source: View = call["self"]
@@ -190,6 +196,11 @@ def product(result: str, **factors: str) -> RuleFunction:
             if free and found.role is Role.SUMMARY and _picks_records(call, view):
                 picked = guess(call, [view for view, _ in operands], call.shape, Role.DATA)
                 found = scattered(call.trace, picked, free, call.name)
+        if found.kind is Kind.PARTIAL and all(
+            view.rows and view.role is not Role.WEIGHTS for view, _ in operands
+        ):
+            # It may sum over one record's parts, as the update of a codebook does.
+            found = found.with_form(role=Role.SUMMARY) if found.role is Role.DATA else found
         if not (biases := call.tensors(*factors)):
             return [found]
         # A layer's bias is not a term of a running total, but the target of `addmm_` is.

@@ -68,7 +68,13 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
         return added(call, views, shape, Role.WEIGHTS if is_state else role, terms)
     views = [ripened(view) for view in views]
     partials = [view for view in views if view.rows]
-    if not partials:
+    # State that is computed from weights, as a spectral norm's vectors are, catches up with them.
+    has_caught_up = (
+        role is Role.WEIGHTS
+        and call.family not in ("", "cat", "stack")
+        and any(view.kind is Kind.AGGREGATE for view in views)
+    )
+    if not partials or has_caught_up:
         kind = Kind.AGGREGATE if any(view.form.sources for view in views) else Kind.OPEN
         return View(derived(kind, views, role=role), shape)
     data = [view for view in partials if view.role is not Role.WEIGHTS] or partials
@@ -93,9 +99,13 @@ def _terms_of_total(call: RuleCall, views: Sequence[View], shape: Shape) -> list
         for view in views
         if view.form.sources and (view.role is not Role.WEIGHTS or (in_place and view is views[0]))
     ]
-    if len(terms) < 2 or any(term.elements != math.prod(shape) for term in terms):
+    are_summaries = all(term.role in (Role.SUMMARY, Role.WEIGHTS) for term in terms)
+    # Only a few records' summary may be spread over a total, and not a total over a record.
+    spread = [term for term in terms if term.elements != math.prod(shape)]
+    is_spread_safely = in_place and are_summaries and all(ripened(term).rows for term in spread)
+    if len(terms) < 2 or (spread and not is_spread_safely):
         return []
-    if all(term.role in (Role.SUMMARY, Role.WEIGHTS) for term in terms):
+    if are_summaries:
         # One record's difference from the mean is no total.
         return terms if call.family != "sub" or rides(terms) else []
     return terms if call.family in ("add", "lerp") and all(term.rows for term in terms) else []

@@ -40,6 +40,7 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("median nanmedian kthvalue mode", arithmetic.reduction),
     ("max min amax amin aminmax", arithmetic.extreme),
     ("histc histogram trace dist vdot", arithmetic.total),
+    ("linalg_lstsq", arithmetic.least_squares),
     ("_unique _unique2 unique_consecutive", arithmetic.unique),
     ("_softmax _safe_softmax _log_softmax cumsum cumprod", arithmetic.scan),
     ("logcumsumexp _logcumsumexp", arithmetic.scan),
