@@ -57,7 +57,7 @@ def patches(ward, *steps):
 
     def loss(rows):
         record = {
-            "image": ward.data["volumes"][rows][0],
+            "image": ward.data["volumes"][rows][0].clone(),
             "label": ward.data["volume_masks"][rows][0].float(),
         }
         made = transform(record)

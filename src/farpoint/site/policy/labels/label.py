@@ -169,4 +169,6 @@ def holds_any(label: Label, dataset: str, records: Collection[int] | None) -> bo
     An aggregate holds none."""
     if dataset not in label.form.datasets or label.form.is_ripe:
         return False
-    return label.rows is None or records is None or not label.rows.held.isdisjoint(records)
+    held = label.rows.held if label.rows else None
+    # Version 0.1 kept no records for sealed values and for a batch's extremes.
+    return not held or records is None or not held.isdisjoint(records)

@@ -46,7 +46,9 @@ def role_of(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
             bases = [view for view in views if view.role is not Role.GRADIENT]
             is_state = any(view.elements == math.prod(shape) for view in bases)
             return Role.WEIGHTS if is_state else Role.GRADIENT
-    if not data:
+    # An optimizer's step makes weights of an aggregate, such as a bias that began as a mean.
+    is_step = call.family in UPDATES and call.name.endswith("_") and shape and rides(protected)
+    if not data or (is_step and data == [views[0]] and data[0].kind is Kind.AGGREGATE):
         return Role.WEIGHTS
     leading = [v for v in data if v.kind is Kind.RECORDS] or [v for v in data if v.rows] or data
     roles = {view.role for view in leading}
