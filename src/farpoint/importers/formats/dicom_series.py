@@ -200,7 +200,7 @@ def _read_volume(places: _Places, shape: tuple[int, int, int]) -> Array:
                 values = np.moveaxis(real_values(dataset, frame, frames[frame]), -1, 0)
                 volume[stack, :, index] = values
                 # Most scans are whole numbers, for which half the memory will do.
-                is_narrow = volume.dtype == np.float32
+                is_narrow = not np.can_cast(values.dtype, volume.dtype)
                 if is_narrow and not np.array_equal(volume[stack, :, index], values):
                     volume = volume.astype(np.float64)
                     volume[stack, :, index] = values

@@ -171,7 +171,9 @@ def _rescale(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:
                 raise ValueError("it has values that its real-world value mapping leaves out")
             return np.asarray(np.array(table)[places])
         slope, intercept = mapping.RealWorldValueSlope, mapping.RealWorldValueIntercept
-    values = np.multiply(stored, slope, dtype=np.float64)
+    # The usual case, in which float32 is exact and twice as quick.
+    is_small = stored.itemsize <= 2 and slope == 1 and intercept % 1 == 0 and abs(intercept) < 1e6
+    values = np.multiply(stored, slope, dtype=np.float32 if is_small else np.float64)
     values += intercept
     return values
 
