@@ -24,12 +24,13 @@ the client untracks such pointers, at about 1 µs each, and collects every 2 s.
 
 | Live pointers | Making one, µs | Round trip, median | Longest pause | A dropped cycle goes in |
 |---|---|---|---|---|
-| None | | 7.7 ms | 10 ms | 2.2 s |
-| 30,000 | 21 | 7.7 ms | 0.35 s | 1.2 s |
-| 1,000,000 | 17 | 8.0 ms | 0.44 s | 2.1 s |
-| 3,990,000 | 20 | 8.0 ms | 0.80 s | 2.4 s |
+| None | | 7.9 ms | 25 ms | 2.2 s |
+| 30,000 | 23 | 7.8 ms | 0.30 s | 1.2 s |
+| 1,000,000 | 21 | 8.4 ms | 0.46 s | 0.8 s |
+| 3,990,000 | 21 | 7.5 ms | 0.66 s | 1.9 s |
 
-Each round trip includes a sleep of 5 ms. The pauses took a third of the client's time at the largest size.
+Each round trip includes a sleep of 5 ms. At the largest size the pauses cost 27% of the round trips in 5 s. Dropping all
+those pointers at once takes Python 7.6 s, and the site had freed the last 0.3 s later.
 
 ## Traps
 
