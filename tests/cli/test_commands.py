@@ -130,6 +130,8 @@ def test_a_site_set_up_by_hand_serves_what_its_steward_allows(farpoint, north):
             assert "ada" in farpoint("site top --interval 0.1")
 
             farpoint("site import later scans.npy")
+            farpoint("site grant later ada --epsilon 3")
+            assert "within epsilon 3, of which 0 is spent" in farpoint("status ada.toml")
             farpoint("site grant later ada --release aggregates")
             assert session.sites["north"].dataset("later")["scans"].shape == (24, 4)
 

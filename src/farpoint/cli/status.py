@@ -82,6 +82,9 @@ def _print(found: dict[str, "SiteStatus | FarpointError"]) -> None:
         sites.append([name, round_trip, build.pytorch, build.processor, held])
         for each in answer.datasets:
             terms = shared.release_text(each.release, each.min_records)
+            if budget := each.budget:
+                terms = shared.release_text(each.release, None, budget.epsilon)
+                terms += f", of which {budget.spent_epsilon:.4g} is spent"
             if each.owner:
                 terms = f"as its sources allow (saved by {each.owner})"
             fields = shared.fields_text(each.fields)
