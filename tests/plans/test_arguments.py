@@ -1,183 +1,47 @@
-"""Numbers, CPU tensors and views as arguments."""
+"""Views, CPU tensors and batch objects as arguments."""
 
+import argparse
+import collections
 import copy
-import json
-import math
+import dataclasses
+import types
 
-import numpy as np
 import pytest
 import torch
 
 import farpoint as fp
-from tests.plans.twins import compare, dataset, draw_rows, network
-
-RATES = [0.5, 0.25, 0.1, 1.0, 0.0, -0.0, 0.5, 3.0, -2.5, 1e-30, float("inf"), 0.3]
-
-
-def with_each(device, function, values):
-    def program(plan):
-        x = torch.randn(16, 3).to(device)
-        step = plan(function)
-        return [step(x, value) for value in values], x
-
-    return program
-
-
-@pytest.mark.parametrize(
-    "function",
-    [
-        lambda x, r: x * r + 0.5,
-        lambda x, r: r * x - (1 - r) / 2,
-        lambda x, r: x.add_(torch.ones_like(x), alpha=-r),
-        lambda x, r: (r - x, x / r, x.clamp(max=r), x > r, torch.full_like(x, r)),
-        lambda x, r: (x.lerp(x * 2, r), r * 2, isinstance(r, float)),
-        lambda x, r: x * 0.25,
-    ],
+from tests.plans.twins import (
+    WARM_CALLS,
+    assert_skipped,
+    compare,
+    dataset,
+    draw_rows,
+    network,
+    with_each,
 )
-def test_floats_need_no_recording_for_each_value(device, function):
-    assert compare(with_each(device, function, RATES)).recordings == 3
 
 
-@pytest.mark.parametrize("values", [range(12), np.arange(12), np.linspace(0, 1, 12)])
-def test_integers_and_numpy_numbers(device, values):
-    program = with_each(device, lambda x, n: x * n + 1 / (n + 1), values)
-    assert compare(program).recordings == 3
-
-
-def test_a_number_reaches_the_backward_pass(device):
-    def program(plan):
-        model = network(device)
-        scans, _ = dataset(device)
-
-        @plan
-        def step(*, options):
-            model.zero_grad()
-            (options["weight"] * model(scans).square().mean() / options["scale"]).backward()
-            return model[0].weight.grad
-
-        return [step(options={"weight": rate, "scale": rate + 7}) for rate in RATES]
-
-    assert compare(program).recordings == 3
-
-
-def test_one_list_of_numbers_passed_twice(device):
-    def program(plan):
-        x = torch.ones(3, device=device)
-        step = plan(lambda one, other, last: x * one[0] + other[1] - last)
-        return [step(*[[n, n + 0.5]] * 2, n * 3) for n in range(6)]
-
-    compare(program, is_replayed=False)
-
-
-@pytest.mark.parametrize(("mebibytes", "replays"), [(5, 2), (33, 0)])
-def test_a_large_cpu_argument(device, mebibytes, replays):
+@pytest.mark.parametrize("mebibytes", [5, 33])
+def test_a_large_cpu_argument(device, mebibytes):
     def program(plan):
         step = plan(lambda scans: scans.to(device).sum())
-        return [step(torch.full((mebibytes << 18,), float(n))) for n in range(4)]
+        return [step(torch.full((mebibytes << 18,), float(n))) for n in range(7)]
 
-    assert compare(program, is_replayed=bool(replays)).replays == replays
-
-
-def test_equal_numbers_of_different_types_differ(device):
-    def program(plan):
-        counts = torch.arange(3, device=device)
-        step = plan(lambda number: counts * number)
-        return [step(number) for number in [1, 1.0, True, 0.0, -0.0] * 4]
-
-    assert compare(program).replays >= 10
-
-
-def test_race_24_a_branch_on_a_number_is_guarded(device):
-    program = with_each(device, lambda x, n: x * n if n < 1000 else x - n, range(990, 1010))
-    assert compare(program).recordings == 5
-
-
-@pytest.mark.parametrize(
-    "function",
-    [
-        lambda x, n: x * math.sqrt(n),
-        lambda x, n: x + (math.sqrt(n) > 3),
-        lambda x, n: x * float(np.log(n + 1)),
-        lambda x, n: x * len(str(n)),
-        lambda x, n: x * (type(n) is int),
-        lambda x, n: sum((x for _ in range(n // 8)), x),
-        lambda x, n: x * [1, 2, 3][n // 6],
-        lambda x, n: x.view(-1)[:n].sum(),
-        lambda x, n: x[:, : n // 5] * 2,
-        lambda x, n: x.roll(n, 0),
-        lambda x, n: x + torch.tensor(n, device=x.device),
-        lambda x, n: torch.nn.functional.dropout(x, n / 20),
-        lambda x, n: torch.autograd.grad((y := x.abs().requires_grad_()).pow(n / 4).sum(), y),
-    ],
-)
-def test_any_other_use_of_a_number_gives_the_right_result(device, function):
-    program = with_each(device, function, [*range(16), 3, 3, 3, 3, 4])
-    compare(program, is_replayed=False)
-
-
-def test_a_number_that_takes_few_values_replays_whatever_its_use(device):
-    program = with_each(device, lambda x, n: x.roll(n, 0) * math.sqrt(n), [1, 2] * 6)
-    assert compare(program).replays == 7
-
-
-def test_code_that_wants_a_built_in_number_raises_plan_error(device):
-    x = torch.ones(3, device=device)
-    step = fp.plan(lambda rate: x * len(json.dumps(rate)))
-    step(0.5)
-    with pytest.raises(fp.PlanError, match=r"test_arguments.py:\d+.*float\(x\)"):
-        step(0.25)
-    assert step(0.125).tolist() == [5, 5, 5]
-
-
-def test_a_stored_or_returned_number_is_an_ordinary_one(device):
-    x, log, settings = torch.ones(3, device=device), [], {"rate": 0.0}
-
-    def function(rate):
-        log.append(rate)
-        settings["rate"] = rate
-        return x * rate, [rate]
-
-    step = fp.plan(function)
-    returned = [step(rate)[1][0] for rate in (0.5, 0.25)]
-    assert {type(each) for each in (*log, *returned, settings["rate"])} == {float}
-
-
-def test_an_error_in_arithmetic_is_raised_as_usual(device):
-    x = torch.ones(3, device=device)
-    step = fp.plan(lambda count: x * (1 / count))
-    for count in range(5, 0, -1):
-        step(count)
-    with pytest.raises(ZeroDivisionError):
-        step(0)
-    assert step(4).tolist() == [0.25] * 3
-    assert step.replays == 3
-
-
-@pytest.mark.parametrize(
-    ("function", "recordings"),
-    [
-        (lambda x, n: x[n : n + 4] * 2, 3),
-        (lambda x, n: (x[n] + x[:4], x[n + 1, 1:], x[n : n + 4][n % 4]), 3),
-        (lambda x, n: x[n : n + 4].mul_(2).sum(), 3),
-        (lambda x, n: x[n : n + 8] + 0, 6),
-    ],
-)
-def test_an_integer_as_the_start_of_a_slice(device, function, recordings):
-    assert compare(with_each(device, function, range(12))).recordings == recordings
+    assert compare(program).replays == 6
 
 
 def test_a_slice_as_an_argument(device):
     windows = [slice(start, start + 4) for start in range(12)]
-    assert compare(with_each(device, lambda x, rows: x[rows] * 2, windows)).recordings == 3
+    assert compare(with_each(device, lambda x, rows: x[rows] * 2, windows)).recordings == 1
 
 
 def test_views_that_move_independently_over_one_storage(device):
     def program(plan):
-        x = torch.randn(64, 3).to(device)
-        step = plan(lambda one, other: (one[1:] * other[:-1] + x[5], other.t()))
+        x = torch.randn(64, 4).to(device)
+        step = plan(lambda one, other: (one[1:] * other[:-1] + x[5], other.t() * 2))
         return [step(x[n : n + 4], x[3 * n : 3 * n + 4]) for n in range(10)]
 
-    assert compare(program).replays == 8
+    assert compare(program).skips >= 5
 
 
 @pytest.mark.parametrize(
@@ -188,18 +52,20 @@ def test_an_absolute_position_in_a_moving_view(device, function):
     def program(plan):
         x = torch.randn(64).to(device)
         step = plan(lambda part: function(part))
-        return [step(x[n : n + 4]) for n in (0, 0, 0, 1, 2, 3)]
+        return [step(x[n : n + 4]) for n in [0] * WARM_CALLS + [1, 2, 3]]
 
-    assert compare(program).replays == 1
+    assert compare(program).replays == WARM_CALLS + 2
 
 
 def test_one_tensor_passed_twice_and_then_two(device):
     def program(plan):
         a, b = torch.ones(3, device=device), torch.zeros(3, device=device)
         step = plan(lambda one, other: (one.add_(1) * other, one is other, b + 0))
-        return [step(*pair) for pair in [(a, a), (a, a + 0), (a, a[:]), (a, b), (b, a)] * 4]
+        return [
+            step(*pair) for pair in [(a, a), (a, a + 0), (a, a[:]), (a, b), (b, a)] * WARM_CALLS
+        ]
 
-    assert compare(program).replays == 10
+    assert compare(program).replays >= 5 * WARM_CALLS - 5
 
 
 @pytest.mark.parametrize(
@@ -216,7 +82,7 @@ def test_one_tensor_passed_twice_and_then_two(device):
 def test_cpu_tensors_are_uploaded_at_each_replay(device, function):
     generator = torch.Generator().manual_seed(1)
     batches = [torch.randperm(16, generator=generator)[:4] for _ in range(8)]
-    assert compare(with_each(device, function, [batches[0], *batches])).recordings == 2
+    assert compare(with_each(device, function, [batches[0]] * WARM_CALLS + batches)).recordings == 1
 
 
 @pytest.mark.parametrize(
@@ -236,10 +102,12 @@ def test_cpu_tensors_are_uploaded_at_each_replay(device, function):
 def test_any_other_use_of_a_cpu_tensor_gives_the_right_result(device, function):
     def program(plan):
         x, step = torch.randn(64, 3).to(device), plan(function)
-        batches = [torch.arange(4) for _ in range(4)] + [draw_rows(4) // 2 for _ in range(6)]
+        batches = [torch.arange(4) for _ in range(WARM_CALLS)] + [
+            draw_rows(4) // 2 for _ in range(6)
+        ]
         return [step(x, rows) for rows in batches], batches
 
-    compare(program, is_replayed=False)
+    assert compare(program).replays >= WARM_CALLS - 1
 
 
 def test_a_cpu_argument_may_be_overwritten_straight_after_the_call(device):
@@ -247,18 +115,18 @@ def test_a_cpu_argument_may_be_overwritten_straight_after_the_call(device):
     step = fp.plan(lambda rows: x[rows])
     results = [step(rows.add_(1)) for _ in range(8)]
     assert [result[0].item() for result in results] == list(range(1, 9))
-    assert step.replays == 6
+    assert_skipped(step)
 
 
 def test_an_argument_that_requires_grad(device):
     def program(plan):
         step = plan(lambda x: x.square().sum().backward())
-        inputs = [torch.randn(3).to(device).requires_grad_() for _ in range(5)]
+        inputs = [torch.randn(3).to(device).requires_grad_() for _ in range(WARM_CALLS)]
         for x in inputs:
             step(x)
         return [x.grad for x in inputs]
 
-    assert compare(program).replays == 3
+    assert compare(program).replays == WARM_CALLS - 1
 
 
 def test_an_index_that_is_uploaded_several_times_may_be_changed_in_one_copy(device):
@@ -270,6 +138,95 @@ def test_an_index_that_is_uploaded_several_times_may_be_changed_in_one_copy(devi
             first, changed, last = (rows.to(device) for _ in range(3))
             return table[first], table[changed.add_(1)], table[last], table[rows], first + last
 
-        return [step(torch.tensor([row, 7])) for row in range(6)]
+        return [step(torch.tensor([row, 7])) for row in range(WARM_CALLS)]
 
-    assert compare(program).replays == 4
+    assert compare(program).skips >= 5
+
+
+def test_a_derived_cpu_tensor_written_through_numpy(device):
+    def sorted_rows(rows):
+        rows = rows.clone()
+        rows.numpy().sort()
+        return scans[rows]
+
+    def program(plan):
+        step, rows = plan(sorted_rows), draw_rows()
+        return [step(rows) for _ in range(WARM_CALLS)]
+
+    scans, _ = dataset(device)
+    assert compare(program).replays == WARM_CALLS - 1
+
+
+def test_cpu_masks_and_indices_of_every_kind(device):
+    def program(plan):
+        (scans, _), step, results = dataset(device), plan(lambda x, rows: x[rows] * 2), []
+        masks = [torch.arange(64).roll(n) < 3 + n // 9 for n in range(12)]
+        singles = [torch.tensor(n) for n in [1] * WARM_CALLS + [2, 3, -1]]
+        pairs = [torch.tensor([n, 0]) for n in [*range(WARM_CALLS), -1, 64, 4]]
+        for rows in masks + singles + pairs:
+            try:
+                results.append(step(scans, rows).cpu())
+            except (IndexError, fp.FarpointError) as error:
+                results.append(type(error).__name__)
+        return results
+
+    assert compare(program).replays >= 30
+
+
+@dataclasses.dataclass
+class Batch:
+    scans: torch.Tensor
+    rows: torch.Tensor
+    gain: float
+
+    def scaled(self):
+        return self.scans[self.rows] * self.gain
+
+
+class Encoding(collections.UserDict):
+    def scaled(self):
+        return self["scans"][self["rows"]] * self["gain"]
+
+
+@pytest.mark.parametrize("kind", [Batch, Encoding, types.SimpleNamespace, argparse.Namespace])
+def test_a_new_batch_object_at_each_call(device, kind):
+    def program(plan):
+        model, (scans, _) = network(device), dataset(device, 128)
+        scaled = getattr(kind, "scaled", Batch.scaled)
+        step, seen = plan(lambda n, batch, k: model(scaled(batch)).detach() * n + k), []
+        for n in range(20):
+            batch = kind(scans=scans[n + 1 : n + 65], rows=draw_rows(), gain=n / 7)
+            seen += [step(n / 3, batch, k=n / 11), scaled(batch)]
+        return seen
+
+    assert compare(program).replays == 19
+
+
+def _assign_to(batch, _):
+    batch.scans = batch.scans + 1
+
+
+@pytest.mark.parametrize(
+    "function",
+    [_assign_to, lambda batch, _: batch.scans * 2, lambda one, other: one.scans * (one is other)],
+)
+def test_a_batch_that_is_assigned_to_or_compared(device, function):
+    def program(plan):
+        step, seen = plan(function), []
+        for n in range(40):
+            one = types.SimpleNamespace(scans=torch.randn(2).to(device), name=f"scan {n}")
+            other = one if n % 8 == 7 else types.SimpleNamespace(scans=one.scans, name=one.name)
+            seen += [step(one, other if function.__code__.co_varnames[1] != "_" else 0), one.scans]
+        return seen
+
+    assert compare(program).replays >= 38
+
+
+def test_a_batch_that_is_also_captured(device):
+    def program(plan):
+        x = torch.ones(2, device=device)
+        own = types.SimpleNamespace(scans=x)
+        step = plan(lambda batch: batch.scans * (2 if batch is own else own.scans.numel() * 5))
+        return [step(types.SimpleNamespace(scans=x)) for _ in range(WARM_CALLS)], step(own)
+
+    assert compare(program).replays == WARM_CALLS

@@ -1,3 +1,5 @@
+"""`fp.consult` reads outside state, and lets the Python be skipped all the same."""
+
 import subprocess
 import sys
 import types
@@ -6,44 +8,50 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client.plans.recorder import Recorder
+from farpoint.client.plans.skipping.observation import Observation
+from tests.plans.twins import WARM_CALLS, assert_skipped
+
+
+def limit_now():
+    return sys.getrecursionlimit()
 
 
 def test_a_consulted_function_is_asked_before_each_replay(device):
     x, usual = torch.ones(2, device=device), sys.getrecursionlimit()
-    scaled = fp.plan(lambda: x * fp.consult(sys.getrecursionlimit))
+    scaled = fp.plan(lambda: x * fp.consult(limit_now))
     try:
-        for limit in (2000, 2000, 2000, 3000, 3000, 3000, 2000):
+        for limit in [2000] * WARM_CALLS + [3000] * WARM_CALLS + [2000]:
             sys.setrecursionlimit(limit)
             assert scaled().tolist() == [limit, limit]
     finally:
         sys.setrecursionlimit(usual)
-    assert (scaled.recordings, scaled.replays) == (4, 3)
+    assert scaled.recordings == 1
+    assert scaled.skips > WARM_CALLS
 
 
-def test_consulting_with_a_pointer_runs_op_by_op(device):
+def test_consulting_with_a_pointer_is_replayed_but_not_skipped(device):
     x = torch.ones(2, device=device)
     scaled = fp.plan(lambda: x * fp.consult(len, x))
-    with pytest.warns(fp.PlanWarning, match="plain values"):
-        for _ in range(4):
-            assert scaled().tolist() == [2, 2]
+    for _ in range(WARM_CALLS):
+        assert scaled().tolist() == [2, 2]
+    assert (scaled.replays, scaled.skips) == (WARM_CALLS - 1, 0)
+    assert "plain values" in scaled.why_not_skipped
 
 
-@pytest.mark.filterwarnings("error::farpoint.PlanWarning")
-def test_an_answer_that_changes_during_a_recording_costs_only_that_recording(device, monkeypatch):
-    x, finish, limit = torch.ones(2, device=device), Recorder._finish, sys.getrecursionlimit()
-    scaled = fp.plan(lambda: x * fp.consult(sys.getrecursionlimit))
+def test_an_answer_that_changes_during_an_observation(device, monkeypatch):
+    x, sample, limit = torch.ones(2, device=device), Observation.sample, sys.getrecursionlimit()
+    scaled = fp.plan(lambda: x * fp.consult(limit_now))
 
-    def finish_after_a_change(recorder, results):
-        sys.setrecursionlimit(limit + min(scaled.recordings, 3))
-        return finish(recorder, results)
+    def sample_after_a_change(*arguments):
+        sys.setrecursionlimit(min(sys.getrecursionlimit() + 1, limit + 2))
+        return sample(*arguments)
 
-    monkeypatch.setattr(Recorder, "_finish", finish_after_a_change)
+    monkeypatch.setattr(Observation, "sample", sample_after_a_change)
     try:
-        assert [scaled()[0].item() - limit for _ in range(8)] == [0, 1, 2, 3, 3, 3, 3, 3]
+        assert [scaled()[0].item() - limit for _ in range(20)] == [0, 0, 0, 1] + [2] * 16
     finally:
         sys.setrecursionlimit(limit)
-    assert (scaled.replays, scaled.reason) == (3, None)
+    assert_skipped(scaled)
 
 
 class _Gauge:
@@ -51,11 +59,14 @@ class _Gauge:
         return id(self)
 
 
-def test_a_method_is_not_consulted_in_place_of_a_look_alike_s():
-    plan, gauges = fp.plan(lambda gauge: fp.consult(gauge.read)), [_Gauge(), _Gauge()]
-    with pytest.warns(fp.PlanWarning, match="a module's function"):
-        for gauge in [gauges[0]] * 4 + [gauges[1]]:
-            assert plan(gauge) == id(gauge)
+def test_a_method_is_not_consulted_in_place_of_a_look_alike_s(device):
+    x, gauges = torch.ones(2, device=device), [_Gauge(), _Gauge()]
+    plan = fp.plan(lambda number: (x + 1, fp.consult(gauges[0].read)))
+    for number in range(WARM_CALLS + 1):
+        if number == WARM_CALLS:
+            gauges.reverse()
+        assert plan(0)[1] == id(gauges[0])
+    assert "a module's function" in plan.why_not_skipped
 
 
 def _raised_or_seven(is_high):
@@ -63,11 +74,11 @@ def _raised_or_seven(is_high):
 
 
 ANSWERS = {
-    "list": (lambda is_high: [is_high], 2),
-    "dictionary": (lambda is_high: {"high": is_high}, 2),
-    "equal tuples": (lambda is_high: (-0.0 if is_high else 0.0,), 2),
-    "object": (lambda is_high: types.SimpleNamespace(high=is_high), 0),
-    "exception": (_raised_or_seven, 0),
+    "list": (lambda is_high: [is_high], False),
+    "dictionary": (lambda is_high: {"high": is_high}, False),
+    "equal tuples": (lambda is_high: (-0.0 if is_high else 0.0,), True),
+    "object": (lambda is_high: types.SimpleNamespace(high=is_high), False),
+    "exception": (_raised_or_seven, False),
 }
 
 
@@ -75,10 +86,12 @@ def _ask(name):
     return ANSWERS[name][0](sys.getrecursionlimit() > 3000)
 
 
-@pytest.mark.filterwarnings("ignore::farpoint.PlanWarning")
 @pytest.mark.parametrize("name", ANSWERS)
-def test_any_outcome_is_guarded_exactly_or_runs_op_by_op(name):
+def test_any_outcome_is_guarded_exactly_or_not_skipped(device, name):
+    x = torch.ones(2, device=device)
+
     def function():
+        x.add_(1)
         try:
             return repr(fp.consult(_ask, name))
         except IndexError:
@@ -86,15 +99,15 @@ def test_any_outcome_is_guarded_exactly_or_runs_op_by_op(name):
 
     plan, usual = fp.plan(function), sys.getrecursionlimit()
     try:
-        for limit in (2000, 2000, 2000, 2000, 4000):
+        for limit in [2000] * WARM_CALLS + [4000]:
             sys.setrecursionlimit(limit)
             assert plan() == function()
     finally:
         sys.setrecursionlimit(usual)
-    assert plan.replays == ANSWERS[name][1]
+    assert (plan.replays, bool(plan.skips)) == (WARM_CALLS, ANSWERS[name][1])
 
 
 def test_a_plan_can_be_called_before_the_first_connect():
     program = "import farpoint as fp; p = fp.plan(lambda: 7); print(p(), p(), p(), p.replays)"
     finished = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
-    assert finished.stdout == "7 7 7 1\n", finished.stderr
+    assert finished.stdout == "7 7 7 0\n", finished.stderr

@@ -30,13 +30,13 @@ def test_a_bad_label_spares_the_forward_pass_and_the_generator(device):
             optimizer.step()
             return logits.detach()
 
-        logits = [step(draw_rows(), torch.full((8,), label)) for label in (0, 1, 2, 0, 1, 2, 99)]
+        logits = [step(draw_rows(), torch.full((8,), label)) for label in [0, 1, 2] * 4 + [99]]
         spared = [logits, model[1].running_mean, torch.rand(2, device=device)]
         with pytest.raises(fp.OperationFailed, match="Target 99"):
             model[0].weight.cpu()
         return spared
 
-    assert compare(program).replays >= 3
+    assert compare(program).skips >= 6
 
 
 def _bump(index, source):
@@ -94,7 +94,7 @@ def test_random_programs_fail_as_they_do_op_by_op(device, seed):
             results = step(places, scales)
         return [outcome(each) for each in (*results, *state, torch.rand(2, device=device))]
 
-    assert compare(program).recordings <= 3
+    assert compare(program).recordings == 1
 
 
 def test_what_a_failed_replay_spares_keeps_its_label(cluster, session):
@@ -116,12 +116,12 @@ def test_what_a_failed_replay_spares_keeps_its_label(cluster, session):
             early = many.sum(0)
             return table[place], early, few.sum(0), many.sum(0), many + 1, copy
 
-        for place in (0, 1, 2, 3, 99):
-            results = step(torch.arange(16) + place % 7, torch.tensor([place]))
+        for place in [0, 1, 2, 3] * 2 + [99]:
+            results = step(torch.arange(16) + place % 7, torch.tensor([place, place]))
         seen = list(map(outcome, results))
         kinds = [each[0] if type(each) is tuple else None for each in seen]
         refused = "ReleaseRefused"
         assert kinds == ["OperationFailed", None, refused, None, refused, refused]
         return seen
 
-    assert compare(program).replays >= 2
+    assert compare(program).skips >= 2

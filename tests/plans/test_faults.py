@@ -14,7 +14,15 @@ from torch import nn, optim
 import farpoint as fp
 from farpoint.client import plans
 from farpoint.client.transport import issue
-from tests.plans.twins import compare, dataset, draw_rows, network, trainer
+from tests.plans.twins import (
+    WARM_CALLS,
+    assert_skipped,
+    compare,
+    dataset,
+    draw_rows,
+    network,
+    trainer,
+)
 
 PLANS = str(Path(plans.__file__).parent)
 
@@ -58,7 +66,7 @@ def moments(action):
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-@pytest.mark.parametrize("earlier_calls", [1, 2, 4], ids=["recording", "first replay", "replay"])
+@pytest.mark.parametrize("earlier_calls", range(8))
 def test_ctrl_c_at_any_moment_leaves_the_plan_right(device, earlier_calls):
     table = torch.arange(64.0).to(device)
 
@@ -83,10 +91,11 @@ def test_ctrl_c_at_any_moment_leaves_the_plan_right(device, earlier_calls):
     for moment in moments(functools.partial(call, 9)):
         step, call = prepared()
         interrupted(functools.partial(call, 9), moment)
-        assert not issue.tracers and not torch.overrides._get_current_function_mode_stack(), moment
+        assert not issue.captures and sys.gettrace() is None, moment
+        assert not torch.overrides._get_current_function_mode_stack(), moment
         gradients = torch.stack([call(n).grad for n in range(10, 14)])
         assert gradients.tolist() == [[n * n, n + 1] for n in range(10, 14)], moment
-        assert step.replays > max(earlier_calls - 2, 0), moment
+        assert step.replays >= earlier_calls + 2, moment
 
 
 def test_an_interrupted_replay_counts_a_step_only_if_it_took_one(device):
@@ -99,8 +108,9 @@ def test_an_interrupted_replay_counts_a_step_only_if_it_took_one(device):
             weight.grad = -torch.ones_like(weight)
             optimizer.step()
 
-        for _ in range(6):
+        for _ in range(WARM_CALLS):
             step()
+        assert_skipped(step)
         return step, weight, optimizer
 
     for moment in moments(prepared()[0]):
@@ -116,7 +126,7 @@ def outcome(tensor):
         return type(error).__name__
 
 
-@pytest.mark.parametrize("bad_call", [0, 1, 2, 6])
+@pytest.mark.parametrize("bad_call", [0, 1, 2, 4, 7])
 def test_a_failure_poisons_the_gradients_of_its_own_call_only(device, bad_call):
     def program(plan):
         model, (scans, labels) = network(device), dataset(device)
@@ -135,7 +145,7 @@ def test_a_failure_poisons_the_gradients_of_its_own_call_only(device, bad_call):
         assert seen.count("OperationFailed") == 2
         return seen
 
-    assert compare(program).replays == 7
+    assert compare(program).replays == 8
 
 
 def test_training_goes_on_at_a_restarted_site(make_cluster):
@@ -153,9 +163,9 @@ def test_training_goes_on_at_a_restarted_site(make_cluster):
     for restart in range(2):
         for model in models:
             nn.init.zeros_(model.weight)
-        for _ in range(5):
+        for _ in range(WARM_CALLS):
             step()
-        assert [model.weight.tolist() for model in models] == [[[5, 5]]] * 2
+        assert [model.weight.tolist() for model in models] == [[[WARM_CALLS] * 2]] * 2
         if restart == 0:
             cluster.kill("site-01")
             cluster.restart("site-01")
@@ -166,7 +176,8 @@ def test_training_goes_on_at_a_restarted_site(make_cluster):
             with pytest.raises(fp.FarpointError):
                 step()
             models[:] = [nn.Linear(2, 1, bias=False).to(device) for device in devices]
-    assert step.replays >= 5
+    assert step.replays >= 2 * WARM_CALLS - 2
+    assert step.skips > WARM_CALLS // 2
     session.close()
 
 
@@ -178,12 +189,12 @@ def test_one_plan_serves_sessions_in_turn_and_together(cluster):
                 torch.full((2,), number + 0.0).to(each.sites["site-00"].device)
                 for each in (one, other)
             ]
-            for _ in range(4):
+            for _ in range(WARM_CALLS):
                 xs = list(map(step, xs))
-            assert [x.tolist() for x in xs] == [[number + 4] * 2] * 2
+            assert [x.tolist() for x in xs] == [[number + WARM_CALLS] * 2] * 2
         with pytest.raises(fp.ObjectLost):
             step(xs[0])
-    assert step.replays == 12
+    assert step.replays == 6 * (WARM_CALLS - 1)
 
 
 def test_threads_train_their_own_models_with_one_plan(device):
@@ -204,15 +215,16 @@ def test_threads_train_their_own_models_with_one_plan(device):
             thread.join()
         return [model.state_dict() for model in models]
 
-    compare(program, is_replayed=False)
+    assert compare(program).replays > 0
 
 
 def test_a_plan_and_all_that_it_captured_are_collected(device):
     model = network(device)
     optimizer = optim.Adam(model.parameters())
     step = fp.plan(trainer(model, optimizer, *dataset(device)))
-    for _ in range(6):
+    for _ in range(WARM_CALLS):
         step(draw_rows())
+    assert_skipped(step)
     references = list(map(weakref.ref, (model, optimizer, step, model[0].weight._location[0])))
     del model, optimizer, step
     gc.collect()
@@ -220,11 +232,10 @@ def test_a_plan_and_all_that_it_captured_are_collected(device):
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_ctrl_c_as_an_argument_dies_leaves_nothing_to_the_next_at_its_address(device, monkeypatch):
+def test_ctrl_c_as_an_argument_dies_leaves_nothing_to_the_next(device):
     step, x = fp.plan(lambda model: model(x).detach()), torch.ones(1, device=device)
-    monkeypatch.setattr(plans.planned, "id", lambda _: 0, raising=False)
     for weight in (2.0, 3.0):
         models = [nn.Linear(1, 1, bias=False, device=device)]
         nn.init.constant_(models[0].weight, weight)
-        assert [step(models[0]).item() for _ in range(4)] == [weight] * 4
+        assert [step(models[0]).item() for _ in range(WARM_CALLS)] == [weight] * WARM_CALLS
         interrupted(models.clear, 1)

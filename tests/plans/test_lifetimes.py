@@ -3,6 +3,7 @@
 import argparse
 import collections
 import copy
+import dataclasses
 import functools
 import itertools
 import time
@@ -13,9 +14,17 @@ import torch
 from torch import optim
 
 import farpoint as fp
-from farpoint.client.plans.repertoire import VARIANTS_MAX
+from farpoint.client.plans.matching.matcher import RECORDINGS_MAX
 from tests.conftest import RECLAIM_S
-from tests.plans.twins import compare, dataset, draw_rows, network, trainer
+from tests.plans.twins import (
+    WARM_CALLS,
+    assert_skipped,
+    compare,
+    dataset,
+    draw_rows,
+    network,
+    trainer,
+)
 
 
 @pytest.fixture
@@ -43,7 +52,7 @@ def test_race_25_outputs_kept_or_fed_back_never_change(device):
         results[-1]["part"].zero_()
         return results, identities
 
-    assert compare(program).replays == 7
+    assert compare(program).replays == 8
 
 
 def _held_by_another_leaf(gradient):
@@ -87,17 +96,17 @@ def test_race_25_a_gradient_that_is_held_in_any_way_never_changes(device, hold):
                 held.append(hold(model[0].weight.grad))
         return [get() for get in held], model[0].weight.grad
 
-    assert compare(program).replays == 12
+    assert compare(program).skips >= 8
 
 
 def test_gradients_that_nobody_holds_keep_their_ids(device):
     model = network(device)
     step = fp.plan(trainer(model, optim.SGD(model.parameters(), 0.1), *dataset(device)))
     ids = []
-    for _ in range(8):
+    for _ in range(WARM_CALLS):
         step(draw_rows())
         ids.append(model[0].weight.grad._location[0].id)
-    assert len(set(ids[2:])) == 1
+    assert len(set(ids[-4:])) == 1
 
 
 def test_a_returned_loss_still_has_its_spent_graph(device):
@@ -111,22 +120,22 @@ def test_a_returned_loss_still_has_its_spent_graph(device):
             loss.backward()
             return loss
 
-        losses = [step() for _ in range(5)]
-        with pytest.raises((RuntimeError, fp.PlanError), match=r"backward through"):
+        losses = [step() for _ in range(WARM_CALLS)]
+        with pytest.raises(RuntimeError, match=r"backward through"):
             losses[-1].backward()
         return losses, sum(losses), losses[-1].is_leaf
 
-    assert compare(program).replays == 3
+    assert compare(program).skips >= 4
 
 
 def test_a_graph_saved_before_a_replay_that_writes_its_tensors_raises(device):
     model, (scans, labels) = network(device), dataset(device)
     step = fp.plan(trainer(model, optim.SGD(model.parameters(), 0.1), scans, labels))
-    for _ in range(3):
+    for _ in range(WARM_CALLS):
         step(draw_rows())
-    outside = model(scans).sum()
+    outside, skips = model(scans).sum(), step.skips
     step(draw_rows())
-    assert step.replays == 2
+    assert step.skips == skips + 1
     with pytest.raises(RuntimeError, match="modified by an inplace operation"):
         outside.backward()
 
@@ -142,7 +151,7 @@ def test_race_26_a_free_during_a_recording_is_no_part_of_the_plan(device, settle
         assert [step().sum().item() for _ in range(6)] == [6] * 6
     finally:
         del torch.farpoint.drop_one
-    assert step.replays == 4
+    assert step.replays == 5
     assert survivor.tolist() == [1, 1, 1]
     assert settles_at(3)
 
@@ -164,7 +173,7 @@ def test_arguments_and_outputs_are_not_held(device, settles_at):
     step = fp.plan(lambda model, x: model(x[:4]).detach())
     for _ in range(5):
         step(network(device), torch.ones(8, 6, device=device)[2:])
-    assert step.replays == 3
+    assert step.replays == 4
     assert settles_at(1)
     step.reset()
     assert settles_at(0)
@@ -184,9 +193,9 @@ def test_arguments_and_outputs_are_not_held(device, settles_at):
 def test_a_batch_inside_any_argument_is_not_held(device, settles_at, pack):
     x = torch.ones(3, device=device)
     step = fp.plan(lambda batch: x.add_(1))
-    for _ in range(5):
+    for _ in range(WARM_CALLS):
         step(pack(torch.ones(3, device=device)))
-    assert step.replays == 3
+    assert step.replays == WARM_CALLS - 1
     assert settles_at(2)
 
 
@@ -200,29 +209,80 @@ def test_a_new_model_in_place_of_a_dead_one(device):
             results.append(step(copy.deepcopy(model).to(device)))
         return results
 
-    assert compare(program).replays == 8
+    assert compare(program).replays == 9
 
 
-def test_variants_are_bounded_and_reclaimed(device, settles_at):
+def test_recordings_are_bounded_and_reclaimed(device, settles_at):
     step = fp.plan(lambda size: torch.ones(len(size), device=device))
-    for size in range(VARIANTS_MAX + 10):
+    for size in range(RECORDINGS_MAX + 10):
         for _ in range(3):
             step("x" * size)
-    assert settles_at(VARIANTS_MAX)
+    assert settles_at(RECORDINGS_MAX)
 
 
 def test_a_plan_goes_on_after_its_site_is_reopened(session, device):
     step = fp.plan(lambda: torch.ones(2, device=device) * 2)
     for _ in range(2):
-        assert [step().sum().item() for _ in range(4)] == [4] * 4
+        assert [step().sum().item() for _ in range(WARM_CALLS)] == [4] * WARM_CALLS
         session.reopen("site-00")
-    assert step.replays == 4
+    assert step.replays == 2 * WARM_CALLS - 2
+    assert step.skips > WARM_CALLS
 
 
 def test_a_failure_in_a_replay_poisons_its_outputs_only(device):
     x = torch.arange(8, device=device)
     step = fp.plan(lambda rows: x[rows])
-    results = [step(torch.tensor([row])) for row in (0, 1, 2, 99, 3)]
+    results = [step(torch.tensor([row, 0])) for row in [*range(8), 99, 3]]
     with pytest.raises(fp.OperationFailed):
-        results[3].item()
-    assert (results[4].item(), step.replays) == (3, 3)
+        results[-2].cpu()
+    assert (results[-1].tolist(), step.replays) == ([3, 0], 9)
+    assert_skipped(step)
+
+
+@dataclasses.dataclass
+class ModelOutput(collections.OrderedDict):
+    """As the `transformers` package defines it."""
+
+    logits: torch.Tensor
+
+    def __post_init__(self):
+        self["logits"] = self.logits
+
+
+def test_results_of_unusual_kinds(device):
+    def tagged(x):
+        result = x + 1
+        result.tag = "scan"
+        return result
+
+    def program(plan):
+        x, record, tag = (
+            torch.ones(2, device=device),
+            plan(lambda x: ModelOutput(x + 1)),
+            plan(tagged),
+        )
+        return [(record(x).logits, record(x)["logits"], tag(x).tag) for _ in range(WARM_CALLS)]
+
+    assert compare(program).replays == 2 * WARM_CALLS - 1
+
+
+def test_gradients_are_not_refilled_because_others_were_let_go(device):
+    def program(plan):
+        trained, idle, (scans, _) = network(device), network(device), dataset(device)
+        idle(scans).sum().backward()
+
+        @plan
+        def step(rows):
+            trained.zero_grad()
+            with torch.no_grad():
+                target = idle(scans[rows])
+            (trained(scans[rows]) * target).sum().backward()
+
+        held = idle[0].weight.grad
+        for _ in range(WARM_CALLS):
+            step(draw_rows())
+        held = trained[0].weight.grad
+        step(draw_rows())
+        return held
+
+    assert compare(program).skips >= 4

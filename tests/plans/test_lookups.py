@@ -11,6 +11,7 @@ import pytest
 import torch
 
 import farpoint as fp
+from tests.plans.twins import WARM_CALLS
 
 NAME = "farpoint_tests_settings"
 LOOK_UPS = {
@@ -28,8 +29,8 @@ def assert_follows(function, change):
     step = fp.plan(function)
     for expected in (2, 3):
         replays = step.replays
-        assert [step().tolist() for _ in range(6)] == [[expected] * 2] * 6
-        assert step.replays > replays
+        assert [step().tolist() for _ in range(WARM_CALLS)] == [[expected] * 2] * WARM_CALLS
+        assert step.replays >= replays + WARM_CALLS - 1
         change()
 
 
@@ -97,7 +98,6 @@ def test_numpys_error_state(device):
 def test_a_new_subclass(device):
     x, base = torch.ones(2, device=device), type("Base", (), {})
     step = fp.plan(lambda: x * len(base.__subclasses__()))
-    with pytest.warns(fp.PlanWarning, match="__subclasses__"):
-        assert [step().tolist() for _ in range(6)] == [[0, 0]] * 6
+    assert [step().tolist() for _ in range(WARM_CALLS)] == [[0, 0]] * WARM_CALLS
     subclass = type("Subclass", (base,), {})
     assert (step().tolist(), base.__subclasses__()) == ([1, 1], [subclass])

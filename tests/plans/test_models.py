@@ -3,8 +3,9 @@
 import pytest
 import torch
 from torch import nn, optim
+from torch.nn.utils import prune
 
-from tests.plans.twins import compare
+from tests.plans.twins import WARM_CALLS, assert_skipped, compare, dataset, draw_rows, network
 
 
 def unet():
@@ -54,6 +55,38 @@ def test_training_replays(device, name):
             optimizer.step()
             return loss
 
-        return [step(torch.randn(shape)) for _ in range(7)], model.state_dict()
+        return [step(torch.randn(shape)) for _ in range(WARM_CALLS)], model.state_dict()
 
-    assert compare(program).replays == 4
+    step = compare(program)
+    assert step.replays == WARM_CALLS - 2
+    if name not in ("unet", "spectral norm"):
+        assert_skipped(step)
+
+
+@pytest.mark.parametrize("name", ["cumulative batch norm", "scaler", "averaged", "late", "pruned"])
+def test_common_recipes(device, name):
+    def program(plan):
+        momentum = None if name == "cumulative batch norm" else 0.1
+        model = network(device, nn.BatchNorm1d(8, momentum=momentum))
+        optimizer, (scans, labels) = torch.optim.Adam(model.parameters()), dataset(device)
+        scaler = torch.amp.GradScaler(device.type, growth_interval=5, enabled=name == "scaler")
+        averaged = torch.optim.swa_utils.AveragedModel(model)
+        if name == "pruned":
+            prune.l1_unstructured(model[0], "weight", 0.5)
+
+        @plan
+        def step(rows, number):
+            optimizer.zero_grad()
+            loss = nn.functional.cross_entropy(model(scans[rows]), labels[rows])
+            scaler.scale(loss * 2 if number > 1000 else loss).backward()
+            scaler.step(optimizer)
+            scaler.update()
+            if name == "averaged":
+                averaged.update_parameters(model)
+
+        for number in range(990, 1010) if name == "late" else range(12):
+            step(draw_rows(), number)
+        return model.state_dict(), averaged.state_dict()
+
+    # A cumulative mean has another momentum at each step, so no two are the same operation.
+    assert compare(program).recordings <= (12 if name == "cumulative batch norm" else 4)

@@ -7,12 +7,21 @@ import torch
 from torch import nn, optim
 from torch.optim import lr_scheduler
 
-from tests.plans.twins import compare, dataset, draw_rows, network, trainer
+from tests.plans.twins import (
+    WARM_CALLS,
+    assert_skipped,
+    compare,
+    dataset,
+    draw_rows,
+    network,
+    trainer,
+)
 
 REPLAYED = [
     *("ASGD", "Adadelta", "Adagrad", "Adam", "AdamW", "Adamax"),
     *("Muon", "NAdam", "RAdam", "RMSprop", "Rprop", "SGD"),
 ]
+NOT_SKIPPED = ("ASGD", "Muon")
 
 
 def training(device, make_optimizer, make_scheduler=None, steps=16, between=None):
@@ -51,7 +60,10 @@ def test_default_settings_replay(device, name, scheduled):
 
     schedule = scheduled and (lambda optimizer: lr_scheduler.ExponentialLR(optimizer, 0.9))
     # RAdam takes another branch from its sixth step.
-    assert compare(training(device, make, schedule)).recordings <= (5 if name == "RAdam" else 3)
+    step = compare(training(device, make, schedule))
+    assert step.recordings <= (3 if name == "RAdam" else 2)
+    if name not in NOT_SKIPPED:
+        assert_skipped(step)
 
 
 @pytest.mark.parametrize(
@@ -71,7 +83,7 @@ def test_other_settings_replay(device, make):
         lambda model: make(list(model.parameters())),
         lambda optimizer: lr_scheduler.CosineAnnealingLR(optimizer, 20),
     )
-    assert compare(program).recordings <= 3
+    assert compare(program).recordings <= 2
 
 
 @pytest.mark.parametrize("kind", [optim.SGD, optim.AdamW])
@@ -82,7 +94,7 @@ def test_a_schedule_of_rate_and_momentum_replays(device, kind):
         lambda optimizer: lr_scheduler.OneCycleLR(optimizer, 0.5, total_steps=40),
         steps=30,
     )
-    assert compare(program).recordings <= 3
+    assert compare(program).skips >= 22
 
 
 @pytest.mark.parametrize("kind", [optim.SGD, optim.AdamW])
@@ -93,7 +105,9 @@ def test_race_24_a_rate_that_first_changes_at_step_1000(device, kind):
         lambda optimizer: lr_scheduler.MultiStepLR(optimizer, [1000, 1004, 1008]),
         steps=1012,
     )
-    assert compare(program).recordings <= 4
+    step = compare(program)
+    assert step.recordings <= 2
+    assert step.skips >= 1000
 
 
 def test_settings_that_were_equal_may_part(device):
@@ -104,7 +118,9 @@ def test_settings_that_were_equal_may_part(device):
         for index, group in enumerate(optimizer.param_groups):
             group["lr"] = 0.1 / (number + 2) * (1 + index * (number > 8))
 
-    assert compare(training(device, make, between=between)).recordings <= 3
+    step = compare(training(device, make, between=between))
+    assert step.recordings <= 2
+    assert step.skips >= 6
 
 
 def test_a_setting_that_changes_the_operations(device):
@@ -112,21 +128,23 @@ def test_a_setting_that_changes_the_operations(device):
         optimizer.param_groups[0]["weight_decay"] = 0.1 if number > 8 else 0
 
     program = training(device, lambda model: optim.Adam(model.parameters()), between=between)
-    assert compare(program).recordings <= 5
+    assert compare(program).recordings <= 3
 
 
 @pytest.mark.parametrize("kind", [optim.Adam, optim.NAdam, optim.ASGD])
 def test_step_counts_may_be_changed_or_reloaded_between_calls(device, kind):
     def between(number, model, optimizer):
-        if number == 6:
+        if number == 10:
             optimizer.state[model[0].bias]["step"].fill_(100)
-        if number == 14:
+        if number == 20:
             optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
-        if number == 18:
+        if number == 30:
             optimizer.state.clear()
 
-    program = training(device, lambda model: kind(model.parameters()), steps=26, between=between)
-    assert compare(program).replays >= 16
+    program = training(device, lambda model: kind(model.parameters()), steps=40, between=between)
+    step = compare(program)
+    assert step.recordings <= 3
+    assert step.skips >= 12 or kind.__name__ in NOT_SKIPPED
 
 
 def test_a_layer_thawed_later_has_its_own_step_count(device):
@@ -135,9 +153,9 @@ def test_a_layer_thawed_later_has_its_own_step_count(device):
         return optim.AdamW(model.parameters())
 
     def between(number, model, optimizer):
-        model[0].requires_grad_(number > 6)
+        model[0].requires_grad_(number > WARM_CALLS)
 
-    assert compare(training(device, make, between=between)).replays >= 9
+    assert compare(training(device, make, steps=24, between=between)).skips >= 10
 
 
 def test_several_steps_in_one_call(device):
@@ -146,9 +164,9 @@ def test_several_steps_in_one_call(device):
         optimizer = optim.NAdam(model.parameters())
         one = trainer(model, optimizer, *dataset(device))
         step = plan(lambda rows: [one(part) for part in rows.split(4)])
-        return [step(draw_rows(12)) for _ in range(8)], optimizer.state_dict()
+        return [step(draw_rows(12)) for _ in range(WARM_CALLS)], optimizer.state_dict()
 
-    assert compare(program).replays == 5
+    assert compare(program).replays == WARM_CALLS - 2
 
 
 @pytest.mark.parametrize("kind", [optim.SGD, optim.Adam])
@@ -167,7 +185,7 @@ def test_a_step_with_a_closure_follows_the_rate(device, kind):
             step()
         return model.state_dict()
 
-    assert compare(program).replays >= 8
+    assert compare(program).replays >= 10
 
 
 def test_a_step_count_read_inside_is_never_stale(device):
@@ -178,7 +196,7 @@ def test_a_step_count_read_inside_is_never_stale(device):
         step = plan(lambda rows: one(rows) * (optimizer.state[model[0].bias]["step"] > 8))
         return [step(draw_rows()) for _ in range(12)]
 
-    assert "step count" in compare(program, is_replayed=False).reason
+    assert compare(program).replays == 10
 
 
 def test_a_rate_in_a_tensor(device):
@@ -187,7 +205,7 @@ def test_a_rate_in_a_tensor(device):
             optimizer.param_groups[0]["lr"].mul_(0.5)
 
     make = lambda model: optim.Adam(model.parameters(), lr=torch.tensor(0.01))  # noqa: E731
-    compare(training(device, make, between=between), is_replayed=False)
+    assert compare(training(device, make, between=between)).replays >= 13
 
 
 def test_a_function_that_reads_the_rate_sees_it_change(device):
@@ -195,14 +213,14 @@ def test_a_function_that_reads_the_rate_sees_it_change(device):
         weight = torch.ones(3, device=device)
         optimizer = optim.SGD([weight], lr=0.5)
         step = plan(lambda: weight * optimizer.param_groups[0]["lr"])
-        results = [step() for _ in range(5)]
+        results = [step() for _ in range(WARM_CALLS)]
         optimizer.param_groups[0]["lr"] = 0.25
-        return results, [step() for _ in range(5)]
+        return results, [step() for _ in range(WARM_CALLS)]
 
-    assert compare(program).replays == 6
+    assert compare(program).replays == 2 * WARM_CALLS - 1
 
 
-def test_a_scheduler_stepped_inside_runs_op_by_op(device):
+def test_a_scheduler_stepped_inside_is_replayed(device):
     def program(plan):
         model = network(device)
         optimizer = optim.SGD(model.parameters(), lr=0.1)
@@ -211,14 +229,14 @@ def test_a_scheduler_stepped_inside_runs_op_by_op(device):
         step = plan(lambda rows: (one(rows), scheduler.step()))
         return [step(draw_rows()) for _ in range(45)], scheduler.last_epoch
 
-    assert compare(program, is_replayed=False).replays == 0
+    assert compare(program).replays == 44
 
 
-def test_optimizers_that_read_values_run_op_by_op(device):
+def test_optimizers_that_read_values_are_replayed(device):
     def program(plan):
         model = network(device)
         scans, labels = dataset(device)
-        optimizer = optim.LBFGS(model.parameters(), max_iter=2)
+        optimizer = optim.LBFGS(model.parameters(), max_iter=2, history_size=2)
 
         def closure():
             optimizer.zero_grad()
@@ -227,11 +245,13 @@ def test_optimizers_that_read_values_run_op_by_op(device):
             return loss
 
         step = plan(lambda: optimizer.step(closure))
-        return [step() for _ in range(4)], model.state_dict()
+        return [step() for _ in range(WARM_CALLS)], model.state_dict()
 
-    adafactor = training(device, lambda model: optim.Adafactor(model.parameters()), steps=5)
+    adafactor = training(
+        device, lambda model: optim.Adafactor(model.parameters()), steps=WARM_CALLS
+    )
     for each in (program, adafactor):
-        assert "reads a value" in compare(each, is_replayed=False).reason
+        assert compare(each).replays >= WARM_CALLS // 2
 
 
 class SignDescent(optim.Optimizer):
@@ -248,8 +268,8 @@ class SignDescent(optim.Optimizer):
                 parameter.add_(parameter.grad.sign(), alpha=-group["lr"] / state["step"])
 
 
-@pytest.mark.parametrize(("counts", "replays"), [(0, 15), (1, 0)])
-def test_an_optimizer_of_the_users_own(device, counts, replays):
+@pytest.mark.parametrize("counts", [0, 1])
+def test_an_optimizer_of_the_users_own(device, counts):
     def program(plan):
         model = network(device)
         optimizer = SignDescent(model.parameters(), counts)
@@ -259,4 +279,23 @@ def test_an_optimizer_of_the_users_own(device, counts, replays):
             step(draw_rows())
         return model.state_dict()
 
-    assert compare(program, is_replayed=False).replays == replays
+    assert compare(program).replays == 19
+
+
+def test_the_rate_set_inside_from_an_argument(device):
+    def program(plan):
+        model = network(device)
+        optimizer = torch.optim.AdamW(model.parameters())
+        train = trainer(model, optimizer, *dataset(device))
+
+        @plan
+        def step(rows, rate):
+            for group in optimizer.param_groups:
+                group["lr"] = rate
+            train(rows)
+
+        for rate in [0.1] * WARM_CALLS + [0.2, 0.3, 0.1, 0.1, 0.1, 0.4] + [0.4] * 20:
+            step(draw_rows(), rate)
+        return list(model.parameters()), optimizer.param_groups[0]["lr"]
+
+    assert compare(program).recordings == 2

@@ -2,19 +2,20 @@
 
 import itertools
 import sys
+import threading
+import time
 import types
 import weakref
 
-import numpy as np
 import pytest
 import torch
 from torch import nn
 
 import farpoint as fp
-from farpoint.client.plans import tripwires
-from farpoint.client.plans.gradients import Gradients
-from farpoint.client.plans.world import World
-from tests.plans.twins import dataset, draw_rows, network, trainer
+from farpoint.client.plans.skipping import tripwires
+from farpoint.client.plans.skipping.gradients import Gradients
+from farpoint.client.plans.skipping.guards import Guards
+from tests.plans.twins import WARM_CALLS, assert_skipped, dataset, draw_rows, network, trainer
 
 
 def _double(module, inputs, output):
@@ -29,30 +30,30 @@ CHANGES = {
     "hook": lambda state: state.layer.register_forward_hook(_double),
     "item": lambda state: state.factors.__setitem__(0, 2.0),
     "length": lambda state: state.factors.append(2.0),
-    "array": lambda state: state.array.fill(2),
+    "CPU tensor": lambda state: state.array.fill_(2),
 }
 
 
 @pytest.mark.parametrize("name", CHANGES)
 def test_a_change_during_a_snapshot_is_seen_by_the_next_call(device, monkeypatch, name):
-    x, seal = -torch.ones(2, device=device), World.seal
-    state = types.SimpleNamespace(layer=nn.LeakyReLU(0.5), x=x, factors=[1.0], array=np.ones(1))
+    x, seal = -torch.ones(2, device=device), Guards.seal
+    state = types.SimpleNamespace(layer=nn.LeakyReLU(0.5), x=x, factors=[1.0], array=torch.ones(1))
 
     def function():
         factor = sum(state.factors) + state.array.tolist()[0] + state.x.requires_grad
         return state.layer(state.x).detach() * factor
 
-    def seal_after_a_change(world, tokens):
+    def seal_after_a_change(guards):
         monkeypatch.undo()
         CHANGES[name](state)
-        seal(world, tokens)
+        seal(guards)
 
     plan = fp.plan(function)
-    before = [plan().tolist() for _ in range(4)]
-    monkeypatch.setattr(World, "seal", seal_after_a_change)
+    before = [plan().tolist() for _ in range(WARM_CALLS)][-4:]
+    assert_skipped(plan)
+    monkeypatch.setattr(Guards, "seal", seal_after_a_change)
     state.factors = [1.0]
     plan()
-    assert plan.replays == 3
     assert [plan().tolist() for _ in range(4)] == [function().tolist()] * 4 != before
 
 
@@ -66,7 +67,7 @@ def test_a_gradient_taken_during_a_replay_keeps_its_value(device, monkeypatch):
         return count(gradients)
 
     monkeypatch.setattr(Gradients, "_count_references", count_after_taking)
-    for _ in range(10):
+    for _ in range(2 * WARM_CALLS):
         step(draw_rows())
     assert taken[0].tolist() == taken[1]
     last_id = model[0].bias.grad._location[0].id
@@ -121,6 +122,8 @@ def test_a_gradient_taken_at_any_point_of_a_replay_is_never_written(
         return taken, taken().clone()
 
     errors = []
+    for _ in range(WARM_CALLS):
+        step()
     for turn in itertools.count():
         for _ in range(4):
             step()
@@ -141,8 +144,9 @@ def test_a_gradient_taken_at_any_point_of_a_replay_is_never_written(
 def test_a_gradient_with_an_attribute_or_a_weak_reference_is_not_refilled(device):
     model = network(device)
     step = fp.plan(trainer(model, torch.optim.SGD(model.parameters(), 0.1), *dataset(device)))
-    for _ in range(6):
+    for _ in range(WARM_CALLS):
         step(draw_rows())
+    assert_skipped(step)
     model[0].bias.grad.is_clipped = True
     step(draw_rows())
     assert not hasattr(model[0].bias.grad, "is_clipped")
@@ -165,3 +169,38 @@ def test_a_gradient_is_freed_only_once_no_guard_can_read_it(device, clear):
     weakref.finalize(weight.grad, lambda: seen.append(wires.tripped()))
     clear(weight)
     assert (seen, weight.grad) == ([[0]], None)
+
+
+def test_another_thread_may_read_the_same_data(device):
+    scans, is_done = torch.ones(3, device=device), threading.Event()
+
+    def read():
+        while not is_done.wait(0.001):
+            scans.sum()
+
+    step = fp.plan(lambda: (time.sleep(0.02), scans * 2))
+    reader = threading.Thread(target=read)
+    reader.start()
+    try:
+        assert [step()[1].sum().item() for _ in range(4)] == [6] * 4
+    finally:
+        is_done.set()
+        reader.join()
+    assert step.replays == 3
+
+
+def test_threads_share_a_plan(device):
+    step = fp.plan(lambda total, amount: total.add_(amount))
+    totals = [torch.zeros(2, device=device) for _ in range(4)]
+
+    def work(index):
+        for amount in range(100):
+            step(totals[index], amount * index)
+
+    threads = [threading.Thread(target=work, args=(index,)) for index in range(4)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert [total[0].item() for total in totals] == [0, 4950, 9900, 14850]
+    assert step.replays > 0

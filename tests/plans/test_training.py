@@ -12,20 +12,28 @@ from torch.utils.checkpoint import checkpoint
 from torch.utils.flop_counter import FlopCounterMode
 
 import farpoint as fp
-from tests.plans.twins import compare, dataset, draw_rows, network, trainer
+from tests.plans.twins import (
+    WARM_CALLS,
+    assert_skipped,
+    compare,
+    dataset,
+    draw_rows,
+    network,
+    trainer,
+)
 
 
 def test_race_24_dropout_draws_afresh_and_batch_norm_keeps_count(device):
     def program(plan):
         model = network(device, nn.BatchNorm1d(8), nn.Dropout(0.5))
         step = plan(trainer(model, optim.SGD(model.parameters(), 0.1), *dataset(device)))
-        losses = [step(torch.arange(8)) for _ in range(8)]
+        losses = [step(torch.arange(8)) for _ in range(WARM_CALLS)]
         return losses, model.state_dict(), torch.rand(3, device=device)
 
-    assert compare(program).replays == 6
+    assert compare(program).skips >= 4
 
 
-def test_train_and_eval_and_a_short_last_batch_each_get_a_variant(device):
+def test_train_and_eval_and_a_short_last_batch_each_get_a_recording(device):
     def program(plan):
         model = network(device, nn.BatchNorm1d(8), nn.Dropout(0.5))
         step = plan(trainer(model, optim.SGD(model.parameters(), 0.1), *dataset(device)))
@@ -35,7 +43,7 @@ def test_train_and_eval_and_a_short_last_batch_each_get_a_variant(device):
             losses += [step(rows) for rows in torch.randperm(64).split(20)]
         return losses, model.state_dict()
 
-    assert compare(program).recordings == 8
+    assert compare(program).recordings == 4
 
 
 def test_two_plans_that_each_set_the_mode(device):
@@ -47,7 +55,7 @@ def test_two_plans_that_each_set_the_mode(device):
         evaluate = plan(torch.no_grad()(lambda: model.eval()(scans).argmax(1)))
         return [(train(draw_rows()), model.training, evaluate(), model.training) for _ in range(8)]
 
-    assert compare(program).replays == 5
+    assert compare(program).replays == 7
 
 
 @pytest.mark.parametrize("set_to_none", [True, False])
@@ -71,7 +79,7 @@ def test_gradient_accumulation(device, set_to_none):
             seen.append([p.grad if p.grad is None else p.grad.clone() for p in model.parameters()])
         return seen, model.state_dict()
 
-    assert compare(program).replays >= 20
+    assert compare(program).replays >= 25
 
 
 def test_the_optimizer_outside_the_plan(device):
@@ -86,7 +94,7 @@ def test_the_optimizer_outside_the_plan(device):
             optimizer.step()
         return model.state_dict()
 
-    assert compare(program).replays == 6
+    assert compare(program).skips >= 3
 
 
 @pytest.mark.parametrize("use_reentrant", [False, True])
@@ -104,19 +112,19 @@ def test_activation_checkpointing_with_dropout(device, use_reentrant):
             cross_entropy(hidden, labels[rows]).backward()
             return model[0].weight.grad.clone()
 
-        return [step(draw_rows()) for _ in range(6)], torch.rand(3, device=device)
+        return [step(draw_rows()) for _ in range(WARM_CALLS)], torch.rand(3, device=device)
 
-    assert compare(program).replays == 4
+    assert compare(program).replays == WARM_CALLS - 1
 
 
-def test_autocast_grad_mode_and_default_type_each_get_a_variant(device):
+def test_autocast_grad_mode_and_default_type_each_get_a_case(device):
     def program(plan):
         weight = torch.randn(6, 6).to(device)
         step = plan(
             lambda: (weight @ weight, torch.ones(2, device=device), torch.is_grad_enabled())
         )
         results = []
-        for _ in range(4):
+        for _ in range(WARM_CALLS):
             results.append(step())
             with torch.no_grad():
                 results.append(step())
@@ -129,7 +137,7 @@ def test_autocast_grad_mode_and_default_type_each_get_a_variant(device):
                 torch.set_default_dtype(torch.float32)
         return results
 
-    assert compare(program).replays == 8
+    assert compare(program).skips >= WARM_CALLS
 
 
 def test_a_site_as_the_default_device(devices):
@@ -138,20 +146,21 @@ def test_a_site_as_the_default_device(devices):
         results = []
         for device in devices[:2]:
             with device:
-                results += [step(2.0) for _ in range(4)]
+                results += [step(2.0) for _ in range(WARM_CALLS)]
         return results
 
-    assert compare(program).replays == 4
+    assert compare(program).replays == 2 * WARM_CALLS - 2
 
 
 def test_a_mode_sees_every_operation(device):
     x = torch.ones(4, 4, device=device)
     step = fp.plan(lambda: x @ x)
-    for _ in range(3):
+    for _ in range(WARM_CALLS):
         step()
+    assert_skipped(step)
     with FlopCounterMode(display=False) as counter:
         step()
-    assert (counter.get_total_flops(), step.replays) == (128, 1)
+    assert (counter.get_total_flops(), step.replays) == (128, WARM_CALLS)
 
 
 def test_several_sites_average_inside_one_plan(devices):
@@ -173,7 +182,7 @@ def test_several_sites_average_inside_one_plan(devices):
         results = [step(draw_rows(), [1, 2, 5]) for _ in range(8)]
         return results, [model.state_dict() for model in models]
 
-    assert compare(program).replays == 5
+    assert compare(program).replays == 6
 
 
 def test_a_model_for_each_site_as_an_argument(devices):
@@ -183,9 +192,9 @@ def test_a_model_for_each_site_as_an_argument(devices):
         data = [dataset(device) for device in devices]
         step = plan(lambda model, optimizer, data, rows: trainer(model, optimizer, *data)(rows))
         triples = list(zip(models, optimizers, data, strict=True))
-        return [step(*triple, draw_rows()) for _ in range(6) for triple in triples]
+        return [step(*triple, draw_rows()) for _ in range(WARM_CALLS) for triple in triples]
 
-    assert compare(program).replays == 9
+    assert compare(program).replays == 3 * (WARM_CALLS - 2)
 
 
 def test_weights_replaced_between_calls_need_no_new_recording(device):
@@ -199,7 +208,7 @@ def test_weights_replaced_between_calls_need_no_new_recording(device):
             model[0].weight.data = model[0].weight.data * 0.9
         return kept, model.state_dict()
 
-    assert compare(program).recordings == 2
+    assert compare(program).recordings == 1
 
 
 @pytest.mark.parametrize("is_in_place", [True, False])
@@ -221,7 +230,7 @@ def test_descent_written_with_data(device, is_in_place):
 
         return [step(1 / number) for number in range(1, 9)], model.state_dict()
 
-    assert compare(program).replays == 5
+    assert compare(program).replays == 7
 
 
 def test_hidden_state_kept_in_an_attribute(device):
@@ -239,10 +248,10 @@ def test_hidden_state_kept_in_an_attribute(device):
     def program(plan):
         model = Recurrent().to(device)
         step = plan(model)
-        results = [step(torch.randn(6).to(device)) for _ in range(6)]
+        results = [step(torch.randn(6).to(device)) for _ in range(WARM_CALLS)]
         return results, results[-1] is model.hidden
 
-    assert compare(program).replays == 4
+    assert compare(program).replays == WARM_CALLS - 1
 
 
 @dataclass
@@ -258,9 +267,9 @@ def test_partials_callables_and_records(device):
 
     def program(plan):
         step = plan(functools.partial(Scaler(), torch.ones(3, device=device)))
-        return [vars(step(Batch(torch.randn(3).to(device), 2.0))) for _ in range(6)]
+        return [vars(step(Batch(torch.randn(3).to(device), 2.0))) for _ in range(WARM_CALLS)]
 
-    assert compare(program).replays == 4
+    assert compare(program).replays == WARM_CALLS - 1
 
 
 class Learner:
@@ -278,7 +287,7 @@ def test_each_instance_has_its_own_plan_of_a_method(device):
         for learner in (one, other):
             learner.step()
             learner.history.append("not named by the plan")
-    assert (one.step.replays, other.step.replays) == (3, 3)
+    assert (one.step.replays, other.step.replays) == (4, 4)
     twin = copy.deepcopy(one)
     twin.step()
     assert [each.weight[0].item() for each in (one, other, twin)] == [32, 243, 64]
@@ -289,6 +298,6 @@ def test_a_plan_inside_a_plan(device):
         weight = torch.ones(3, device=device)
         outer = plan(lambda x: inner(inner(x)) + 1)
         inner = plan(lambda x: x * weight.add_(1))
-        return [(outer(weight + 0), inner(weight + 0)) for _ in range(5)]
+        return [(outer(weight + 0), inner(weight + 0)) for _ in range(WARM_CALLS)]
 
-    assert compare(program).replays == 3
+    assert compare(program).skips >= 4

@@ -6,24 +6,24 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.stream import Stream
+from farpoint.site.policy.steward import Steward
 from farpoint.wire import instructions as ins
-from tests.plans.twins import compare
+from farpoint.wire.limits import VALUE_PIECE_BYTES
+from tests.plans.twins import WARM_CALLS, compare
 
 
 @pytest.fixture
 def registered(monkeypatch):
     """The instructions of each plan that is registered, by site."""
-    plans, submit = {}, Courier.submit
+    plans, add = {}, Stream.add
 
-    def watch(courier, entries):
-        entries = list(entries)
-        for stream, instruction, _ in entries:
-            if isinstance(instruction, ins.Register):
-                plans[stream.site] = instruction.instructions
-        submit(courier, entries)
+    def watch(stream, instruction, note):
+        if isinstance(instruction, ins.Register):
+            plans[stream.site] = instruction.instructions
+        add(stream, instruction, note)
 
-    monkeypatch.setattr(Courier, "submit", watch)
+    monkeypatch.setattr(Stream, "add", watch)
     return plans
 
 
@@ -71,9 +71,9 @@ def test_random_programs_of_writes_draws_and_transfers(devices, seed):
             return values[-4:]
 
         data = torch.randn(64).to(devices[0])
-        return [step(data[start : start + 8]) for start in range(6)], state, data
+        return [step(data[start : start + 8]) for start in range(WARM_CALLS)], state, data
 
-    assert compare(program).replays == 4
+    assert compare(program).replays == WARM_CALLS - 1
 
 
 def test_a_mean_under_a_name_of_its_own_with_a_changing_number(devices):
@@ -84,4 +84,43 @@ def test_a_mean_under_a_name_of_its_own_with_a_changing_number(devices):
         step = plan(lambda shift: mean(values)[0] + shift)
         return [step(number / 7) for number in range(8)]
 
-    assert compare(program).replays >= 4
+    assert compare(program).replays == 7
+
+
+@pytest.mark.parametrize(("elements", "copies"), [(0, 1), (5, 20), (VALUE_PIECE_BYTES // 2 + 1, 1)])
+def test_every_destination_gets_the_value_of_its_own_step(devices, elements, copies):
+    start = torch.arange(elements, dtype=torch.float32)
+    value = start.to(devices[0])
+
+    @fp.plan
+    def step():
+        value.add_(1)
+        return [value.to(device) for device in devices[1:] * copies]
+
+    steps = [step() for _ in range(5)]
+    assert step.replays
+    for number, arrivals in enumerate(steps, 1):
+        assert all(torch.equal(each.cpu(), start + number) for each in arrivals)
+
+
+def test_each_destination_is_gated_and_logged(cluster, session, devices):
+    here, *others = cluster.site_names
+    cluster.add_dataset(here, "spread", {"x": torch.ones(32, 4)})
+    cluster.grant(here, "spread", release="aggregates")
+    x = session.sites[here].dataset("spread")["x"]
+
+    @fp.plan
+    def step(rows):
+        mean = x[rows].mean(0)
+        return [mean.to(device) for device in devices[1:]]
+
+    for first in range(WARM_CALLS):
+        assert [each.tolist() for each in step(torch.arange(12) + first)] == [[1] * 4] * 2
+    skips = step.skips
+    for each in step(torch.zeros(12, dtype=torch.int64)):
+        with pytest.raises(fp.ReleaseRefused):
+            each.cpu()
+    assert step.skips == skips + 1
+    entries = Steward(cluster.config(here)).audit.entries()
+    logged = {(each.event, each.destination) for each in entries if each.datasets == ("spread",)}
+    assert logged >= {(event, site) for event in ("release", "refusal") for site in others}

@@ -6,8 +6,8 @@ import pytest
 import torch
 from torch import nn
 
-from farpoint.client.plans import tripwires
-from tests.plans.twins import compare, dataset, network
+from farpoint.client.plans.skipping import tripwires
+from tests.plans.twins import WARM_CALLS, assert_skipped, compare, dataset, network
 
 pytestmark = pytest.mark.skipif(not tripwires._read, reason="the native module is not built")
 
@@ -68,14 +68,15 @@ def test_a_change_by_a_side_door_is_noticed(device, name, clears, is_built, monk
                 model.zero_grad()
             model(scans).sum().backward()
 
-        for _ in range(8):
+        for _ in range(WARM_CALLS):
             step()
+        assert_skipped(step)
         CHANGES[name](model, scans)
         for _ in range(4):
             step()
         return [parameter.grad for parameter in model.parameters()]
 
-    assert compare(program).replays >= 6
+    assert compare(program).replays >= WARM_CALLS
 
 
 def test_a_view_that_is_thawed_through_its_base(device):
@@ -83,11 +84,12 @@ def test_a_view_that_is_thawed_through_its_base(device):
         base = torch.ones(4, device=device)
         view = base[1:]
         step = plan(lambda: (view * 2).requires_grad)
-        results = [step() for _ in range(6)]
+        results = [step() for _ in range(WARM_CALLS)]
+        assert_skipped(step)
         base.requires_grad_()
         return results, step()
 
-    assert compare(program, is_replayed=False).replays == 4
+    assert compare(program).replays >= WARM_CALLS - 1
 
 
 @pytest.mark.parametrize(
@@ -103,8 +105,8 @@ def test_the_flags_of_a_gradient_and_of_a_result_are_guarded(device, change):
         weight = torch.ones(4, device=device, requires_grad=True)
         hidden, weight.grad = weight * 2, torch.ones(4, device=device)
         step = plan(lambda: weight.grad.detach() * (weight.grad.requires_grad + hidden.is_leaf))
-        results = [step() for _ in range(6)]
+        results = [step() for _ in range(WARM_CALLS)]
         change(weight, hidden)
         return results, step()
 
-    assert compare(program).replays == 4
+    assert compare(program).replays >= WARM_CALLS - 1

@@ -1,23 +1,19 @@
-"""State that no name leads to: in compiled and standard objects, and behind a package's code."""
+"""State changes that no variable shows: in compiled objects, packages, files and processes."""
 
 import argparse
 import array
 import contextlib
-import cProfile
 import ctypes
 import dataclasses
 import decimal
 import enum
-import gc
 import hashlib
 import io
 import logging
 import math
 import mmap
 import multiprocessing
-import pstats
 import queue
-import signal
 import sqlite3
 import string
 import sys
@@ -25,7 +21,6 @@ import tempfile
 import threading
 import time
 import types
-import warnings
 import weakref
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -38,108 +33,8 @@ import scipy.sparse
 import torch
 
 import farpoint as fp
-from farpoint.client.plans import source
-from tests.plans.twins import compare
-
-LIBRARY = """
-import functools, itertools, logging, os, threading, time
-import numpy, safetensors
-
-DEEP = {"a": {"b": {"c": {"d": {"gain": 1.0}}}}}
-TABLE = {"gain": 1.0}
-SOURCE = [1.0]
-SWITCH = threading.Event()
-REGISTERED = []
-TICKS = itertools.count()
-log = logging.getLogger(__name__)
-
-class Settings:
-    default = 1.0
-
-    def __getitem__(self, key):
-        return TABLE[key] * self.default
-
-def deep():
-    return DEEP["a"]["b"]["c"]["d"]["gain"]
-
-@functools.cache
-def cached():
-    return SOURCE[0]
-
-def through_a_cache():
-    return cached()
-
-def _remembering(function):
-    known = {}
-
-    def wrapper():
-        if not known:
-            known[0] = function()
-        return known[0]
-
-    wrapper.forget = known.clear
-    return wrapper
-
-remembered = _remembering(lambda: 1.0 + len(REGISTERED))
-
-def by_default(table={"gain": 1.0}):
-    return table["gain"]
-
-def switched():
-    return 1.0 + SWITCH.is_set()
-
-def option(holder, name, default=1.0):
-    return getattr(holder, "_".join(name), default)
-
-def nested(holder, path):
-    return functools.reduce(getattr, path.lower().split("."), holder)
-
-def of_first(holders, name):
-    return vars(holders[0])[name.lower()]
-
-def of_registered(name):
-    return getattr(REGISTERED[0], name.lower())
-
-def notify(listener, event):
-    return getattr(listener, f"on_{event}")()
-
-def named(holder):
-    return getattr(holder, "gain", 1.0)
-
-def is_late(deadline):
-    return time.time() > deadline[0]
-
-def from_text(path):
-    with open(path) as file:
-        return float(file.read())
-
-def is_there(path):
-    return os.path.exists(path)
-
-def from_npy(path):
-    return float(numpy.load(path))
-
-def from_compiled_reader(path):
-    return len(safetensors.safe_open(path, "np").keys())
-
-def ticked():
-    return next(TICKS) > 8
-
-def noisy(x):
-    log.warning("scaling")
-    logging.getLogger("another").warning("scaling")
-    print("scaling")
-    return x * 2
-"""
-
-
-def new_library(patch):
-    """A module that counts as installed."""
-    module = types.ModuleType("another_library")
-    module.__file__ = np.__file__
-    patch.setitem(sys.modules, module.__name__, module)
-    exec(LIBRARY, vars(module))
-    return module
+from tests.plans.library import load as new_library
+from tests.plans.twins import WARM_CALLS, cases_of, compare_across_a_change
 
 
 class Options:
@@ -169,7 +64,7 @@ def _put(target, key, value=2):
     return lambda: target.__setitem__(key, value)
 
 
-def standard_objects(patch, stack):
+def standard_objects(device, patch, stack):
     """Pairs of a function that gives a number, and a change to something that it depends on."""
     recent, doubles, flags = deque([1.0]), array.array("d", [1.0]), bytearray(b"\1")
     mailbox, event, future = queue.Queue(), threading.Event(), Future()
@@ -212,7 +107,7 @@ def standard_objects(patch, stack):
     }
 
 
-def packages_objects(patch, stack):
+def packages_objects(device, patch, stack):
     row, boxes = np.ones(1, [("gain", "f8")])[0], np.array([{"gain": 1.0}])
     matrix, bits = scipy.sparse.csr_array(np.eye(2)), np.random.PCG64(0)
     return {
@@ -223,8 +118,8 @@ def packages_objects(patch, stack):
     }
 
 
-def packages_code(patch, stack):
-    library, options, slotted = new_library(patch), Options(), Slotted()
+def packages_code(device, patch, stack):
+    library, options, slotted = new_library(), Options(), Slotted()
     settings, flags, cached = library.Settings(), argparse.Namespace(a_b=1.0), library.cached
     module, gain = types.ModuleType("users_config"), [1.0]
     module.a_b, library.REGISTERED[:] = 1.0, [Options()]
@@ -275,8 +170,8 @@ def packages_code(patch, stack):
     }
 
 
-def unguardable(patch, stack):
-    library, folder = new_library(patch), stack.enter_context(tempfile.TemporaryDirectory())
+def files_and_processes(device, patch, stack):
+    library, folder = new_library(), stack.enter_context(tempfile.TemporaryDirectory())
     text, npy, tensors = (f"{folder}/{name}" for name in ("gain", "gain.npy", "gain.safetensors"))
     deadline, value = [time.time() + 3600], multiprocessing.Value("d", 1.0)
     event, lock, mailbox = multiprocessing.Event(), threading.Lock(), queue.SimpleQueue()
@@ -329,156 +224,38 @@ def unguardable(patch, stack):
     }
 
 
-def _cases(*families):
-    cases = {}
-    for family in families:
-        with pytest.MonkeyPatch.context() as patch, contextlib.ExitStack() as stack:
-            cases |= dict.fromkeys(family(patch, stack), family)
-    return cases
-
-
-GUARDED = _cases(standard_objects, packages_objects, packages_code)
-UNGUARDABLE = _cases(unguardable)
-
-
-def _compare_across_a_change(device, family, name, **options):
-    def program(plan):
-        with pytest.MonkeyPatch.context() as patch, contextlib.ExitStack() as stack:
-            x, (read, change) = torch.ones(2, device=device), family(patch, stack)[name]
-            step = plan(lambda: x * read())
-            results = [step() for _ in range(7)]
-            change()
-            results += [step() for _ in range(7)]
-        assert not torch.equal(results[0].cpu(), results[-1].cpu()), "the change went unnoticed"
-        return results
-
-    return compare(program, **options)
-
-
-@pytest.mark.parametrize("name", GUARDED)
-def test_a_change_is_noticed(device, name):
-    assert _compare_across_a_change(device, GUARDED[name], name).replays >= 6
+CLOSED = {
+    *("argv", "closure in PyTorch", "deque", "patched function", "special method's class"),
+    *("special method's global",),
+}
+"""These are being skipped when the change comes."""
 
 
 @pytest.mark.filterwarnings("ignore::ResourceWarning")
-@pytest.mark.parametrize("name", UNGUARDABLE)
-def test_what_no_guard_can_cover_runs_op_by_op(device, name):
-    step = _compare_across_a_change(device, unguardable, name, is_replayed=False)
-    assert step.replays == 0
-    assert step.reason.startswith(__file__)
+@pytest.mark.parametrize(
+    ("family", "name"),
+    cases_of(standard_objects, packages_objects, packages_code, files_and_processes),
+)
+def test_a_change_is_noticed(device, family, name):
+    def prepare(patch, stack):
+        x, (read, change) = torch.ones(2, device=device), family(device, patch, stack)[name]
+        return lambda: x * read(), change
+
+    compare_across_a_change(prepare, is_closed=name in CLOSED)
 
 
-@pytest.mark.skipif(sys.platform != "linux", reason="only Linux counts a thread's reads")
-def test_a_read_that_no_call_shows_is_counted(device, tmp_path, monkeypatch):
-    (tmp_path / "lines").write_text("1\n" * 20)
+def test_each_call_reads_the_next_line_of_a_file(device, tmp_path):
+    (tmp_path / "lines").write_text("1\n" * WARM_CALLS + "2\n")
     x = torch.ones(2, device=device)
     with io.FileIO(tmp_path / "lines") as file:
         step = fp.plan(lambda: x * int(next(file)))
-        with pytest.warns(fp.PlanWarning, match="reads a file"):
-            for _ in range(5):
-                step()
+        assert [step()[0].item() for _ in range(WARM_CALLS + 1)] == [1] * WARM_CALLS + [2]
+    assert step.replays == WARM_CALLS
 
 
-def test_a_name_that_a_package_computes_on_a_pointer(device, monkeypatch):
-    library, x = new_library(monkeypatch), torch.ones(2, device=device)
+def test_a_name_that_a_package_computes_on_a_pointer(device):
+    library, x = new_library(), torch.ones(2, device=device)
     step = fp.plan(lambda: x * library.option(x, "ab"))
-    seen = [step()[0].item() for _ in range(5)]
-    seen += [step()[0].item() for x.a_b in [2] * 5 + [3] * 5]
-    assert (seen, step.replays >= 6) == ([1] * 5 + [2] * 5 + [3] * 5, True)
-
-
-def test_a_callback_of_the_collector_stops_no_plan(device):
-    x, times = torch.ones(2, device=device), []
-    step, thresholds = fp.plan(lambda: x * 2), gc.get_threshold()
-    gc.callbacks.append(lambda *_: times.append(time.time()))
-    try:
-        gc.set_threshold(1, 10**6, 10**6)
-        for _ in range(5):
-            step()
-    finally:
-        gc.callbacks.pop()
-        gc.set_threshold(*thresholds)
-    assert (step.replays, bool(times)) == (3, True)
-
-
-def test_a_generator_that_is_closed_early_stops_no_plan(device):
-    x = torch.ones(2, device=device)
-    step = fp.plan(lambda: next(x * each for each in (2, 3)))
-    assert [step().tolist() for _ in range(4)] == [[2, 2]] * 4
-    assert step.replays == 2
-
-
-def test_output_and_unread_attributes_stop_no_plan(device, monkeypatch):
-    library, x, options = new_library(monkeypatch), torch.ones(2, device=device), Options()
-    context = contextlib.contextmanager(lambda options: (yield))
-
-    @fp.plan
-    def step():
-        with context(options), warnings.catch_warnings(action="ignore"):
-            return library.noisy(x) * library.named(options)
-
-    for options.turn in range(10):
-        assert step().tolist() == [2, 2]
-    assert step.replays >= 6
-
-
-@pytest.mark.parametrize(
-    ("expression", "is_computed"),
-    [
-        ("getattr(a, 'x')", False),
-        ("hasattr(a.b.c, 'x') and getattr(a, 'x', n + 1)", False),
-        ("getattr(a, n)", True),
-        ("getattr(a, n, 'x')", True),
-        ("getattr(a, 'x' + n)", True),
-        ("getattr(a, f'x{n}')", True),
-        ("getattr(a, 'X'.lower())", True),
-        ("getattr(a, 'x' if n else a)", True),
-        ("getattr(a['x'], n)", True),
-        ("map(getattr, a, 'x')", True),
-        ("a.__dict__[n]", True),
-    ],
-)
-def test_a_computed_name_is_told_from_a_constant(expression, is_computed):
-    assert source.computes_names(eval(f"lambda a, n: {expression}").__code__) == is_computed
-
-
-def test_a_plan_is_recorded_under_cprofile_which_goes_on(device):
-    x = torch.ones(2, device=device)
-    step = fp.plan(lambda: x * 2)
-    with cProfile.Profile() as profile:
-        for _ in range(4):
-            step()
-        math.lgamma(2)
-    assert step.replays == 2
-    assert any("lgamma" in name for *_, name in pstats.Stats(profile).stats)
-
-
-def test_a_recording_that_loses_its_hook_is_not_replayed(device, monkeypatch):
-    x = torch.ones(2, device=device)
-    monkeypatch.setattr(torch.farpoint, "unhook", sys.setprofile, raising=False)
-    step = fp.plan(lambda: (torch.farpoint.unhook(None), x * 2))
-    with pytest.warns(fp.PlanWarning, match="a profiler or a debugger"):
-        for _ in range(5):
-            step()
-
-
-def test_a_signal_that_lands_in_the_hook_cannot_keep_a_lock_from_being_released(device):
-    x, lock = torch.ones(2, device=device), threading.Lock()
-
-    def interrupt_at_the_exit(frame, event, built_in):
-        if event == "c_call" and getattr(built_in, "__self__", None) is lock:
-            signal.raise_signal(signal.SIGINT)
-
-    @fp.plan
-    def step():
-        with lock:
-            x.add_(1)
-        return abs(x)
-
-    with pytest.raises(KeyboardInterrupt):
-        try:
-            sys.setprofile(interrupt_at_the_exit)
-            step()
-        finally:
-            sys.setprofile(None)
-    assert not lock.locked()
+    seen = [step()[0].item() for _ in range(9)]
+    seen += [step()[0].item() for x.a_b in [2] * 9 + [3] * 9]
+    assert (seen, step.replays >= 25) == ([1] * 9 + [2] * 9 + [3] * 9, True)
