@@ -14,7 +14,7 @@ from farpoint.client.transport import stream
 from farpoint.site import orders
 from farpoint.site.executor import replies
 from farpoint.wire import channel, limits, window
-from tests.simulation import checkers, program
+from tests.simulation import checkers, held, program
 from tests.simulation.client import Died
 from tests.simulation.disk_faults import DiskFaults
 from tests.simulation.faults import Faults
@@ -75,7 +75,8 @@ def run_seed(seed, has_disk_faults=False):
         )
         if has_disk_faults:
             disks = DiskFaults(world, random.Random(f"disks {seed}"), faults.kept_store)
-        _play(world, list(programs.values()), faults, rng, has_disk_faults)
+        holds = random.Random(f"held {seed}").random() < 0.3
+        _play(world, list(programs.values()), faults, rng, has_disk_faults, holds)
         _finish(world, list(programs.values()), shared)
         _check_saves(world, shared.saves, faults)
     shared.counts.update(faults.injected, seconds=world.now - began, events=world.clock.events)
@@ -84,7 +85,7 @@ def run_seed(seed, has_disk_faults=False):
     return shared.counts
 
 
-def _play(world, programs, faults, rng, uses_disk):
+def _play(world, programs, faults, rng, uses_disk, holds):
     mixture = dict(program.COMMON)
     for group in program.OPTIONAL:
         mixture.update(group if rng.random() < 0.5 else {})
@@ -92,6 +93,7 @@ def _play(world, programs, faults, rng, uses_disk):
     if uses_disk:
         mixture.update({action: 4 * weight for action, weight in program.ON_DISK.items()})
     mixture.update(program.PLANS if rng.random() < 0.25 else {})
+    mixture.update(held.ACTIONS if holds else {})
     fault_share = rng.choice((0.0, 0.04, 0.08, 0.15))
     for action in rng.choices(list(mixture), list(mixture.values()), k=rng.randrange(10, 60)):
         if rng.random() < fault_share:

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import inspect
+import operator
 import threading
 import warnings
 from collections import deque
@@ -19,6 +20,7 @@ from farpoint.client.transport import issue
 P = ParamSpec("P")
 R = TypeVar("R")
 
+_is_settled = operator.attrgetter("is_settled")
 _OWN_ATTRIBUTE = "_farpoint_plans"
 _MISSES_TO_EXPLAIN, _MISSES_TO_WARN = 3, 256
 _NO_REPEATS = "its calls do not issue the same operations, on the same shapes, as earlier ones"
@@ -38,17 +40,22 @@ class _Tally:
 
     def count_settled(self) -> None:
         with self._counting:
-            while self.pending and all(each.is_settled for each in self.pending[0]):
+            for hold in self.pending[0] if self.pending else ():
+                hold.end()
+            while self.pending and all(map(_is_settled, self.pending[0])):
                 outcomes = {each for hold in self.pending.popleft() for each in hold.outcomes}
                 if False in outcomes:
                     self.recordings += 1
                     self.misses_in_a_row += 1
                 elif True in outcomes:
                     self.replays += 1
+                if True in outcomes:
                     self.misses_in_a_row = 0
 
     def settled(self) -> "_Tally":
         holds = [hold for call in list(self.pending) for hold in call]
+        for hold in holds:
+            hold.end()
         for courier in {hold.matcher.courier for hold in holds if not hold.has_ended}:
             with contextlib.suppress(errors.FarpointError):
                 if not courier.is_stopped:
@@ -152,6 +159,8 @@ class Plan(Generic[P, R]):
             warnings.warn(f"a plan runs op by op: {self.reason}", PlanWarning, stacklevel=4)
         try:
             courier = next(iter(self._matchers.last_used), None)
+            if courier:
+                courier.loop.give_way()
             return self._turns.run(capture, courier, self._function, args, kwargs)
         finally:
             tally.pending.append(capture.holds)

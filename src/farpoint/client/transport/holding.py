@@ -7,7 +7,7 @@ the whole segment first. So nothing overtakes it, and nothing that was sent can 
 """
 
 from array import array
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import get_args
 
 import msgspec
@@ -106,6 +106,16 @@ def definitions_in(parts: list[Part]) -> dict[int, Definition]:
     return {each.number: each for note in notes for each in note.definitions}  # type: ignore[union-attr]
 
 
+def one_by_one(parts: list[Part]) -> Iterator[Held | int]:
+    for part in parts:
+        if isinstance(part, int | Held):
+            yield part
+        else:
+            note = Note(part.definitions, size_bytes=part.size_bytes // max(part.work, 1))
+            for item in _decode_run(frames.array_of(part.count, part.encoded)):
+                yield item if isinstance(item, int) else Held(part.stream, item, note, part.hold)
+
+
 def has_work(parts: list[Part]) -> bool:
     return not all(map(_is_free, parts))
 
@@ -168,7 +178,12 @@ class Holds(dict[Stream, Hold]):
             hold.calls += run.work
             self._take(hold, stream, run)
         else:
-            self._add_one_by_one(run)
+            # So that the cut falls at the same call each time, wherever runs happen to end.
+            for part in one_by_one([run]):
+                if isinstance(part, int):
+                    self.free(stream, part)
+                else:
+                    self.add(part)
 
     def has_work_for(self, stream: Stream) -> bool:
         return stream in self and has_work(self[stream].segment.get(stream, []))
@@ -176,21 +191,12 @@ class Holds(dict[Stream, Hold]):
     def send_overdue(self) -> None:
         now = self._now()
         for hold in dict.fromkeys(self.values()):
-            if hold.is_over and not hold.segment:  # Ctrl-C kept its end from being queued.
+            if hold.is_over and not hold.segment:  # Ctrl-C may have kept its end from the queue.
                 self._end(hold)
             elif hold.segment and now - hold.first_at >= limits.HOLD_S:
                 if now - hold.last_at < _STALLED_S:
                     hold.overran(hold.calls)
                 self._cut(hold)
-
-    def _add_one_by_one(self, run: Run) -> None:
-        """So that the cut falls at the same call each time, wherever runs happen to end."""
-        note = Note(run.definitions, size_bytes=run.size_bytes // run.work)
-        for item in _decode_run(frames.array_of(run.count, run.encoded)):
-            if isinstance(item, int):
-                self.free(run.stream, item)
-            else:
-                self.add(Held(run.stream, item, note, run.hold))
 
     def _take(self, hold: Hold, stream: Stream, part: Held | Run) -> None:
         if self.get(stream) is not hold:

@@ -2,7 +2,8 @@
 
 Process     `process` gives the `executor` its `host`, and the `run_queue` clock
 A session   `session` runs the stream, with `arrivals`, `requests` and `replies`
-Plans       `plans` fuses calls into blocks for the compiler; a `binding` keeps a block's cells
+Plans       `plans` fuses calls into blocks, which are compiled within the `compile_budget`;
+            a `binding` keeps a block's cells
 A call      `definitions`, then the `interpreter`, with the `generator` and a `workspace`
 A sum       `sums` takes a `record_function` through its `summation`, for the private grant
 Objects     a session's `heap`, and the watch on its `opened_datasets`

@@ -113,12 +113,17 @@ class Plan:
     uploads: list[Landing]
     definitions: dict[int, Defined]
     program: list[Item]
+    call_by_call: list[Item] | None
+    """The same without blocks, until those may be compiled."""
+    length: int
     values_min: int
     value_indices: list[int]
     value_kinds: list[type]
     size_bytes: int
     outputs: frozenset[int]
     """The bound slots that it creates."""
+    replayed_at: int | None = None
+    """The session's count of replays."""
     held: tuple[int, ...] = ()
     held_set: frozenset[int] = frozenset()
 
@@ -202,12 +207,16 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
     ]
     uploaded_bytes += sum(landing.tensor.nbytes for landing in uploads)
     kinds = _value_kinds(body, definitions)
+    program = _with_transfers(program)
+    runs = (item.one_by_one if isinstance(item, Fused) else [item] for item in program)
     return Plan(
         held_count=register.held,
         passed_count=register.passed,
         uploads=uploads,
         definitions=definitions,
-        program=_with_transfers(program),
+        program=program,
+        call_by_call=list(itertools.chain.from_iterable(runs)),
+        length=len(body),
         values_min=max(kinds, default=-1) + 1,
         outputs=frozenset(slot for item in body for slot in _results(item) if slot < bound),
         value_indices=list(kinds),

@@ -15,6 +15,7 @@ from farpoint import errors
 from farpoint.site import orders
 from farpoint.site.executor.arrivals import Arrivals
 from farpoint.site.executor.build import site_build
+from farpoint.site.executor.compile_budget import CompileBudget
 from farpoint.site.executor.definitions import Defined, define
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
@@ -89,6 +90,7 @@ class Session:
         self._scope = _Scope(self.heap.cells, {})
         self._replay_frame: Frame = {}
         self._plans: dict[int, Plan] = {}
+        self._compile_budget = CompileBudget()
         self._batches: deque[tuple[msgspec.Raw, int, float]] = deque()
         self._datasets = self._interpreter.datasets
         self._ahead = ReadAhead(
@@ -454,7 +456,8 @@ class Session:
             while not self._land(frame, landing, replay.uploads[at]):
                 yield self._has_its_answer
         yield from self._execute(
-            plan.program, _Scope(frame, plan.definitions, replay.values, replay.first_ticket)
+            self._compile_budget.program_for(plan),
+            _Scope(frame, plan.definitions, replay.values, replay.first_ticket),
         )
         for slot in range(plan.held_count, plan.held_count + plan.passed_count):
             del frame[slot]

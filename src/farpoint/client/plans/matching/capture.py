@@ -33,7 +33,7 @@ class CallHold(Hold):
         self.is_eager = False
         self.outcomes: set[bool | None] = set()
         self._streams: dict[Stream, None] = {}
-        self._has_overrun = False
+        self._has_overrun = self._is_end_queued = False
 
     def send(self, segment: Segment) -> None:
         self.outcomes.add(self.matcher.send(segment, is_eager=self.is_eager))
@@ -45,6 +45,14 @@ class CallHold(Hold):
     @property
     def is_settled(self) -> bool:
         return self.has_ended or self.matcher.courier.is_stopped
+
+    def end(self) -> None:
+        """It may be repeated, as it is if Ctrl-C cuts it short."""
+        if not self._is_end_queued:
+            self.is_over = True
+            # Twice, in case Ctrl-C kept its beginning from being queued.
+            self.matcher.courier.submit((self, self))
+            self._is_end_queued = True
 
     def expected_streams(self) -> list[Stream]:
         return self.matcher.last_streams
@@ -71,13 +79,11 @@ class CallCapture(issue.Capture):
             issue.captures[thread] = self
             return function(*args, **kwargs)
         finally:
-            # No call comes before these, so Ctrl-C cannot.
+            # No call comes before this, so Ctrl-C cannot.
             if thread in issue.captures:
                 del issue.captures[thread]
             for hold in self.holds:
-                hold.is_over = True
-            for hold in self.holds:
-                hold.matcher.courier.submit((hold,))
+                hold.end()
             self._matchers.last_used = tuple(self)
 
     def take(self, *issued: issue.Issued) -> None:

@@ -8,6 +8,7 @@ from typing import Generic, TypeVar
 import numpy as np
 
 from farpoint.client.plans.matching import schedule
+from farpoint.client.plans.matching.novelty import Novelty
 from farpoint.client.plans.matching.program import Program, TooLarge
 from farpoint.client.plans.matching.recording import Recording
 from farpoint.client.plans.matching.schedule import Dependencies, Placement
@@ -58,6 +59,7 @@ class _SiteRecordings:
         self.replayed: OrderedDict[Hashable, Recording] = OrderedDict()
         self.sighted: OrderedDict[Hashable, Recording] = OrderedDict()
         """Seen, but with no program yet."""
+        self.novelty = Novelty()
 
     def find(self, trace: Trace, now: int) -> tuple[Recording, bool]:
         """Its recording, and whether that was there before."""
@@ -103,6 +105,16 @@ class Matcher:
         A segment is replayed from its second sighting, or if `is_eager` from its first.
         """
         self._segments += 1
+        outcomes, rest = set(), {}
+        for stream, parts in segment.items():
+            *earlier, (rest[stream], _) = self._site(stream).novelty.split(parts)
+            for stretch, new_call in earlier:
+                outcomes.add(self._send({stream: stretch}, is_eager))
+                holding.send_as_issued(stream, [new_call] if new_call else [])
+        outcomes.add(self._send(rest, is_eager))
+        return False not in outcomes if outcomes != {None} else None
+
+    def _send(self, segment: Segment, is_eager: bool) -> bool | None:
         traces = []
         for stream, parts in segment.items():
             trace = self._trace(stream, parts) if holding.has_work(parts) else None
@@ -145,11 +157,14 @@ class Matcher:
     def _trace(self, stream: Stream, parts: list[Part], kept: set[int] | None = None) -> Trace:
         return trace_of(stream, parts, self._outlines.get, kept)
 
-    def _find(self, trace: Trace) -> tuple[Recording, bool]:
-        if trace.stream not in self._sites:
+    def _site(self, stream: Stream) -> _SiteRecordings:
+        if stream not in self._sites:
             self._sites = {key: site for key, site in self._sites.items() if not key.failure}
-            self._sites[trace.stream] = _SiteRecordings()
-        return self._sites[trace.stream].find(trace, self._segments)
+            self._sites[stream] = _SiteRecordings()
+        return self._sites[stream]
+
+    def _find(self, trace: Trace) -> tuple[Recording, bool]:
+        return self._site(trace.stream).find(trace, self._segments)
 
     def _replay(self, traces: list[Trace], is_eager: bool) -> bool:
         if any(trace.stream.failure for trace in traces):
@@ -175,7 +190,7 @@ class Matcher:
 
     def _programs(self, traces: list[Trace], recordings: list[Recording]) -> list[Program] | None:
         pairs = list(zip(traces, recordings, strict=True))
-        if any(it.is_too_large or not self._sites[t.stream].admit(t, it) for t, it in pairs):
+        if any(it.is_too_large or not self._site(t.stream).admit(t, it) for t, it in pairs):
             return None
         programs = []
         for (trace, recording), placement in zip(pairs, self._place(traces), strict=True):

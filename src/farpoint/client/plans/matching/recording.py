@@ -43,7 +43,7 @@ class Recording:
 
     def follow_ids(self, trace: Trace) -> None:
         """A slot is lasting if its id stays, or if it is an output that replaces the last one."""
-        is_lasting = trace.ids == self._last_ids
+        is_lasting = (trace.ids == self._last_ids) & ~trace.outline.is_created
         if trace.dropped:
             replaced = self._last_ids[trace.is_output].tolist()
             is_lasting[trace.is_output] = list(map(set(trace.dropped).__contains__, replaced))

@@ -52,8 +52,10 @@ class Outline:
     """A form, ready for building programs. Slots number its ids in the order of first use."""
 
     def __init__(self, form: Form, others: list[Other], definitions: dict[int, Definition]) -> None:
-        self.others, self.definitions = others, definitions
+        self.others = others
         self.rows = np.frombuffer(form.rows, np.int64).reshape(-1, 4)
+        used = set(self.rows[:, 0].tolist()) - {NO_DEFINITION}
+        self.definitions = {number: definitions[number] for number in sorted(used)}
         first_uses = np.frombuffer(form.first_uses, np.int64)
         is_first = first_uses == np.arange(len(first_uses))
         self.firsts = np.flatnonzero(is_first)
@@ -129,10 +131,10 @@ def trace_of(
         elif not isinstance(part, Held):
             columns.frees.frombytes(part.frees)
     freed = set(columns.frees)
-    outlives = kept.__contains__ if kept is not None else lambda key: key not in freed
+    listed, is_listed_alive = (freed, False) if kept is None else (kept, True)
     for part in parts:
         if isinstance(part, Held):
-            others.add(part, columns, outlives)
+            others.add(part, columns, lambda key: (key in listed) == is_listed_alive)
         elif not isinstance(part, int):
             columns.add_run(part)
     uses = _integers(columns.ids)
@@ -141,7 +143,7 @@ def trace_of(
     outline = outliner(form, lambda: Outline(form, others.blanks, definitions_in(parts)))
     ids = uses[outline.firsts]
     named = ids.tolist()
-    is_alive = np.fromiter(map(outlives, named), np.bool_, len(named))
+    is_alive = np.frombuffer(bytes(map(listed.__contains__, named)), np.bool_) == is_listed_alive
     return Trace(
         *(stream, outline, ids, outline.is_created & is_alive),
         frames.array_of(len(outline.is_scalar), columns.numbers),

@@ -34,7 +34,7 @@ _LISTED_PACKAGES = ("torch.nn.modules.", "torch.optim.", "farpoint.training.")
 _LISTED_MODULES = _words("""
     torch.nn.functional torch.nn._reduction torch.nn.utils.clip_grad torch.functional torch._tensor
     torch.autograd torch.autograd.function torch.autograd.grad_mode torch.amp.autocast_mode
-    torch.utils._contextlib torch._compile torch._VF farpoint.errors abc enum
+    torch.utils._contextlib torch._compile torch._VF torch.optim farpoint.errors abc enum
 """)
 _LISTED_FUNCTIONS = {
     "torch": _words("is_tensor _assert _check"),

@@ -27,9 +27,8 @@ _OPERATORS = ("add", "sub", "mul", "truediv", "matmul", "pow")
 
 
 def is_stock(value: object) -> bool:
-    return isinstance(value, torch.optim.Optimizer) and type(value).__module__.startswith(
-        "torch.optim."
-    )
+    package = type(value).__module__.split(".")[:2]
+    return isinstance(value, torch.optim.Optimizer) and package == ["torch", "optim"]
 
 
 def is_tunable(setting: object) -> bool:

@@ -3,6 +3,7 @@
 import functools
 import weakref
 from collections.abc import Callable, Hashable
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from farpoint.client.plans.matching.capture import CallCapture, Matchers
@@ -23,7 +24,9 @@ Run = Callable[[CallCapture, Any, Any], Any]
 
 CASES_MAX = 256
 _RIVALS_MAX, _SAMPLES_MAX, _SCOPES_MAX = 8, 6, 8
-_SIGHTINGS_MAX = 1024
+_SIGHTINGS_MAX, _RECENT_CALLS = 1024, 4
+_SAVED, _SPARED, _CREDIT_MAX = 0.5, 0.05, 64.0
+"""In observations: what a skip saves, and what a call that runs may lose."""
 _FREE_FAILURES, _PAUSE_CALLS_MAX = 3, 1024
 
 
@@ -34,6 +37,13 @@ def _remember(table: dict[Any, T], key: Hashable, value: T, size_max: int) -> T:
     if len(table) > size_max:
         table.pop(next(iter(list(table))), None)
     return value
+
+
+@dataclass(slots=True)
+class _Sighting:
+    call: int | None = None
+    """The number of the last call with its key."""
+    was_observed: bool = False
 
 
 class _Backoff:
@@ -67,12 +77,13 @@ class Skipper:
         self._scopes: dict[Hashable, Scope] = {}
         self._cases: dict[Hashable, list[Case]] = {}
         self._samples: dict[Hashable, list[Sample]] = {}
-        self._sighted: dict[Hashable, bool] = {}
-        """By key: whether a call with it has been observed."""
+        self._sighted: dict[Hashable, _Sighting] = {}
+        self._calls, self._credit = 0, 0.0
         self._snapshots, self._observations = _Backoff(), _Backoff()
 
     def call(self, args: Any, kwargs: Any, run: Run) -> Any:
         matchers = self._matchers
+        self._calls += 1
         # A first call builds state and imports code, which later ones do not.
         if not matchers.last_used or pytorch.is_intercepted():
             return run(CallCapture(matchers), args, kwargs)
@@ -117,20 +128,35 @@ class Skipper:
                 and (result := case.replay(scope, gradients, arguments)) is not MISS
             ):
                 self.skips += 1
+                self._credit += _SAVED
                 self.obstacle = None
                 self._snapshots.succeed()
                 return result, None, None
-        is_promising = key in self._sighted or not self._sighted
-        _remember(self._sighted, key, self._sighted.get(key, False), _SIGHTINGS_MAX)
-        if not is_promising:
-            self.obstacle = "its arguments or its state differ from those of every earlier call"
-        if not (is_promising and self._observations.is_due()):
+        if not self._is_worth_observing(key):
             return None, CallCapture(self._matchers), None
         return (
             None,
             Observation(self._matchers, self._ran, scope.snapshot, gradients, arguments),
             key,
         )
+
+    def _is_worth_observing(self, key: Hashable) -> bool:
+        """A call that comes round seldom, as one of many shapes, waits until time is saved."""
+        is_first = not self._sighted
+        sighting = self._sighted.get(key) or _Sighting()
+        _remember(self._sighted, key, sighting, _SIGHTINGS_MAX)
+        last, sighting.call = sighting.call, self._calls
+        self._credit += _SPARED
+        if last is None and not is_first:
+            self.obstacle = "its arguments or its state differ from those of every earlier call"
+            return False
+        is_frequent = last is None or self._calls - last <= _RECENT_CALLS
+        # Half-learnt cases come first, since they save nothing until they are finished.
+        price = 1 if sighting.was_observed else 2
+        if not ((is_frequent or self._credit >= price) and self._observations.is_due()):
+            return False
+        self._credit = max(min(self._credit, _CREDIT_MAX) - 1, 0)
+        return True
 
     def _scope(self, roots: list[Any]) -> Scope | None:
         key, courier = tuple(map(id, roots)), self._matchers.last_used[0]
@@ -175,7 +201,8 @@ class Skipper:
     def _learn_case(
         self, observation: Observation, key: Hashable, result: Any, args: Any, kwargs: Any
     ) -> None:
-        was_observed, self._sighted[key] = self._sighted.get(key), True
+        sighting = self._sighted[key]
+        was_observed, sighting.was_observed = sighting.was_observed, True
         try:
             sample = observation.sample(result, args, kwargs)
             family = key, sample.effects

@@ -250,7 +250,8 @@ class _Walk:
             self._add(guards.attribute(function, part), is_users, code.co_qualname)
         for variable, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             if gc.get_referents(cell):
-                self._add(guards.attribute(cell, "cell_contents"), is_users, variable)
+                # A listed decorator calls what it wraps for the user.
+                self._add(guards.attribute(cell, "cell_contents"), is_users or is_whole, variable)
             else:
                 self._tokens.append(guards.contents(functools.partial(_is_empty, cell)))
 
