@@ -5,7 +5,7 @@ import torch
 from torch import nn
 
 import farpoint as fp
-from farpoint.training import snapshots
+from farpoint.training import issued, snapshots
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine, scans_of
 from tests.training.test_trainer import modes
@@ -38,6 +38,21 @@ def test_raising_leaves_that_step_s_model_and_checkpoint(
     assert resumed.step == 20
     resumed.fit(24)
     assert_same(resumed, expected.fit(24))
+
+
+@modes
+def test_losses_that_travel_together_are_reported_one_by_one(make_trainer, monkeypatch, mode):
+    def report(event):
+        seen[event.step] = event.losses
+        stop_at(23)(event)
+
+    monkeypatch.setattr(issued.Pace, "steps_together", 11)
+    trainer, seen = make_trainer(**mode), {}
+    with pytest.raises(StopIteration):
+        trainer.fit(100, report)
+    assert seen == OneMachine(**mode).fit(23).losses
+    trainer.fit(50)
+    assert_same(trainer, OneMachine(**mode).fit(50))
 
 
 def test_stopping_a_run_that_would_outlive_a_site(make_trainer):

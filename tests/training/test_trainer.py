@@ -54,7 +54,7 @@ def test_steps_are_replayed(make_trainer, mode):
 
 @modes
 def test_the_python_of_plain_steps_is_skipped(make_trainer, mode):
-    trainer = make_trainer(nn.Sequential(nn.Linear(12, 2), nn.Dropout()), scheduler=cosine, **mode)
+    trainer = make_trainer(scheduler=cosine, **mode)
     trainer.fit(30)
     plans = [each for each in vars(trainer._federation).values() if hasattr(each, "skips")]
     assert sum(plan.skips for plan in plans) >= 15, [plan.why_not_skipped for plan in plans]

@@ -1,8 +1,6 @@
 """Hands events to the researcher's `report`, and keeps training from running far ahead of it."""
 
 import math
-import time
-from collections import deque
 from collections.abc import Callable
 
 from farpoint.training.events import Event
@@ -11,8 +9,6 @@ from farpoint.training.roster import LOSSES
 STEPS_AHEAD_MAX = 256
 """Steps issued whose losses have not come back."""
 STEPS_AHEAD_MIN = 8
-AHEAD_S = 2.0
-"""Under a report, about this much work is issued ahead, and thrown away if it stops training."""
 
 
 class Stopped(BaseException):
@@ -28,14 +24,12 @@ class Reporter:
         self.step: int | None = None
         """That of the event which is being reported."""
         self._look_every = 0
-        self._reported_s: deque[float] = deque(maxlen=STEPS_AHEAD_MAX - STEPS_AHEAD_MIN)
 
     def start(self, report: Callable[[Event], None] | None) -> None:
         self.report, self._look_every = report, 0
 
     def tell(self, event: Event) -> None:
         assert self.report
-        self._reported_s.append(time.monotonic())
         self.step = event.step
         try:
             self.report(event)
@@ -50,12 +44,13 @@ class Reporter:
         """A report that looks at the model after 50 steps will probably do so after 100."""
         self._look_every = math.gcd(self._look_every, self.step or 0)
 
-    def steps_ahead(self, step: int) -> int:
-        """How many steps may stay unreported, now that this one is issued."""
+    def steps_ahead(self, step: int, recent_steps: int) -> int:
+        """How many steps may stay unreported, now that this one is issued.
+
+        A report that stops training wastes them, so it gets only as many as were done lately.
+        """
         if not self.report:
             return STEPS_AHEAD_MAX
         if self._look_every and step % self._look_every == 0:
             return 0
-        while self._reported_s and self._reported_s[0] < time.monotonic() - AHEAD_S:
-            self._reported_s.popleft()
-        return STEPS_AHEAD_MIN + len(self._reported_s)
+        return min(STEPS_AHEAD_MIN + recent_steps, STEPS_AHEAD_MAX)

@@ -5,15 +5,13 @@ import dataclasses
 import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import Future
 from typing import Any, NamedTuple, NoReturn
-
-from torch import Tensor
 
 import farpoint as fp
 from farpoint.training.checkpoints import AtSites, Keeper
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.federation import Federation, not_finite
+from farpoint.training.issued import Issued, Pace, fetch_losses
 from farpoint.training.learner import Recipe
 from farpoint.training.privacy import Spending
 from farpoint.training.private_steps import check_budgets
@@ -32,19 +30,6 @@ class Saving(NamedTuple):
     keeper: Keeper
     every: int
     terms: dict[str, Any]
-
-
-@dataclasses.dataclass
-class _Issued:
-    """A step that is not yet reported."""
-
-    step: int
-    losses: dict[str, Future[Tensor]]
-    finiteness: list[tuple[str, Future[Tensor]]] = dataclasses.field(default_factory=list)
-    restore_point: Unconfirmed | None = None
-
-    def loss_values(self) -> dict[str, float]:
-        return {name: loss.result().item() for name, loss in self.losses.items()}
 
 
 class Run:
@@ -68,7 +53,8 @@ class Run:
         """With privacy: the step at which the pass that is under way ends."""
         self._session, self._recipe, self._saving = session, recipe, saving
         self._outlives_sites = outlives_sites
-        self._unreported: deque[_Issued] = deque()
+        self._unreported: deque[Issued] = deque()
+        self._pace = Pace()
         self._rounds = Rounds()
         self._reporter = Reporter()
         self._show: Callable[[Event], None] | None = None
@@ -186,6 +172,9 @@ class Run:
         if self.spending and self.step >= self._paid_until:
             self._pay_for_pass()
         self._unreported.append(issued := self._issue())
+        # Losses that travel together fail together, and a lost site must not take earlier ones.
+        if self._outlives_sites or self.step % self._pace.steps_together == 0:
+            fetch_losses(self._unreported)
         is_due = self._saving and self.step % self._saving.every == 0
         if is_due:
             self._catch_up()
@@ -200,7 +189,8 @@ class Run:
             self._rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
             # A private step cannot be taken again for free, so none is issued ahead of a report.
             is_in_step = self.spending and self._reporter.report
-            self._report_losses(0 if is_in_step else self._reporter.steps_ahead(self.step))
+            ahead = self._reporter.steps_ahead(self.step, self._pace.recent_steps)
+            self._report_losses(0 if is_in_step else ahead)
         self._take_back_returned()
 
     def _pay_for_pass(self) -> None:
@@ -221,10 +211,10 @@ class Run:
             self._save(spending)
         self.spending = spending
 
-    def _issue(self) -> _Issued:
+    def _issue(self) -> Issued:
         self._is_torn = True
-        losses = map(fp.fetch, self.federation.advance())
-        issued = _Issued(self.step, dict(zip(self.federation.names, losses, strict=True)))
+        losses = self.federation.advance()
+        issued = Issued(self.step, dict(zip(self.federation.names, losses, strict=True)))
         self._is_torn = False
         return issued
 
@@ -239,10 +229,10 @@ class Run:
     def _report_losses(self, ahead: int) -> None:
         """Report the losses that have arrived, and wait for all but the newest `ahead` steps'."""
         waiting = self._unreported
-        while len(waiting) > ahead or (
-            waiting and all(x.done() for x in waiting[0].losses.values())
-        ):
+        while len(waiting) > ahead or (waiting and waiting[0].has_arrived):
             issued = waiting[0]
+            if not ahead or not issued.arrivals:
+                fetch_losses(waiting)
             losses = issued.loss_values()
             losses = {} if self.spending else losses
             if not_finite(issued.finiteness):
@@ -256,6 +246,7 @@ class Run:
                 self._restore_point.move_to(issued.restore_point)
             self.losses[issued.step] = losses
             waiting.popleft()
+            self._pace.note_step()
             self._tell(StepDone(issued.step, losses))
 
     def _check_finite(self) -> None:
@@ -306,7 +297,11 @@ class Run:
     def _advance_to(self, step: int) -> None:
         """Take steps again, without reporting them."""
         self._forget_losses_after(step)
-        for issued in [self._issue() for _ in range(self.step, step)]:
+        steps = []
+        while self.step < step:
+            steps.append(self._issue())
+            fetch_losses(steps)
+        for issued in steps:
             self.losses[issued.step] = issued.loss_values()
 
     def _forget_losses_after(self, step: int) -> None:
@@ -315,7 +310,7 @@ class Run:
 
     def _dismiss_failures(self) -> None:
         """One cause fails many operations. The session must not raise the rest at a later fit."""
-        arrivals = [loss for issued in self._unreported for loss in issued.losses.values()]
+        arrivals = [loss for issued in self._unreported for loss in issued.arrivals.values()]
         for arrival in arrivals + [proof for each in self._rounds.waiting for proof in each.proofs]:
             arrival.exception()
         self.roster.settle((fp.FarpointError,))
@@ -358,7 +353,9 @@ class Run:
             except LOSSES:
                 continue
             self._restore_point = RestorePoint(start)
-            kept = [_Issued(x.step, x.losses) for x in self._unreported if x.step <= start.step]
+            kept = [
+                Issued(x.step, {}, x.arrivals) for x in self._unreported if x.step <= start.step
+            ]
             self._unreported.clear()
             self._unreported.extend(kept)
             self._forget_losses_after(start.step)
