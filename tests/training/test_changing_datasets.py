@@ -7,6 +7,7 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.site.policy.steward import Steward
 from farpoint.training import snapshots
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine, scans_of
@@ -67,6 +68,25 @@ def test_with_no_checkpoint_the_same_trainer_goes_on(cluster, wards, make_traine
     assert all(map(torch.equal, trainer.model().parameters(), expected.parameters()))
     trainer.fit(last := trainer.step + 5)
     assert list(trainer.losses) == list(range(1, last + 1))
+
+
+def test_another_import_resumes_only_with_as_many_records(cluster, wards, make_trainer, tmp_path):
+    def import_again(records):
+        Steward(cluster.config("site-01")).delete_dataset(wards)
+        cluster.add_dataset("site-01", wards, scans_of("site-01", records))
+        cluster.grant("site-01", wards, release="aggregates")
+
+    trainer = make_trainer(checkpoint=tmp_path / "run")
+    trainer.fit(3)
+    import_again(60)
+    with pytest.raises((fp.ObjectLost, fp.AccessDenied)):
+        trainer.fit(1000)
+    with pytest.raises(fp.SetupError, match="differs in records"):
+        make_trainer(checkpoint=tmp_path / "run")
+    import_again(50)
+    resumed = make_trainer(checkpoint=tmp_path / "run")
+    resumed.fit(6)
+    assert_same(resumed, OneMachine().fit(6))
 
 
 def test_a_withdrawal_moves_no_record_across_a_split(cluster, make_trainer, kept):

@@ -8,7 +8,7 @@ import tempfile
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import safetensors
 import safetensors.torch
@@ -199,6 +199,12 @@ def _checksum(fields: Mapping[str, Tensor]) -> Tensor:
 
 
 Keeper = OnDisk | AtSites
+
+
+class Saving(NamedTuple):
+    keeper: Keeper
+    every: int
+    terms: dict[str, Any]
 
 
 def keeper_for(

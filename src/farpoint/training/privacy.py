@@ -93,7 +93,13 @@ class Spending:
             noise = math.sqrt(passes / left) * (1 + 1e-9)
         return dataclasses.replace(self, noise=noise, training_cost=self.training_cost + noise**-2)
 
-    def with_evaluation(self) -> "Spending":
+    def with_evaluation(self, step: int | None) -> "Spending":
+        """Give the step if the evaluation is on the dataset of training, whose pass it ends."""
+        if step is not None and self.steps - self.steps_per_pass < step < self.steps:
+            raise fp.ReleaseRefused(
+                "an evaluation within the last pass would leave nothing to finish that pass with: "
+                f"evaluate after step {self.steps}"
+            )
         if self.evaluations >= self.privacy.evaluations:
             raise fp.ReleaseRefused(
                 f"this run has made the {self.evaluations} evaluations that its epsilon covers. "

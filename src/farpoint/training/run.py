@@ -5,10 +5,10 @@ import dataclasses
 import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple, NoReturn
+from typing import NoReturn
 
 import farpoint as fp
-from farpoint.training.checkpoints import AtSites, Keeper
+from farpoint.training.checkpoints import AtSites, Saving
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.federation import Federation, not_finite
 from farpoint.training.issued import Issued, Pace, fetch_losses
@@ -24,12 +24,6 @@ from farpoint.training.state import Snapshot
 
 ROUNDS_AHEAD_MAX = 4
 """Snapshots taken and not yet confirmed, beyond `delay`. Each is a copy of a site's state."""
-
-
-class Saving(NamedTuple):
-    keeper: Keeper
-    every: int
-    terms: dict[str, Any]
 
 
 class Run:
@@ -104,16 +98,11 @@ class Run:
     def pay_for_evaluation(self, datasets: Sequence[Records]) -> float:
         """Gives its noise. The sites count the rest of a pass that it interrupts as another."""
         assert self.spending
-        spending = self.spending.with_evaluation()
         interrupts = any(
             each.selection.dataset == self.datasets[each.site.name].selection.dataset
             for each in datasets
         )
-        if interrupts and spending.steps - spending.steps_per_pass < self.step < spending.steps:
-            raise fp.ReleaseRefused(
-                "an evaluation within the last pass would leave nothing to finish that pass with: "
-                f"evaluate after step {spending.steps}"
-            )
+        spending = self.spending.with_evaluation(self.step if interrupts else None)
         check_budgets(datasets, spending.evaluation_noise**-2, "an evaluation")
         self._check_finite()
         self._spend(spending)

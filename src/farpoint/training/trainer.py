@@ -21,7 +21,7 @@ from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
-from farpoint.training.run import Run, Saving
+from farpoint.training.run import Run
 from farpoint.training.settings import (
     Batch,
     Loss,
@@ -110,7 +110,8 @@ class Trainer(Generic[M]):
         check_agreement(datasets.values(), self._may_differ)
         saving = None
         if keeper:
-            saving = Saving(keeper, checkpoint_every, terms.terms_of(self._recipe, datasets, saved))
+            run_terms = terms.terms_of(self._recipe, datasets, saved)
+            saving = checkpoints.Saving(keeper, checkpoint_every, run_terms)
             if start:
                 terms.check_same(saved, saving.terms, datasets, keeper.title)
         spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
