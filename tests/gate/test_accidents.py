@@ -36,3 +36,21 @@ def test_a_replay_counts_the_records_that_its_own_mask_keeps(ward):
             with pytest.raises(ReleaseRefused, match="the mask in mul keeps too few records"):
                 result.cpu()
     assert step.replays >= 5
+
+
+def test_a_replay_counts_a_mask_that_it_changes_in_place(ward):
+    def total(data, least):
+        chosen = data["times"] - least
+        chosen.relu_()
+        result = (data["x"] * chosen[:, None]).sum(0)
+        return result + chosen.fill_(1).sum()
+
+    plain = fields()
+    step = fp.plan(lambda least: total(ward.data, least))
+    times = plain["times"].sort(descending=True).values
+    for kept in (30, 20, 12, 40):
+        least = times[kept : kept + 1].clone()
+        assert torch.equal(step(ward.put(least)).cpu(), total(plain, least))
+    with pytest.raises(ReleaseRefused):
+        step(ward.put(times[2:3].clone())).cpu()
+    assert step.replays >= 3

@@ -17,9 +17,10 @@ from farpoint.site.executor.binding import Binding
 from farpoint.site.executor.definitions import Defined, Refused, Runnable
 from farpoint.site.executor.generator import Generator
 from farpoint.site.executor.heap import Cell, Frame, Heap
+from farpoint.site.executor.hoisting import hoist
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.opened_datasets import OpenedDatasets
-from farpoint.site.executor.plans import Fused, Item, apart_from, compile_for, split
+from farpoint.site.executor.plans import Fused, Item, apart_from, compile_for
 from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.block import Block
 from farpoint.site.memory.reservations import NoRoomYet
@@ -191,7 +192,7 @@ class Interpreter:
             raise
         except ValuesNeeded as needed:
             del heap.prepared[fused]
-            fused.parts = split(fused, needed.step)
+            fused.parts = hoist(fused, needed.step, needed.slot)
             return fused.parts
         except Exception:
             binding.let_go()

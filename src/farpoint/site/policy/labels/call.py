@@ -11,8 +11,8 @@ from farpoint.site.policy.labels.view import Shape, View
 class ValuesNeeded(Exception):
     """A block is labelled before it runs, but this step's rule reads a value that it computes."""
 
-    def __init__(self, step: int) -> None:
-        self.step = step
+    def __init__(self, step: int, slot: int) -> None:
+        self.step, self.slot = step, slot
 
 
 def _no_values(operand: int) -> Ref:

@@ -97,7 +97,8 @@ def _kept(
     ]
     if are_counts and all({0, 1}.issuperset(column) for column in columns):
         return source
-    return rows.kept(source, [all(row) == keeps for row in zip(*columns, strict=True)])
+    row = columns[0] if len(columns) == 1 else list(map(all, zip(*columns, strict=True)))
+    return rows.kept(source, row if keeps else [not value for value in row])
 
 
 def _support_up_to(found: rows.Rows, source: rows.Rows, limit: int) -> int | None:

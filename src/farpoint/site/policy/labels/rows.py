@@ -40,8 +40,10 @@ class Rows:
         self._counted: frozenset[int] | None = None
         if distinct or isinstance(entries, range):
             return
-        records = tuple(records_in(entries)) if tuple in map(type, entries) else entries
-        self._counted = frozenset(cast(Sequence[int], records))
+        records = [entry for entry in entries if type(entry) is int]
+        if len(records) < len(entries):
+            records += [record for entry in entries if type(entry) is tuple for record in entry]
+        self._counted = frozenset(records)
         self.support = len(self._counted)
         may_dominate = 2 * (len(records) - self.support + 1) > len(records) > self.support
         if may_dominate and 2 * max(Counter(records).values()) > len(records):

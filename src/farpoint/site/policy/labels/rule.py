@@ -251,6 +251,6 @@ class BlockRule:
         slot = step.operands[operand]
         earlier = (s.operands[at] for s in block.steps[:number] for at in s.kernel.written)
         if slot not in block.inputs or (slot in block.written and slot in earlier):
-            raise LookupError if self._has_run else ValuesNeeded(number)
+            raise LookupError if self._has_run else ValuesNeeded(number, slot)
         layout, offset = step.kernel.operands[operand], step.offsets[operand]
         return trace.view(tensors, block.inputs.index(slot), layout, offset)
