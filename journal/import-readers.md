@@ -76,3 +76,26 @@ only in runs that reach the border.
   written `1.0` or `null`, so it is now decoded against a schema. `1,250.25` was refused although it has one reading, and is
   now read. ITK refuses three harmless changes of white space in a detached NRRD header; programs write those, so that was left.
   A sidecar's modality that is not on the list, such as `PT.`, counts as unknown.
+
+## What the checks cost
+
+Seconds for the whole command, with the inputs of `python -m benchmarks.store imports` and two small ones, on four cores of a busy
+32-core machine. Each is the median of three runs (five for DICOM), alternating with 0.1. Over 3 s of each is the start, and repeats
+of the comparison moved the ratios by about 0.1. The store changed too, so not all of a difference is the importer's.
+
+| Input | 0.1 | Now | Ratio |
+|---|---|---|---|
+| 3 small NIfTI files | 3.5 | 4.0 | 1.15 |
+| One series of 20 slices | 3.4 | 3.6 | 1.06 |
+| 2 GB `.npy` | 5.8 | 5.7 | 0.98 |
+| 2 GB safetensors | 5.3 | 5.6 | 1.06 |
+| 60 NIfTI of 240 x 240 x 155 | 8.0 | 7.4 | 0.92 |
+| The same, compressed | 8.0 | 8.3 | 1.03 |
+| 5,000 compressed NIfTI of 28 x 28 x 28 | 8.7 | 9.6 | 1.11 |
+| 12 DICOM series of 150 slices of 512 x 512 | 11.8 | 12.8 | 1.08 |
+| 250 series of 20 slices of 64 x 64 | 8.5 | 9.7 | 1.13 |
+
+Small files pay for the further tags and transforms that are read. The 60 NIfTI files were at first 1.24 times slower. Libraries now
+load when a file needs them, which made the first header look slow and started workers for nothing, so that job is no longer
+timed. The large series were at 1.15 to 1.19 until slices with a whole intercept were scaled in float32. Eight times as many
+pictures with masks and labels (32,000) took 7.5 times the processor time.
