@@ -32,14 +32,22 @@ PROGRAMS_MAX = 24
 
 Scalars = Sequence[int | float]
 
+_NONE: list[Program] = []
 _form = operator.attrgetter("form")
 
 
-class _Memo(dict[Hashable, tuple[Program, ...]]):
+class _Memo(dict[Hashable, list[Program]]):
+    """The program that fitted last comes first, since each that does not fit costs its work."""
+
     def add(self, key: Hashable, program: Program) -> None:
         if key not in self and len(self) >= KEYS_MAX:
             self.clear()
-        self[key] = (program, *self.get(key, ()))[:PROGRAMS_MAX]
+        self[key] = [program, *self.get(key, ())][:PROGRAMS_MAX]
+
+
+def _promote(programs: list[Program], program: Program) -> None:
+    programs.remove(program)
+    programs.insert(0, program)
 
 
 class Rule:
@@ -75,9 +83,12 @@ class Rule:
         key = (*map(_form, labels), *offsets, *sizes)
         if self._may_alias:
             key += _aliases(tensors)
-        for program in self._memo.get(key, ()):
+        programs = self._memo.get(key, _NONE)
+        for program in programs:
             result = program(labels, scalars, tensors)
             if result is not None:
+                if program is not programs[0]:
+                    _promote(programs, program)
                 return result
         if self._learns_of_slices(labels, offsets, sizes):
             return self.apply(labels, offsets, sizes, scalars, tensors)
@@ -204,7 +215,7 @@ class BlockRule:
         """Then it is too late to split it, and a rule that needs a value does without."""
         self._sizes = tuple(sizes)
         self._memo = _Memo()
-        self._last: tuple[list[Label], tuple[Program, ...]] = ([], ())
+        self._last: tuple[list[Label], list[Program]] = ([], _NONE)
         """Labels, and programs for their forms. In training the same labels come every time."""
 
     def apply(
@@ -215,10 +226,13 @@ class BlockRule:
         It raises `ValuesNeeded` if a rule reads what the block creates or writes.
         The tensors must have the same layouts at every call."""
         if labels != self._last[0]:
-            self._last = list(labels), self._memo.get(tuple(map(_form, labels)), ())
-        for program in self._last[1]:
+            self._last = list(labels), self._memo.get(tuple(map(_form, labels)), _NONE)
+        programs = self._last[1]
+        for program in programs:
             result = program(labels, values, tensors)
             if result is not None:
+                if program is not programs[0]:
+                    _promote(programs, program)
                 return result
         key = tuple(map(_form, labels))
         block, trace = self._block, Trace()
