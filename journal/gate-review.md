@@ -1,5 +1,8 @@
 # A review of the gate by someone who did not write it
 
+The rules and tests are those of 2cdebb6.
+[Labels that guard against accidents only](labels-for-accidents.md) says what replaced them.
+
 ## The problem
 
 The rules had been tested by their author, against the cases that the author thought of and against

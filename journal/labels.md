@@ -1,5 +1,8 @@
 # Labels: rows of a storage, and rules traced once
 
+The tiling and the tracing still stand. Evenness, sealing and the two tests named here are those of 2cdebb6.
+[Labels that guard against accidents only](labels-for-accidents.md) says what replaced them.
+
 Figures are from a shared 32-core Xeon virtual machine, under other load.
 
 ## A label without views

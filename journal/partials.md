@@ -1,5 +1,8 @@
 # When a few records become enough
 
+These are the rules of 2cdebb6.
+[Labels that guard against accidents only](labels-for-accidents.md) says what replaced them.
+
 ## The problem
 
 Three demands pull against each other. Batches of one must be able to train. A short batch must not
