@@ -23,7 +23,7 @@ passed the first. All are model-written, by the author of the rules, so they are
 | Lines in `labels/` | 3,470 | 2,430 | 2,610, and 190 elsewhere |
 | Labels of one call; of the reference block | 0.70 µs; 2.3 µs | | 0.70 µs; 2.1 µs |
 
-So expect about one new program in six to be refused, half of them because a library copies a record to the CPU. The
+So expect about one new program in six to be refused, often because a library copies a record to the CPU. The
 two that still fail do so: MONAI's coarse dropout, and its `CumulativeAverage` on a batch of one. All 14 accidents that
 the old labels missed are tiny subgroups. Five of the first set use torchvision and timm. They pass, but are not in
 `tests/gate/honest/`, because PyPI's torchvision does not load beside the CPU build of PyTorch.
@@ -84,7 +84,7 @@ within the noise. Cutting at every product with a vector was rejected unbuilt, s
 
 ## What failed, and wrong guesses
 
-- We expected the cut to be the whole cost. A third was the memo: one rare count put its program first for good, and
+- We expected the cut to be the whole cost. Much was the memo: one rare count put its program first for good, and
   every later step read the mask for that program before it failed.
 - The generated half of a critic's batch looked like blank rows, so its mean rested on no record and spoiled the weights.
 - A spectral norm's vectors stayed partial for ever, since they are multiplied by weights and never updated.
