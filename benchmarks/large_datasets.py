@@ -28,6 +28,7 @@ from farpoint.wire.layout import Layout
 GB = 10**9
 _BLOCK_RECORDS = 32
 _DISK_READERS = 16
+_STEPS = 40
 app = typer.Typer()
 
 
@@ -144,12 +145,12 @@ def _neighbour(cluster: "fp.LocalCluster") -> Iterator[Callable[[], str]]:
 
 
 @app.command()
-def cold(gigabytes: float = 6, rounds: int = 3, executors: int = 2) -> None:
+def cold(gigabytes: float = 6, rounds: int = 3, executors: int = 2, only: str = "") -> None:
     """Steps a second on random batches, each record once, with the page cache emptied first.
 
     The site's cache is a quarter of the dataset. With one executor, the neighbour shares it.
     """
-    for name in ("slices", "volumes"):
+    for name in (each for each in ("slices", "volumes") if only in each):
         settings = {"cache_bytes": int(gigabytes * GB / 4), "executors_max": executors}
         with fp.LocalCluster(1, rtt_ms=0, **settings) as cluster, _neighbour(cluster) as trips:
             _cold(cluster, name, int(gigabytes * GB), rounds, trips)
@@ -161,7 +162,7 @@ def _cold(
     shape, size = WORKLOADS[name]
     block = scans(_BLOCK_RECORDS, shape)
     record_bytes, count = block[0].nbytes, size_bytes // block.nbytes * len(block)
-    few, steps = count // 8 // len(block) * len(block), count // size // 2
+    few, steps = count // 8 // len(block) * len(block), min(count // size // 2, _STEPS)
     _import(cluster, "large", count, block)
     _import(cluster, "small", few, block)
     with cluster.connect() as session:
@@ -185,7 +186,7 @@ def _cold(
             rate, cold_trips = steps_s(from_disk, batches), trips()
             excess = (_read_bytes(cluster) - before_bytes) / (steps * size * record_bytes)
             disk = _disk_steps_s(path, record_bytes, lists)
-            loader = max(_loader_steps_s(_evict(cluster), shape, lists, each) for each in (2, 4, 8))
+            loader = max(_loader_steps_s(_evict(cluster), shape, lists, each) for each in (2, 6))
             print(
                 f"  cold {rate:.1f}, warm {warm_rate:.1f}, disk {disk:.1f}, loader {loader:.1f}: "
                 f"{rate / min(warm_rate, disk):.2f} of the slower, {rate / loader:.2f} of the "

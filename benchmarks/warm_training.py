@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Sequence
 
 import torch
+import typer
 from torch import nn
 
 import farpoint as fp
@@ -69,15 +70,17 @@ def shuffled(count: int, size: int, steps: int) -> list[torch.Tensor]:
     return batches[:steps]
 
 
-def main() -> None:
+def main(only: str = "") -> None:
     runs = [
-        ("slices", 2048, 100, True),
-        ("volumes", 250, 40, True),
-        ("table", 100_000, 5000, True),
-        ("table", 100_000, 1000, False),
+        ("slices", 2048, 30, True),
+        ("volumes", 250, 15, True),
+        ("table", 100_000, 3000, True),
+        ("table", 100_000, 400, False),
     ]
     with fp.LocalCluster(1, rtt_ms=0) as cluster:
         for number, (name, count, steps, is_planned) in enumerate(runs):
+            if only not in name:
+                continue
             shape, size = WORKLOADS[name]
             cluster.add_dataset(SITE, str(number), {"x": scans(count, shape)})
             cluster.grant(SITE, str(number), release="aggregates")
@@ -88,9 +91,11 @@ def main() -> None:
                 rates = [steps_s(step, shuffled(count, size, steps)) for _ in range(7)]
             title = name if is_planned else f"{name}, op by op"
             warm = statistics.median(rates[2:])
-            print(f"{title}: {warm:.1f} steps/s warm, {rates[0]:.1f} in the first {steps} steps")
+            print(
+                f"{title}: {warm:.1f} steps/s warm, {rates[0]:.1f} in the first {steps}", flush=True
+            )
 
 
 if __name__ == "__main__":
     torch.set_num_threads(1)
-    main()
+    typer.run(main)

@@ -136,7 +136,7 @@ class Copies:
             if not (entry and entry.generation >= manifest.generation):
                 raise
             # The catalogue keeps that folder from being believed, so reading can go on.
-            _log.error("could not repair a copy of %r: %s", manifest.description.name, error)
+            _log.error("could not repair a copy of %r: %s", manifest.description.name, str(error))
         if entry and _is_of(entry, manifest):
             manifest = self._withdraw(manifest, entry.records)
             if manifest.description.records.added < entry.records.added:
@@ -230,7 +230,7 @@ class Copies:
         try:
             write_entry(self._catalogue, self.key, entry)
         except OperationFailed as error:
-            _log.error("%s", error)
+            _log.error("%s", str(error))
 
     def _spread(self, manifest: Manifest) -> None:
         name = manifest_name(manifest.generation)

@@ -43,7 +43,7 @@ def _repair_block(
                     write_all(descriptor, checksum_offset, checksum)
                     os.fsync(descriptor)
     except (OSError, FarpointError) as error:
-        _log.error("could not repair %s: %s", path, error)
+        _log.error("could not repair %s: %s", path, str(error))
 
 
 def restore(copies: Copies, manifest: Manifest) -> None:
@@ -93,7 +93,7 @@ def _copy(copies: Copies, source: Path, folder: Folder, target: Path, size_bytes
                     copies.punch_holes(manifest)
         sync_directory(target.parent)
     except OSError as error:
-        _log.error("could not repair %s: %s", target, error)
+        _log.error("could not repair %s: %s", target, str(error))
 
 
 def scrub(copies: Copies, manifest: Manifest, first_step: int) -> Iterator[int]:

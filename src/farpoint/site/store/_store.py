@@ -400,7 +400,7 @@ def _logging_errors(
     try:
         yield
     except kinds as error:
-        _log.error("dataset %s: %s", copies.key, error)
+        _log.error("dataset %s: %s", copies.key, str(error))
 
 
 @contextlib.contextmanager
@@ -409,7 +409,7 @@ def _disk_errors(action: str, name: str) -> Iterator[None]:
         yield
     except OSError as error:
         # The path goes to the site's log, and the cause to the researcher.
-        _log.error("could not %s %r: %s", action, name, error)
+        _log.error("could not %s %r: %s", action, name, str(error))
         raise OperationFailed(
             f"could not {action} {name!r}: {error.strerror} on one of the site's store folders; "
             "the steward must free space or mend that disk"
