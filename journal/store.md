@@ -18,7 +18,7 @@ Three layouts were weighed on paper. Only the last was built.
 | Layout | Why not |
 |---|---|
 | One file a dataset, renamed over the old one | A crash between two disks' renames leaves a whole dataset to copy. If the new file's header is then damaged, the other disk's old version looks current |
-| A catalogue in SQLite | It is one more thing to copy across disks and to repair, and deleting needs free space |
+| A catalogue in SQLite | It is one more thing to copy across disks and to repair, and deleting needs free space. A catalogue later joined the marks as one more witness |
 | Data files, and a head file named by its generation | chosen |
 
 Data is synced everywhere before any head appears, so recovery copies only heads. The generation is in
@@ -42,59 +42,14 @@ test checks the order of the syncs.
 | XXH3-128 | 57 |
 
 SHA-256 would spend two minutes of a core on each copy of 200 GB. Whoever can write the data can write
-its head too, so a cryptographic hash would buy nothing. The checksum leaves out chunks of zeros, so
-holes are never read, and a backup tool that fills them in changes nothing.
+its manifest too, so a cryptographic hash would buy nothing.
 
-Verification happens at the first open of a run, under a lock, and leaves a note with each copy's inode,
-size and change time. Other sessions see the note. A copy that is swapped or written to changes it. The
-note was once taken after the reading, which would have blessed a write between the two; now the files must
-be the same before and after.
+Format 1 had a checksum for each 128 MiB, read every copy at a run's first open (1.3 to 1.5 s for 5 GB at best, with four
+readers a copy), and then mapped the file and watched its modification time. That missed rot, and a writer who kept the time.
+[Checked reads](checked-reads.md) replaced it, and [withdrawal](withdrawal.md) has the rest of format 2, which calls a head a manifest.
 
-Each 128 MiB has its own checksum, so that several threads can read one copy, and a scrub can stop anywhere.
-
-| First open of 5 GB, two copies, cache emptied (EPYC, 3 or 4 alternating runs) | Seconds |
-|---|---|
-| One reader a copy, as before | 2.4 to 4.5 |
-| Four, all past the cache | 3.2 to 4.0 |
-| Four, the second copy past the cache (dc234c6) | 2.5 to 3.9 |
-| Four, through the cache | 1.7 to 2.2, once 3.7 |
-| The same, dropping the second copy's pages afterwards: chosen | 1.3 to 1.5, once 3.5 |
-
-I had expected direct reads to win, as `dd` made 4.5 to 6.4 GB/s with them. They lose the kernel's read-ahead.
-The two slow runs were a series' first. Memory that this virtual machine has not touched lately seems to be slow:
-straight after an import of 6 GB, which now leaves nothing in the cache, the first open took 3.7 s, and
-2.8 to 3.0 s after the old import had just filled and emptied it.
-
-The earlier figures, on the Xeon:
-
-| | Time |
-|---|---|
-| Start a site: empty, then holding 200 GB of mostly holes | 2.5 s, 2.3 s |
-| First open of those 200 GB | 7 ms |
-| First open of 4.3 GB of real bytes: cold, then in the page cache | 5.0 s, 1.3 s |
-| Any later open | 0.5 ms |
-| Save 100 KB | 5 to 8 ms |
-| Save 1 GiB; plain writes and syncs of the same bytes | 2.0 s; 3.3 s |
-
-## Damage while a site runs
-
-Sessions map a file for days, and nothing looked at it again.
-
-| Option | Verdict |
-|---|---|
-| Check each chunk as it is read | Kernels read through page faults. It needs `userfaultfd` or fs-verity, which a site cannot count on |
-| Copy into memory | 200 GB |
-| inotify | The event comes after the write, and not at all from another NFS client |
-| `fstat` on each mapped file before anything leaves the executor | Chosen for writes and truncations: Linux changes the time before the bytes |
-| A paced scrub that reads past the cache | Chosen for rot, which changes no time |
-
-The watch uses the modification time and size, not the change time: unlinking an old version, a hard link from a backup and
-`chmod` all move the latter, and would end sessions for nothing. So a writer that puts the old time back between two looks is
-caught only by the next opening or scrub, and a plain `touch` does end sessions. A researcher's own save has open labels, so nothing
-says which values came from it. The whole session ends, as if its executor had crashed. Reading past a truncated end does crash it.
-
-A separate process for the scrub would have cost each site its memory. It is a thread in each executor, one of which holds
-a lock, with a cursor in the run folder.
+The scrub is a thread in each executor, one of which holds a lock, with a cursor in the run folder. A separate process would
+have cost each site its memory.
 
 ## Writing
 
@@ -115,13 +70,6 @@ in use, and saves are mostly checkpoints that nobody opens.
 A 3 KB save takes 4 ms against 0.8 bare. It has nine syncs in turn, with the audit log's, and no other large part.
 16,000 tiny fields cost 26 µs each to save and 19 µs to open, spread over labels, layouts and tensors.
 
-## Mapping
-
-A private, writable mapping would make a stray write harmless, but Linux charges it against memory.
-Mapping a 400 GB file that way failed with `ENOMEM` on this 125 GB machine, and the read-only mapping
-worked. So mappings are read-only, and the interpreter must refuse writes. One mapping holds all of a
-dataset's fields, because four checkpoints of 16,384 fields would pass Linux's default of 65,530.
-
 ## A quota for saves
 
 Without one, a researcher's loop of saves could fill the disks under a whole site. A counter would be a
@@ -137,10 +85,6 @@ are refused.
 
 ## What it does not do
 
-- If every disk is rolled back together, nothing is left that knows better.
-- Two copies damaged in different places are not merged.
+- If `state` and every store are rolled back together, nothing is left that knows better.
 - One failed disk fails requests until it is replaced or taken out of the settings.
-- Each deleted name leaves an empty marker for good. A start, a scrub and the steward's listing visit them all.
-- Rot between two scrubs is read unnoticed, unless the file system keeps checksums.
-- 200 GB of real bytes, at the cold rates above, would keep a run's first open waiting one to four minutes.
-  Checking chunks on demand would need a hook on page faults.
+- Each deleted name leaves an empty marker and an entry in the catalogue for good. A start, a scrub and the steward's listing visit them all.

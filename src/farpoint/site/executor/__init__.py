@@ -6,5 +6,6 @@ Plans       `plans` fuses calls into blocks, which are compiled within the `comp
             a `binding` keeps a block's cells
 A call      `definitions`, then the `interpreter`, with the `generator` and a `workspace`
 A sum       `sums` takes a `record_function` through its `summation`, for the private grant
-Objects     a session's `heap`, and the watch on its `opened_datasets`
+Objects     a session's `heap`, less what `revocations` and `withdrawn_values` take
+Datasets    `opened_datasets` get their bytes through `disk_reads`, started early by `read_ahead`
 """
