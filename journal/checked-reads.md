@@ -33,8 +33,8 @@ Others then read by rows, from the page cache.
 queued instructions. Its reads are keyed by their bytes' places, so a wrong guess wastes a read and can change no value. Indices that
 the site computes in the same step cannot be guessed, and are read on demand.
 
-**`userfaultfd` for the rest.** [An earlier page](store.md) had ruled it out as something that a site cannot count on. It has needed no privilege since
-Linux 5.11, and it is the only way found to run PyTorch's own kernel on an operand larger than memory. A trial of ten lines, with one
+**`userfaultfd` for the rest.** Format 1 had ruled it out as something that a site cannot count on. It has needed no privilege since
+Linux 5.11, and it is the only way found to run PyTorch's own kernel on an operand larger than memory. A short trial, with one
 thread and no disk, fed `mean` at 1.5 GB/s. The handlers are Python threads, which works because PyTorch's operations let go of Python's
 lock. Label rules call `tolist`, which does not, so they get a copy or a stand-in.
 
@@ -47,6 +47,9 @@ is the budget divided by the records, and streaks of faults widen it again.
 |---|---|---|
 | A quarter of the quota, pieces of a quarter of each record's share | 3.9 s | 63 s |
 | Half of the quota, pieces of up to two thirds, 12 records read ahead | 2.4 s | 12 s |
+
+Each thread of a kernel walks columns of its own. Sized for one thread, the pieces thrashed under four, and 300 MB did not finish in
+90 s. The piece is now divided by the threads too, and 150 MB with the same quota takes 9 s.
 
 Each small piece still costs a whole block's read and check. That is the weak spot: with millions of records and little memory such a
 reduction is right but very slow, and a loop over slices is far quicker.

@@ -66,12 +66,17 @@ class Pager:
         size_bytes: int,
         row_bytes: int,
         budget_bytes: int,
+        threads: int,
     ) -> None:
         """`read` fills a buffer from an offset."""
         self._read, self._size_bytes, self._row_bytes = read, size_bytes, row_bytes
-        self._last_offset, rows = 0, -(-size_bytes // row_bytes)
+        rows = -(-size_bytes // row_bytes)
+        self._last_offsets: deque[int] = deque(maxlen=threads)
         # A reduction over axis 0 walks down the columns, and needs a piece of every row at once.
-        piece_bytes = min(budget_bytes // max(3 * rows // 2, 64), BLOCK_BYTES_MAX)
+        # Each of its threads has columns of its own.
+        piece_bytes = min(
+            budget_bytes // max(3 * rows * threads // 2, 64 * threads), BLOCK_BYTES_MAX
+        )
         self._piece_bytes = max(1 << piece_bytes.bit_length() >> 1, mmap.PAGESIZE)
         pieces = -(-size_bytes // self._piece_bytes)
         self._budget = budget_bytes // self._piece_bytes
@@ -122,10 +127,10 @@ class Pager:
             self._give_up(error)
 
     def _on_fault(self, offset: int) -> None:
-        piece, moved_bytes = offset // self._piece_bytes, offset - self._last_offset
-        self._last_offset = offset
-        rows, drift = divmod(moved_bytes + mmap.PAGESIZE, self._row_bytes)
-        is_column = 0 < rows <= _ROWS_AHEAD and drift <= 2 * mmap.PAGESIZE
+        piece = offset // self._piece_bytes
+        moves = (divmod(offset - at + mmap.PAGESIZE, self._row_bytes) for at in self._last_offsets)
+        is_column = any(0 < rows <= _ROWS_AHEAD and by <= 2 * mmap.PAGESIZE for rows, by in moves)
+        self._last_offsets.append(offset)
         # Reading straight through faults at steps that can be a row apart too.
         is_in_streak = piece > 0 and self._is_loaded[piece - 1] and self._was_sequential
         if is_column and not is_in_streak and self._row_bytes > 2 * self._piece_bytes:

@@ -116,7 +116,9 @@ class StoredView:
     @property
     def paging_bytes(self) -> int:
         """The most memory that paging it could use well."""
-        return min(paging_bytes(self._outermost[1]), self.layout.span_bytes)
+        return min(
+            paging_bytes(self._outermost[1] * torch.get_num_threads()), self.layout.span_bytes
+        )
 
     def pager(self, budget_bytes: int) -> tuple[Pager, torch.Tensor]:
         """The view over memory that is filled as it is read. See `Pager` before touching it."""
@@ -127,6 +129,7 @@ class StoredView:
             size_bytes,
             max(self._outermost[0] * self.layout.item_bytes, 1),
             budget_bytes,
+            torch.get_num_threads(),
         )
         whole = torch.frombuffer(pager.memory, dtype=torch.uint8)
         return pager, tensors.view(whole, self.layout, before)
