@@ -1,8 +1,9 @@
 """What a private step costs a site, before padding, beside what it costs with Opacus.
 
-Run it with `python -m benchmarks.private`. Both figures are processor time on one thread, for the
+Run it with `python -m benchmarks.private`. The figures are processor time on one thread, for the
 gradients, clipping, noise and an SGD step. The site's is that of all its processes, so it includes
-the door, the checks and the charge. Padding sleeps, and shows only in the time that a step takes.
+the door and the checks. No setting turns padding off, so the time before padding is that of the
+same clipped and noised sum under an aggregates grant. That leaves out the charge, once a pass.
 """
 
 import argparse
@@ -90,29 +91,32 @@ def site_step(case: Case, site: fp.Site, name: str) -> Step:
     return step
 
 
-def timed(
+def processor_s(
     step: Step, case: Case, wait: Callable[[], object], clock: Callable[[], float]
-) -> tuple[float, float]:
-    """A step's processor time and its duration, over whole passes."""
-    steps, began_s, processor_s = 0, time.perf_counter(), clock()
+) -> float:
+    """For a step, over whole passes."""
+    steps, began_s, used_s = 0, time.perf_counter(), clock()
     while time.perf_counter() - began_s < ROUND_S:
         for rows in torch.randperm(case.records).split(case.batch):
             step(rows)
             steps += 1
         wait()
-    return (clock() - processor_s) / steps, (time.perf_counter() - began_s) / steps
+    return (clock() - used_s) / steps
 
 
 def measure(cluster: fp.LocalCluster, case: Case, name: str) -> str:
     data = {"x": torch.randn(case.records, *case.shape), "y": torch.randint(4, (case.records,))}
-    cluster.add_dataset(SITE, name, data)
-    cluster.grant(SITE, name)
     with cluster.connect() as session:
-        ours, theirs = site_step(case, session.sites[SITE], name), opacus_step(case, data)
+        ours, theirs = [], opacus_step(case, data)
+        for release in ("aggregates", "private"):
+            cluster.add_dataset(SITE, f"{name}-{release}", data)
+            cluster.grant(SITE, f"{name}-{release}", release=release)
+            ours.append(site_step(case, session.sites[SITE], f"{name}-{release}"))
+        at_site = (case, session.synchronize, lambda: cluster.cpu_seconds()["sites"])
         rounds = [
             (
-                *timed(ours, case, session.synchronize, lambda: cluster.cpu_seconds()["sites"]),
-                timed(theirs, case, lambda: None, time.process_time)[0],
+                *(processor_s(step, *at_site) for step in ours),
+                processor_s(theirs, case, lambda: None, time.process_time),
             )
             for _ in range(ROUNDS + 1)
         ][1:]
@@ -121,7 +125,7 @@ def measure(cluster: fp.LocalCluster, case: Case, name: str) -> str:
     )
     return (
         f"| {case.name} | {case.batch} | {site_ms:.1f} | {opacus_ms:.1f} "
-        f"| {site_ms / opacus_ms:.2f} | {padded_ms:.0f} |"
+        f"| {site_ms / opacus_ms:.2f} | {padded_ms:.1f} |"
     )
 
 

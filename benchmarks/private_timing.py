@@ -36,11 +36,11 @@ class Reader:
     is_streaming: bool = False
     """Whether the long way uses the memory's bandwidth, more than the core."""
     overruns: bool = False
-    """Whether the made-up records take the short way."""
+    """Whether the long way is one kernel, which refuses the made-up records at once."""
 
 
 READERS = (
-    Reader("Overruns", 1 << 20, 0, overruns=True),
+    Reader("Overruns", 500, 0, overruns=True),
     Reader("Waits at the same executor", 1 << 19, 1, shares_executor=True),
     Reader("Load on the same executor", 1 << 20, 1 << 24, shares_executor=True),
     Reader("A kernel's speed on both cores", 1 << 21, 1 << 22, probe_threads=2),
@@ -86,6 +86,8 @@ def measure(cluster: fp.LocalCluster, reader: Reader, seconds: float) -> str:
             is_short = record["bits"][torch.tensor([len(seen)]).to(site.device)] == 0
             if reader.overruns:
                 is_short |= record["bits"][:64].float().std() == 0
+                square = torch.rand(reader.elements, reader.elements, device=site.device)
+                return torch.ops.aten._linalg_eigvals(square / ~is_short).real.sum()
             values = table[is_short * 9].repeat(reader.elements)
             return (values + values + values if reader.is_streaming else values.lgamma()).sum()
 
@@ -99,7 +101,7 @@ def measure(cluster: fp.LocalCluster, reader: Reader, seconds: float) -> str:
     classifier = LinearDiscriminantAnalysis(solver="lsqr", shrinkage="auto")
     wrong = 1 - cross_val_score(classifier, np.array(seen), bits[: len(seen)].numpy()).mean()
     return (
-        f"| {reader.name} | {len(seen)} | {wrong:.0%} "
+        f"| {reader.name} | {len(seen)} | {wrong:.1%} ± {0.5 / len(seen) ** 0.5:.1%} "
         f"| {capacity_bits(wrong) * len(seen) / seconds:.2f} | {overruns} | {budget.spent:.0e} |"
     )
 

@@ -6,16 +6,19 @@ tensors that it cannot write, and all else that it touches is made afresh.
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import torch
 from torch import Tensor
 
 from farpoint import errors
 from farpoint.site.compiler import Runner
+from farpoint.site.compiler.memory import deaths
 from farpoint.site.executor.definitions import Defined, Refused
 from farpoint.site.executor.heap import NOTHING
 from farpoint.site.executor.plans import compile_for
 from farpoint.site.kernels.block import Block, Step
+from farpoint.site.kernels.internals import zeroed_allocations
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
@@ -85,7 +88,7 @@ class BoundFunction:
         self.part = function.parts[0]
         """The one that is running, or that failed."""
         self._function = function
-        inputs = [*self.fields, *captured]
+        self._inputs = inputs = [*self.fields, *captured]
         self._copies = []
         for slot in function.copied:
             original, inputs[slot] = inputs[slot], tensors.allocate(function.inputs[slot])
@@ -115,11 +118,11 @@ class BoundFunction:
 
     def run(self) -> Iterator[None]:
         """Yields between parts. A failure is raised."""
-        self.output = NOTHING
-        for copy, original in self._copies:
-            copy.copy_(original)
+        self._begin()
         live = self._kept.copy()
         for part, run, held, passed in self._runs:
+            if part is not self._function.parts[0]:
+                yield
             self.part = part
             for at, slot in passed:
                 held[at] = live[slot]
@@ -131,8 +134,38 @@ class BoundFunction:
                     held[at] = NOTHING
             for slot in part.dying:
                 del live[slot]
-            yield
         self.output = live[self._function.output_slot]
+
+    def run_past_failures(self) -> Iterator[None]:
+        """Like `run`, but a step that fails gives zeros, so that the later ones can be timed."""
+        self._begin()
+        live = dict(enumerate(self._inputs))
+        for part in self._function.parts:
+            if part is not self._function.parts[0]:
+                yield
+            for step, dying in zip(part.block.steps, deaths(part.block), strict=True):
+                live.update(zip(step.results, _results_or_zeros(step, live), strict=True))
+                for slot in dying:
+                    del live[slot]
+            for slot in part.dying:
+                del live[slot]
+        self.output = live[self._function.output_slot]
+
+    def _begin(self) -> None:
+        self.output = NOTHING
+        for copy, original in self._copies:
+            copy.copy_(original)
+
+
+def _results_or_zeros(step: Step, live: Mapping[int, Tensor]) -> Sequence[Any]:
+    bases = (live[slot] for slot in step.operands)
+    operands = list(map(tensors.view, bases, step.kernel.operands, step.offsets))
+    scalars: Any = step.scalars
+    try:
+        return step.kernel.run(operands, scalars)
+    except Exception:
+        with zeroed_allocations:
+            return [tensors.allocate(layout) for layout in step.kernel.results or ()]
 
 
 def _storage_bytes(tensor: Tensor) -> Tensor:

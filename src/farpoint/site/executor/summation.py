@@ -4,6 +4,8 @@ Its methods are generators that yield wherever other sessions may have a turn. W
 default generator must be the sum's own.
 """
 
+import itertools
+import time
 import weakref
 from collections.abc import Callable, Generator, Iterator, Sequence
 
@@ -11,6 +13,7 @@ import torch
 from torch import Tensor
 
 from farpoint.site.compiler import Runner, StepFailed
+from farpoint.site.executor.heap import NOTHING
 from farpoint.site.executor.record_function import BoundFunction, RecordFunction
 from farpoint.site.policy.privacy.clipping import ClippedSum
 from farpoint.wire import tensors
@@ -19,6 +22,8 @@ _WARM_UP_RUNS, _WARM_UP_S = 40, 0.02
 """Kernels are slower for their first calls, which would lengthen the padding."""
 _SHORT_S = 0.002
 """A record this short takes several times as long on cold caches, so it gets one untimed run."""
+_PART_S_MIN = 1e-5
+"""A coarse clock may say 0, and then a turn would have no end."""
 _ROWS_A_TRIAL, _TRIALS_MAX = 16, 64
 _MADE_UP_INTEGERS = (0, 1)
 """Tried in turn, since classes are numbered from either."""
@@ -32,64 +37,85 @@ class Summation:
         self, function: RecordFunction, captured: Sequence[Tensor], clip: float | None
     ) -> None:
         self.sum = ClippedSum(function.output.elements, clip)
-        self.record_s = 0.0
-        """What a made-up record took, once `rehearse` has run."""
+        self.part_s: list[float] = []
+        """The processor time of each part on a made-up record, once `rehearse` has run."""
         self._function = function
         self._bound = BoundFunction(function, captured)
         self._buffers = [tensors.memory(field) for field in self._bound.fields]
         self._hides_failures = clip is not None
 
     def add(self, fields: Sequence[Tensor], seeds: Sequence[int]) -> Iterator[None]:
-        """Each field has a row for each seed."""
+        """Each field has a row for each seed. It yields once for each part, failed or not."""
         pairs = list(zip(self._buffers, map(tensors.memory, fields), strict=True))
         for index, seed in enumerate(seeds):
             for buffer, source in pairs:
                 buffer[:] = source[index * len(buffer) : (index + 1) * len(buffer)]
             if self._function.is_random:
                 torch.default_generator.manual_seed(seed)
+            parts_left = len(self._function.parts)
             try:
-                yield from self._bound.run()
+                for _ in self._bound.run():
+                    parts_left -= 1
+                    yield
             except Exception:
                 if not self._hides_failures:
                     raise
                 self.sum.add(None)
-                yield
             else:
-                self.sum.add(self._bound.output)
+                self._add_output()
+            if index == len(seeds) - 1:
+                self.sum.flush()
+            yield from itertools.repeat(None, parts_left)
 
-    def rehearse(self, rows: int, worked_s: Callable[[], float]) -> Iterator[None]:
+    def rehearse(self, rows: int) -> Iterator[None]:
         """Times made-up records. Raises a failure that every record would have."""
-        runner = self._function.parts[0].runner
         trials = min(max(rows // _ROWS_A_TRIAL, 1), _TRIALS_MAX)
         for integer in _MADE_UP_INTEGERS:
             self._make_up(integer)
-            runs = _WARM_UP_RUNS if runner not in _record_s else int(_record_s[runner] < _SHORT_S)
-            until_s = worked_s() + _WARM_UP_S
-            for _ in range(runs):
-                if not (yield from self._try()) or worked_s() > until_s:
-                    break
-            self.sum.total()
-            began_s, has_worked = worked_s(), True
-            for _ in range(trials):
-                has_worked &= yield from self._try()
-            self.sum.total()
-            self.record_s = (worked_s() - began_s) / trials
-            if has_worked:
+            try:
+                yield from self._time(self._bound.run, trials)
                 break
-        _record_s[runner] = self.record_s
+            except StepFailed as failed:
+                if self._function.fails_on_any_record(self._bound.part, failed.index):
+                    raise
+        else:
+            yield from self._time(self._bound.run_past_failures, trials)
         self.sum.clear()
+
+    def _time(self, run: Callable[[], Iterator[None]], trials: int) -> Iterator[None]:
+        runner = self._function.parts[0].runner
+        runs = _WARM_UP_RUNS if runner not in _record_s else int(_record_s[runner] < _SHORT_S)
+        warmed_s = 0.0
+        for _ in range(runs):
+            warmed_s += sum((yield from self._timed(run, 1)))
+            if warmed_s > _WARM_UP_S:
+                break
+        self.part_s = yield from self._timed(run, trials)
+        _record_s[runner] = sum(self.part_s)
+
+    def _timed(
+        self, run: Callable[[], Iterator[None]], trials: int
+    ) -> Generator[None, None, list[float]]:
+        """Each part's mean time."""
+        part_s = [0.0] * len(self._function.parts)
+        for trial in range(trials):
+            began_s = time.thread_time()
+            for part, _ in enumerate(run()):
+                part_s[part] += time.thread_time() - began_s
+                yield
+                began_s = time.thread_time()
+            self._add_output()
+            if trial == trials - 1:
+                self.sum.flush()
+            part_s[-1] += time.thread_time() - began_s
+            yield
+        return [max(each / trials, _PART_S_MIN) for each in part_s]
+
+    def _add_output(self) -> None:
+        self.sum.add(self._bound.output)
+        self._bound.output = NOTHING
 
     def _make_up(self, integer: int) -> None:
         torch.default_generator.manual_seed(0)
         for field in self._bound.fields:
             field.uniform_() if field.is_floating_point() else field.fill_(integer)
-
-    def _try(self) -> Generator[None, None, bool]:
-        try:
-            yield from self._bound.run()
-        except StepFailed as failed:
-            if self._function.fails_on_any_record(self._bound.part, failed.index):
-                raise
-            return False
-        self.sum.add(self._bound.output)
-        return True

@@ -1,13 +1,14 @@
 """Sums of a function over records, which the site runs for a researcher who holds no pointer.
 
-A sum is checked, charged, run, noised and padded, in that order. Whatever can fail or be reported
-is settled before a record is read, or depends only on the grant and the disk.
+A sum is checked, charged, run in padded turns, and noised, in that order. Whatever can fail or be
+reported is settled before a record is read, or depends only on the grant and the disk.
 """
 
+import contextlib
 import functools
-import time
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass, field
+from concurrent.futures import Future
+from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
 import numpy as np
@@ -16,6 +17,7 @@ from torch import Tensor
 
 from farpoint import errors
 from farpoint.site.compiler import StepFailed
+from farpoint.site.executor import turns
 from farpoint.site.executor.definitions import Defined, Runnable
 from farpoint.site.executor.generator import Generator
 from farpoint.site.executor.heap import NOTHING, Cell, Heap
@@ -23,11 +25,10 @@ from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.executor.record_function import RecordFunction
 from farpoint.site.executor.revocations import Revocations
-from farpoint.site.executor.stopwatch import Stopwatch
 from farpoint.site.executor.summation import Summation
 from farpoint.site.executor.waiting import Waiting, at_once
 from farpoint.site.policy.labels import OPEN, Label
-from farpoint.site.policy.privacy import noise, padding
+from farpoint.site.policy.privacy import noise
 from farpoint.site.policy.privacy.admission import Admission, SumGate
 from farpoint.site.policy.privacy.clipping import ClippedSum
 from farpoint.site.policy.privacy.records import Records
@@ -47,8 +48,6 @@ _READ_BYTES = 8 * MIB
 """Of records, read at a time."""
 _ROW_BYTES = 64
 """What a row's number and seed take, at the most."""
-_SLEEP_S_MAX = 0.05
-"""Padding sleeps on a thread that disk work needs too."""
 
 
 class OnDisk(Protocol):
@@ -65,17 +64,7 @@ class _Job:
     seeds: list[int]
     dtype: torch.dtype
     rows_a_read: int
-
-
-@dataclass(slots=True)
-class _Timed:
-    """A private sum whose records are running, or that is being padded."""
-
-    records: Records
-    watch: Stopwatch
-    allowed_s: float
-    recorded: set[bool] = field(default_factory=set)
-    """For each overrun on record, whether the records' own work caused it."""
+    threads: int
 
 
 class Sums:
@@ -98,7 +87,7 @@ class Sums:
         self._interpreter = interpreter
         self._on_disk = on_disk
         self._opened: dict[int, tuple[Cell, Records]] = {}
-        self._timed: _Timed | None = None
+        self._turn: turns.PaddedTurn | None = None
         self._last_function: tuple[object, RecordFunction] | None = None
 
     @functools.cached_property
@@ -113,8 +102,8 @@ class Sums:
 
     def record_overrun(self) -> None:
         """A researcher sees an overrun as it begins, and may then end the session."""
-        if record := self._overrun():
-            self._host.offload(record)
+        if self._turn:
+            self._turn.check()
 
     def tick(self) -> None:
         """Let go of datasets whose handles are freed, or that have lost records."""
@@ -139,10 +128,7 @@ class Sums:
             labels = [cell.label for cell in cells]
             job = yield from self._prepare(request, definitions, cells)
             if request.clip is not None:
-                watch = Stopwatch(self._host.now)
-                yield from self._compute(
-                    job.summation.rehearse(len(job.rows), watch.worked_s), watch
-                )
+                yield from self._compute(job.summation.rehearse(len(job.rows)), job.threads)
             if charge := self._gate.charging(job.admission, job.rows, request.noise):
                 yield from self._on_disk(charge)
             labels.append(job.records.label)
@@ -157,8 +143,6 @@ class Sums:
             self._heap.blank(self._heap.cells, request.result).failure = failure
             if not is_answered:
                 reply(Answer(request.request, failure))
-        self.record_overrun()
-        self._timed = None
 
     def _prepare(
         self, request: ins.Sum, definitions: Mapping[int, Defined], cells: list[Cell]
@@ -179,7 +163,9 @@ class Sums:
         values = [view(cell, cell.layout, 0) for cell in captured if cell.layout]
         terms = (records, len(rows), request.noise, labels)
         admission = self._interpreter.unlocked(self._gate.admit, *terms)
-        function = self._function(request, definitions, inputs)
+        # Padding could not hide how busy a record keeps further threads.
+        threads = 1 if admission.is_private else self._threads
+        function = self._function(request, definitions, inputs, threads)
         workspace_bytes = yield from self._probe_workspaces(request, definitions)
         record_bytes = sum(layout.span_bytes for layout in fields)
         rows_a_read = max(_READ_BYTES // max(record_bytes, 1), 1)
@@ -199,17 +185,24 @@ class Sums:
             seeds = torch.randint(SEED_END, (len(rows),)).tolist()
         summation = Summation(function, loaded, request.clip)
         dtype = tensors.DTYPES[function.output.dtype]
-        return _Job(request, records, rows, admission, summation, seeds, dtype, rows_a_read)
+        return _Job(
+            request, records, rows, admission, summation, seeds, dtype, rows_a_read, threads
+        )
 
     def _function(
-        self, request: ins.Sum, definitions: Mapping[int, Defined], inputs: list[Layout]
+        self,
+        request: ins.Sum,
+        definitions: Mapping[int, Defined],
+        inputs: list[Layout],
+        threads: int,
     ) -> RecordFunction:
         """Training sends the same one at every step. Bytes tell 1 from 1.0, and 0.0 from -0.0."""
         body = encode((len(request.fields), request.copied, request.calls, request.output, inputs))
-        key = body, [definitions.get(call.definition) for call in request.calls]
+        key = body, threads, [definitions.get(call.definition) for call in request.calls]
         if self._last_function is None or self._last_function[0] != key:
-            arguments = (request, definitions, inputs, self._threads)
-            self._last_function = key, self._interpreter.unlocked(RecordFunction, *arguments)
+            arguments = (request, definitions, inputs, threads)
+            with self._on_threads(threads):
+                self._last_function = key, self._interpreter.unlocked(RecordFunction, *arguments)
         return self._last_function[1]
 
     def _probe_workspaces(
@@ -246,65 +239,71 @@ class Sums:
                 heap.blank(heap.cells, key)
 
     def _finish(self, job: _Job) -> Waiting[None]:
-        request, watch = job.request, Stopwatch(self._host.now)
-        if job.admission.is_private:
-            allowed_s = self._gate.allowance_s(job.records, job.summation.record_s, len(job.rows))
-            self._timed = _Timed(job.records, watch, allowed_s)
+        request = job.request
         for start in range(0, len(job.rows), job.rows_a_read):
+            if start:
+                yield at_once
             part = slice(start, start + job.rows_a_read)
             read = functools.partial(job.records.read, request.fields, job.rows[part])
             is_cached = job.records.is_cached(request.fields)
             fields = read() if is_cached else (yield from self._on_disk(read))
-            yield from self._compute(job.summation.add(fields, job.seeds[part]), watch)
-            del fields
-        watch.start()
+            steps = job.summation.add(fields, job.seeds[part])
+            if job.admission.is_private:
+                yield from self._compute_padded(steps, job, len(job.rows[part]))
+            else:
+                yield from self._compute(steps, job.threads)
+            del fields, steps
         total = job.summation.sum.total()
-        watch.stop()
         if request.noise:
             assert request.clip
             key = noise.new_key()
             if self._host.config.keep_noise_keys:
                 yield from self._on_disk(lambda: self._gate.keep_key(job.records, key))
             noising = noise.add_noise(total, request.noise * request.clip, key)
-            yield from self._compute(noising, Stopwatch(self._host.now))
+            yield from self._compute(noising, job.threads)
         result = total.to(job.dtype)
-        if self._timed:
-            yield from self._pad(self._timed)
         if audit := self._gate.auditing(job.admission, result.nbytes):
             yield from self._on_disk(audit)
         label = self._gate.label(job.admission)
         self._revocations.remember(label)
         self._heap.put(self._heap.cells, request.result, result, tensors.layout_of(result), label)
 
-    def _pad(self, timed: _Timed) -> Waiting[None]:
-        """The time of the disk and the noise is left out, since no record's values change it."""
-        taken_s = timed.watch.elapsed_s()
-        until_s = self._host.now() + padding.padded_s(timed.allowed_s, taken_s) - taken_s
-        if record := self._overrun():
-            yield from self._on_disk(record)
-        while (left_s := until_s - self._host.now()) > 0:
-            yield self._host.offload(functools.partial(time.sleep, min(left_s, _SLEEP_S_MAX))).done
+    def _compute_padded(self, steps: Iterator[None], job: _Job, rows: int) -> Waiting[None]:
+        overruns: list[Future[None]] = []
 
-    def _overrun(self) -> Callable[[], None] | None:
-        """The disk work that puts the running sum's overrun on record, if that is still to do."""
-        timed = self._timed
-        if timed is None or timed.watch.elapsed_s() <= timed.allowed_s:
-            return None
-        is_own_work = padding.is_own_work(timed.allowed_s, timed.watch.processor_s())
-        if timed.recorded & {is_own_work, True}:
-            return None
-        timed.recorded.add(is_own_work)
-        return functools.partial(self._gate.overrun, timed.records, is_own_work)
+        def on_overrun() -> None:
+            overruns.append(self._host.offload(lambda: self._gate.overrun(job.records)))
 
-    def _compute(self, steps: Iterator[object], watch: Stopwatch) -> Waiting[None]:
-        """Takes the steps in short turns, with frees and teardown going on during each."""
-        watch.start()
-        while True:
-            self._generator.install()
-            if self._interpreter.unlocked(watch.take_turn, steps):
-                break
+        for number, (count, expected_s) in enumerate(turns.schedule(job.summation.part_s, rows)):
+            if number:
+                yield at_once
+            allowed_s = self._gate.allowance_s(job.records, expected_s)
+            self._turn = turn = turns.PaddedTurn(allowed_s, on_overrun)
+            self._work(job.threads, turn.take, steps, count)
+            if overruns:
+                # The next turn's padding must allow for it.
+                yield from self._on_disk(overruns.pop().result)
+
+    def _compute(self, steps: Iterator[object], threads: int) -> Waiting[None]:
+        while not self._work(threads, turns.take_turn, steps, self._host.now):
             yield at_once
-        watch.stop()
+
+    def _work(self, threads: int, turn: Callable[..., T], *arguments: object) -> T:
+        """Frees and teardown go on meanwhile."""
+        self._generator.install()
+        with self._on_threads(threads):
+            return self._interpreter.unlocked(turn, *arguments)
+
+    @contextlib.contextmanager
+    def _on_threads(self, threads: int) -> Iterator[None]:
+        if threads == self._threads:
+            yield
+            return
+        torch.set_num_threads(threads)
+        try:
+            yield
+        finally:
+            torch.set_num_threads(self._threads)
 
 
 def _in_memory(values: list[Tensor | StoredView]) -> list[Tensor]:

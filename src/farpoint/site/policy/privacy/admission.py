@@ -93,15 +93,13 @@ class SumGate:
     def keep_key(self, records: Records, key: bytes) -> None:
         noise_keys.keep_key(self._state, self._researcher, records.source.dataset, key)
 
-    def allowance_s(self, records: Records, record_s: float, rows: int) -> float:
-        return padding.allowance_s(record_s, rows, self._overruns.count(records.source.dataset))
+    def allowance_s(self, records: Records, expected_s: float) -> float:
+        return padding.allowance_s(expected_s, self._overruns.count(records.source.dataset))
 
-    def overrun(self, records: Records, is_own_work: bool) -> None:
+    def overrun(self, records: Records) -> None:
         """It waits for the disk."""
-        if is_own_work:
-            self._overruns.add(records.source.dataset)
-        cause = "its records were slow" if is_own_work else "the site was busy"
-        kind = self._gate.event("overrun", records.source, f"a private sum took too long: {cause}")
+        self._overruns.add(records.source.dataset)
+        kind = self._gate.event("overrun", records.source, "a private sum's records were slow")
         if not self._audit.try_tally(kind, 0):
             self._audit.write(kind, 0)
 
@@ -113,10 +111,12 @@ class SumGate:
         return lambda: self._audit.write(kind, size_bytes)
 
     def label(self, admission: Admission) -> Label:
-        """An open result passes no gate again, and the grant may have ended while it was made."""
+        """The grant may have ended meanwhile, and an open result passes no gate again."""
         self.require(admission.records)
         if admission.is_private:
             self._gate.grant_for_sum(admission.records.source)
+        elif denial := self._gate.revoked(admission.label):
+            raise denial
         return admission.label
 
     def _refuse(self, records: Records, reason: str) -> None:

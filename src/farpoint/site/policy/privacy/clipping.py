@@ -33,17 +33,17 @@ class ClippedSum:
             row.copy_(vector)
         self._count += 1
         if self._count == len(self._rows):
-            self._flush()
+            self.flush()
 
     def total(self) -> Tensor:
-        self._flush()
+        self.flush()
         return self._total
 
     def clear(self) -> None:
         self._count = 0
         self._total.zero_()
 
-    def _flush(self) -> None:
+    def flush(self) -> None:
         if not self._count:
             return
         chunk, self._count = self._chunk[: self._count], 0

@@ -1,7 +1,7 @@
-"""How long a private sum must seem to take, given how long made-up records take.
+"""How much processor time a turn of a private sum must take, given what made-up records take.
 
-A function can be built to be slow on some records only, and then each overrun tells its author a
-bit. So every such overrun lengthens that researcher's padding, until nothing overruns.
+A function can be built to be slow on some records only, and then each overrun tells its author
+something. So every overrun lengthens that researcher's padding, until nothing overruns.
 """
 
 import math
@@ -11,33 +11,27 @@ import msgspec
 
 from farpoint.site.catalogue import Catalogue, Transaction, View
 
-FIRST_MULTIPLE = 3
+FIRST_MULTIPLE = 2
 GROWTH = 4
-"""Each further multiple is this many times the last, so a sum's time has few possible values."""
+"""Each further multiple is this many times the last, so a turn's time has few possible values."""
 SLACK_S = 0.002
-"""Covers what does not shrink with the work, such as a failure's unwinding or a lost time slice."""
+"""Covers what does not shrink with the work, such as a failure's unwinding or cold caches."""
 OVERRUNS_A_DOUBLING = 4
-FORGIVEN_AFTER_S = 600.0
+FORGIVEN_AFTER_S = 3600.0
 """One overrun is forgotten in this time, so that chance ones do not slow a researcher for good."""
 
 _decode = msgspec.json.Decoder(tuple[float, float]).decode
 
 
-def allowance_s(record_s: float, rows: int, overruns: float) -> float:
-    """The time of a sum that does not overrun."""
-    multiple = FIRST_MULTIPLE * math.exp2(overruns / OVERRUNS_A_DOUBLING)
-    return multiple * (record_s * rows + SLACK_S)
+def allowance_s(expected_s: float, overruns: float) -> float:
+    """The time of a turn that does not overrun."""
+    return FIRST_MULTIPLE * math.exp2(overruns / OVERRUNS_A_DOUBLING) * (expected_s + SLACK_S)
 
 
 def padded_s(allowed_s: float, taken_s: float) -> float:
     while allowed_s < taken_s:
         allowed_s *= GROWTH
     return allowed_s
-
-
-def is_own_work(allowed_s: float, processor_s: float) -> bool:
-    """Whether the records are to blame for an overrun. The margin covers a little waiting."""
-    return processor_s > allowed_s * 2 / 3
 
 
 class Overruns:
