@@ -18,9 +18,9 @@ KNOWN_LIMITS = [
 ]
 
 
-def soon_raises(error, action):
+def soon_raises(error, action, match="is private"):
     deadline = time.monotonic() + 5
-    with pytest.raises(error, match="is private"):
+    with pytest.raises(error, match=match):
         while time.monotonic() < deadline:
             action()
             time.sleep(0.02)
@@ -76,15 +76,17 @@ def test_saves_and_tokens_from_a_wider_grant_open_only_under_one(clinic):
         assert torch.equal(site.dataset(f"{name}-copy")["x"].sum(0).cpu(), 2 * FIELDS["x"].sum(0))
 
 
-@pytest.mark.parametrize("is_revoked_first", [False, True])
-def test_a_session_from_a_wider_grant_loses_even_its_copies(clinic, is_revoked_first):
+@pytest.mark.parametrize("acts", [["narrow"], ["revoke"], ["revoke", "narrow"]], ids="-".join)
+def test_a_session_from_a_wider_grant_loses_even_its_copies(clinic, acts):
     name = clinic.add(FIELDS, release="aggregates")
     x = clinic.site.dataset(name)["x"]
     held, plain = [x, x.clone(), x[0] + 1, x.sum(0)], torch.ones(2, device=clinic.device)
     clinic.session.synchronize()
-    if is_revoked_first:
+    if "revoke" in acts:
         clinic.cluster.revoke(SITE, name)
-    clinic.cluster.grant(SITE, name, release="private")
+    if "narrow" in acts:
+        clinic.cluster.grant(SITE, name, release="private")
+    cause = "|".join({"narrow": "is private", "revoke": "has ended"}[act] for act in acts)
 
     def draw_from(pointer):
         clinic.site.manual_seed(0)
@@ -92,7 +94,7 @@ def test_a_session_from_a_wider_grant_loses_even_its_copies(clinic, is_revoked_f
         torch.rand(1, device=clinic.device).cpu()
 
     for pointer in held:
-        soon_raises(fp.AccessDenied, lambda: draw_from(pointer))  # noqa: B023
+        soon_raises(fp.AccessDenied, lambda: draw_from(pointer), cause)  # noqa: B023
     assert plain.cpu().tolist() == [1, 1]
 
 

@@ -15,8 +15,8 @@ class Revocations:
         self._opened: dict[int, Cell] = {}
         self._unannounced: dict[frozenset[Source], Label] = {}
         self._summed: dict[Source, Label] = {}
-        self._datasets: set[str] = set()
-        self._narrowed: dict[str, Failure] = {}
+        self._held: set[Source] = set()
+        self._ended: dict[Source, Failure] = {}
 
     def watch(self, key: int, cell: Cell) -> Cell:
         """For each cell that a dataset, a save or a token gives."""
@@ -32,7 +32,7 @@ class Revocations:
 
     def remember(self, label: Label) -> None:
         """For each value that comes from protected data and from no other value."""
-        self._datasets.update(source.dataset for source in label.sources)
+        self._held |= label.sources
 
     def tick(self) -> None:
         for key, cell in list(self._opened.items()):
@@ -40,25 +40,25 @@ class Revocations:
                 del self._opened[key]
             elif denial := self._gate.revoked(cell.label):
                 self._heap.poison(cell, Failure.of(type(denial), str(denial)))
-        self._narrowed = {
-            dataset: Failure.of(type(denial), str(denial))
-            for dataset in self._datasets
-            if (denial := self._gate.narrowed(dataset))
-        }
-        self._poison_narrowed(self._heap.cells)
+        for source in list(self._held):
+            if denial := self._gate.ended(source):
+                self._held.remove(source)
+                self._ended[source] = Failure.of(type(denial), str(denial))
+                self._poison_ended(self._heap.cells)
 
     def begin_turn(self, replay_frame: Frame) -> None:
         """A tick misses the values of a replay, and the results of a kernel that is running."""
-        if self._narrowed:
-            self._poison_narrowed(self._heap.cells)
-            self._poison_narrowed(replay_frame)
-            self._narrowed = {}
+        if self._ended:
+            self._poison_ended(self._heap.cells)
+            self._poison_ended(replay_frame)
+            self._ended.clear()
 
-    def _poison_narrowed(self, frame: Frame) -> None:
-        """Under a private grant even copies must go, since failures could read them."""
-        for dataset, failure in self._narrowed.items():
-            for cell in frame.values():
-                if cell.layout and any(item.dataset == dataset for item in cell.label.sources):
+    def _poison_ended(self, frame: Frame) -> None:
+        """Copies must go too, since failures could read them."""
+        ended = {(each.dataset, each.version): failure for each, failure in self._ended.items()}
+        for cell in frame.values():
+            for source in cell.label.sources:
+                if cell.layout and (failure := ended.get((source.dataset, source.version))):
                     self._heap.poison(cell, failure)
 
     def announce(self) -> AccessDenied | None:

@@ -191,13 +191,17 @@ class Gate:
         holder = (self._researcher, (source.dataset,), self._stream_id)
         return EventKind(event, holder, "researcher", detail)
 
-    def narrowed(self, dataset: str) -> AccessDenied | None:
-        """The error for a value from a dataset on which the grant has since become private."""
+    def ended(self, source: Source) -> AccessDenied | None:
+        """The error for every value from an import, once its grant has ended or become private."""
         for fresh in (False, True):
-            grant = self._grants.find(dataset, self._researcher, fresh=fresh)
-            if grant is None or grant.release != "private":
+            grant = self._grants.find(source.dataset, self._researcher, fresh=fresh)
+            if grant and grant.release == "aggregates":
                 return None
-        return self._only_sums(dataset)
+        if grant:
+            return self._only_sums(source.dataset)
+        # The records of an import that is gone are taken back as withdrawn ones.
+        entry = self._store.entry(source.dataset)
+        return self._no_grant(source.dataset) if entry and entry.version == source.version else None
 
     def pack(self, label: Label, offset: int, layout: Layout, to: str) -> bytes:
         """The label of a contiguous copy of a view, for the researcher `to` to adopt."""
@@ -256,6 +260,12 @@ class Gate:
             return self._covering(source)
         raise self._only_sums(source.dataset)
 
+    def _no_grant(self, dataset: str) -> AccessDenied:
+        return AccessDenied(
+            f"this value comes from dataset {dataset!r} at {self._site_name}, on which "
+            f"{self._researcher} has no grant, or one that has ended. Ask the site's steward"
+        )
+
     def _only_sums(self, dataset: str) -> AccessDenied:
         return AccessDenied(
             f"your grant on {dataset!r} at {self._site_name} is private, so it gives no pointer to "
@@ -284,10 +294,7 @@ class Gate:
         """The grant in force on the import that a value comes from."""
         grant = self._grants.find(source.dataset, self._researcher, fresh=fresh)
         if grant is None:
-            raise AccessDenied(
-                f"this value comes from dataset {source.dataset!r} at {self._site_name}, on which "
-                f"{self._researcher} has no grant, or one that has ended. Ask the site's steward"
-            )
+            raise self._no_grant(source.dataset)
         if grant.version == source.version:
             return grant
         if not fresh:
