@@ -130,6 +130,8 @@ class Register(_Instruction, tag=10):
     passed: Count
     uploads: list[Layout]
     instructions: list[PlanInstruction]
+    spent: list[int] = []
+    """Passed slots whose ids are freed after each replay, so that their memory may go earlier."""
 
 
 class Replay(_Instruction, tag=11):

@@ -158,10 +158,10 @@ class Plan(Generic[P, R]):
             self._has_warned = True
             warnings.warn(f"a plan runs op by op: {self.reason}", PlanWarning, stacklevel=4)
         try:
-            courier = next(iter(self._matchers.last_used), None)
-            if courier:
+            for courier in self._matchers.last_used:
                 courier.loop.give_way()
-            return self._turns.run(capture, courier, self._function, args, kwargs)
+            call = functools.partial(capture.run, self._function, args, kwargs)
+            return self._turns.run(call, self._matchers)
         finally:
             tally.pending.append(capture.holds)
 

@@ -10,8 +10,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from farpoint.client.plans.matching.capture import CallCapture
-from farpoint.client.transport.courier import Courier
+from farpoint.client.plans.matching.capture import Matchers
 
 _PATIENCE_S = 0.2
 _CALL_S, _RESULT_S = 0.002, 0.0002
@@ -35,18 +34,10 @@ class TurnTaker:
     def __init__(self) -> None:
         self._slow_calls = 0
 
-    def run(
-        self,
-        capture: CallCapture,
-        courier: Courier | None,
-        function: Callable[..., Any],
-        *call: Any,
-    ) -> Any:
-        """`courier` is that of the plan's last call, whose ids count this one's results."""
-        first_id = courier.new_id() if courier else 0
+    def run(self, call: Callable[[], Any], matchers: Matchers) -> Any:
         if self._slow_calls >= _SLOW_CALLS_MAX:
             self._slow_calls = (self._slow_calls + 1) % _RETRY_CALLS or _SLOW_CALLS_MAX - 1
-            return capture.run(function, *call)
+            return call()
         own = threading.Lock()
         with own:
             earlier, _queue.last = _queue.last, own
@@ -57,8 +48,8 @@ class TurnTaker:
                     break
             _queue.turns += 1
             began = time.monotonic()
-            result = capture.run(function, *call)
-        if courier:
-            allowed_s = _CALL_S + _RESULT_S * (courier.new_id() - first_id)
-            self._slow_calls = self._slow_calls + 1 if time.monotonic() - began > allowed_s else 0
+            result = call()
+        if ids := len(matchers.last_ids):
+            is_slow = time.monotonic() - began > _CALL_S + _RESULT_S * ids
+            self._slow_calls = self._slow_calls + 1 if is_slow else 0
         return result

@@ -11,7 +11,7 @@ _COST = 10.0
 _SAVED, _SPARED = 0.5, 0.05
 """What a compiled instruction saves, and what one that is not compiled may lose."""
 _CREDIT_MAX = 100_000.0
-_RECENT_REPLAYS = 4
+_RECENT_REPLAYS = 8
 
 
 class CompileBudget:
@@ -22,7 +22,7 @@ class CompileBudget:
     def program_for(self, plan: Plan) -> list[Item]:
         """What to run for one replay."""
         self._replays += 1
-        if plan.call_by_call is None:
+        if plan.may_compile:
             self._credit += _SAVED * plan.length
             return plan.program
         last, plan.replayed_at = plan.replayed_at, self._replays
@@ -31,5 +31,5 @@ class CompileBudget:
         elif last is None or self._replays - last > _RECENT_REPLAYS:
             self._credit += _SPARED * plan.length
             return plan.call_by_call
-        plan.call_by_call = None
+        plan.may_compile = True
         return plan.program

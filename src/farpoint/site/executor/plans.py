@@ -49,6 +49,8 @@ class Fused:
     one_by_one: list["Item"]
     held_count: int
     """The plan's. Lower slots name the same cells at most replays."""
+    bound_count: int
+    """Lower slots name the session's own objects, whose memory a block must not reuse."""
     written: frozenset[int]
     freed_inputs: list[int]
     output_layouts: list[Layout]
@@ -113,8 +115,10 @@ class Plan:
     uploads: list[Landing]
     definitions: dict[int, Defined]
     program: list[Item]
-    call_by_call: list[Item] | None
-    """The same without blocks, until those may be compiled."""
+    call_by_call: list[Item]
+    """The same without blocks."""
+    peak_bytes: int
+    """The most that a replay of that adds to the heap."""
     length: int
     values_min: int
     value_indices: list[int]
@@ -122,6 +126,7 @@ class Plan:
     size_bytes: int
     outputs: frozenset[int]
     """The bound slots that it creates."""
+    may_compile: bool = False
     replayed_at: int | None = None
     """The session's count of replays."""
     held: tuple[int, ...] = ()
@@ -189,9 +194,11 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
     _last_uses(body, bound, len(register.uploads))
     body = _hoisted(body, definitions)
     last_use = _last_uses(body, bound, len(register.uploads))
+    outputs = frozenset(slot for item in body for slot in _results(item) if slot < bound)
+    spent = {slot for slot in register.spent if register.held <= slot < bound} - outputs
     dying: dict[int, list[int]] = {}
     for slot, index in last_use.items():
-        if slot >= bound:
+        if slot >= bound or slot in spent:
             dying.setdefault(index, []).append(slot)
     program: list[Item] = []
     for run in _runs(body, definitions):
@@ -199,7 +206,7 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         if len(run) < _BLOCK_STEPS_MIN:
             program += one_by_one
         else:
-            program.append(_fuse(one_by_one, definitions, register.held))
+            program.append(_fuse(one_by_one, definitions, register.held, bound))
     uploaded_bytes = sum(len(item.data) for item in body if isinstance(item, ins.Upload))
     uploads = [
         Landing(bound + index, interned(layout), index < _KEPT_UPLOADS_MAX)
@@ -209,20 +216,43 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
     kinds = _value_kinds(body, definitions)
     program = _with_transfers(program)
     runs = (item.one_by_one if isinstance(item, Fused) else [item] for item in program)
+    call_by_call = list(itertools.chain.from_iterable(runs))
     return Plan(
         held_count=register.held,
         passed_count=register.passed,
         uploads=uploads,
         definitions=definitions,
         program=program,
-        call_by_call=list(itertools.chain.from_iterable(runs)),
+        call_by_call=call_by_call,
+        peak_bytes=_peak_bytes(call_by_call, definitions, uploads),
         length=len(body),
         values_min=max(kinds, default=-1) + 1,
-        outputs=frozenset(slot for item in body for slot in _results(item) if slot < bound),
+        outputs=outputs,
         value_indices=list(kinds),
         value_kinds=list(kinds.values()),
         size_bytes=_INSTRUCTION_BYTES * (len(body) + len(uploads) + 1) + uploaded_bytes,
     )
+
+
+def _peak_bytes(
+    items: list[Item], definitions: Mapping[int, Defined], uploads: list[Landing]
+) -> int:
+    sizes = {each.slot: each.layout.span_bytes for each in uploads}
+    peak_bytes = live_bytes = sum(sizes.values())
+    for item in items:
+        if isinstance(item, int):
+            live_bytes -= sizes.pop(item, 0)
+        elif isinstance(item, Intake | ins.Upload):
+            sizes[item.result] = item.layout.span_bytes
+            live_bytes += item.layout.span_bytes
+        elif isinstance(item, ins.Call) and isinstance(
+            it := definitions[item.definition], Runnable
+        ):
+            for slot, layout in zip(item.results, it.kernel.results or (), strict=False):
+                sizes[slot] = layout.span_bytes
+            live_bytes += it.kernel.result_bytes
+        peak_bytes = max(peak_bytes, live_bytes)
+    return peak_bytes
 
 
 def _with_transfers(program: list[Item]) -> list[Item]:
@@ -397,7 +427,9 @@ def _runnable(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> 
     return defined
 
 
-def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count: int) -> Fused:
+def _fuse(
+    one_by_one: list[Item], definitions: Mapping[int, Defined], held_count: int, bound_count: int
+) -> Fused:
     calls = [item for item in one_by_one if isinstance(item, ins.Call)]
     freed = {item for item in one_by_one if isinstance(item, int)}
     steps = []
@@ -418,6 +450,7 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
     # A block that fails is labelled again, from its indices' values.
     indices = {slot for call in calls for slot in _indices_of(call, definitions)}
     spent = tuple(slot for slot in inputs if slot in freed and slot not in indices)
+    spent = tuple(slot for slot in spent if slot >= bound_count)
     workspaces = {_runnable(call, definitions).workspace for call in calls}
     return Fused(
         block=Block(tuple(steps), tuple(inputs), written, tuple(outputs), spent),
@@ -425,6 +458,7 @@ def _fuse(one_by_one: list[Item], definitions: Mapping[int, Defined], held_count
         definitions=definitions,
         one_by_one=one_by_one,
         held_count=held_count,
+        bound_count=bound_count,
         written=frozenset(written),
         freed_inputs=[slot for slot in freed if slot not in made],
         output_layouts=list(outputs.values()),
@@ -455,7 +489,11 @@ def _split_at(fused: Fused, edges: Sequence[int]) -> list[Item]:
     for start, stop in itertools.pairwise([0, *edges, None]):
         items = fused.one_by_one[start:stop]
         is_long = sum(isinstance(item, ins.Call) for item in items) >= _BLOCK_STEPS_MIN
-        parts += [_fuse(items, fused.definitions, fused.held_count)] if is_long else items
+        parts += (
+            [_fuse(items, fused.definitions, fused.held_count, fused.bound_count)]
+            if is_long
+            else items
+        )
     return parts
 
 

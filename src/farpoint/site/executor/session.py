@@ -13,6 +13,7 @@ import msgspec
 
 from farpoint import errors
 from farpoint.site import orders
+from farpoint.site.executor import frugal
 from farpoint.site.executor.arrivals import Arrivals
 from farpoint.site.executor.build import site_build
 from farpoint.site.executor.compile_budget import CompileBudget
@@ -452,15 +453,19 @@ class Session:
         if plan is None:
             raise errors.ProtocolError("a replay names a plan that is not registered")
         frame = self._replay_frame = plan.frame(replay, self.heap)
-        for at, landing in enumerate(plan.uploads):
-            while not self._land(frame, landing, replay.uploads[at]):
-                yield self._has_its_answer
+        program: Iterable[Item]
+        if frugal.is_needed(plan, self.heap):
+            program = frugal.program(plan, replay, frame, self.heap)
+        else:
+            program = self._compile_budget.program_for(plan)
+            for at, landing in enumerate(plan.uploads):
+                while not self._land(frame, landing, replay.uploads[at]):
+                    yield self._has_its_answer
         yield from self._execute(
-            self._compile_budget.program_for(plan),
-            _Scope(frame, plan.definitions, replay.values, replay.first_ticket),
+            program, _Scope(frame, plan.definitions, replay.values, replay.first_ticket)
         )
         for slot in range(plan.held_count, plan.held_count + plan.passed_count):
-            del frame[slot]
+            frame.pop(slot, None)
         if len(frame) > plan.held_count:
             self.heap.free(frame, *[landing.slot for landing in plan.uploads])
         self._replay_frame = {}

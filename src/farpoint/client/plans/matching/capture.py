@@ -18,6 +18,8 @@ class Matchers(dict[Courier, Matcher]):
 
     def __init__(self) -> None:
         self.last_answers: dict[int, str] = {}
+        self.last_ids = range(0)
+        """Those that the first session of `last_used` gave out during the last call."""
         self.last_used: tuple[Courier, ...] = ()
 
     def __missing__(self, courier: Courier) -> Matcher:
@@ -71,9 +73,10 @@ class CallCapture(issue.Capture):
         self._matchers, self._keeps_log = matchers, keeps_log
 
     def run(self, function: Callable[..., Any], args: Any, kwargs: Any) -> Any:
-        thread = threading.get_ident()
+        thread, couriers = threading.get_ident(), self._matchers.last_used
+        first_id = couriers[0].new_id() if couriers else 0
         try:
-            for courier in self._matchers.last_used:
+            for courier in couriers:
                 if not courier.is_stopped:
                     self._begin(courier)
             issue.captures[thread] = self
@@ -84,7 +87,9 @@ class CallCapture(issue.Capture):
                 del issue.captures[thread]
             for hold in self.holds:
                 hold.end()
-            self._matchers.last_used = tuple(self)
+            used = self._matchers.last_used = tuple(self)
+            is_same = used and used[:1] == couriers[:1]
+            self._matchers.last_ids = range(first_id, used[0].new_id()) if is_same else range(0)
 
     def take(self, *issued: issue.Issued) -> None:
         courier = issued[0][0].courier

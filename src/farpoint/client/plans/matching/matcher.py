@@ -1,5 +1,6 @@
 """One plan's recordings in one session, and the choice between a replay and going op by op."""
 
+import functools
 import itertools
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
@@ -194,16 +195,18 @@ class Matcher:
             return None
         programs = []
         for (trace, recording), placement in zip(pairs, self._place(traces), strict=True):
-            is_new = trace.tickets and placement not in recording.programs
+            order = functools.partial(self._order, trace, placement)
             try:
-                site = self._dependencies_of(trace) if is_new else None
-                programs.append(recording.program(trace, placement, site))
+                programs.append(recording.program(trace, placement, order))
             except TooLarge:
                 recording.is_too_large = True
                 return None
         for program in programs:
             program.register(self.courier)
         return programs
+
+    def _order(self, trace: Trace, placement: Placement) -> list[int]:
+        return self._dependencies_of(trace).order(placement) if trace.tickets else []
 
     def _dependencies_of(self, trace: Trace) -> Dependencies:
         return self._dependencies.get(trace.outline, lambda: Dependencies(trace.outline))
@@ -238,5 +241,5 @@ class Matcher:
         replay = ins.Replay(plan, held, passed, uploads, values, first_ticket, replaced)
         stream.add(replay, program.note)
         # The replay has freed what it replaces, but only a free can go round a stalled stream.
-        for object_id in replaced + trace.spent:
+        for object_id in replaced + ids[trace.is_spent].tolist():
             stream.free(object_id)

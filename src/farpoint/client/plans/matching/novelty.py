@@ -29,7 +29,7 @@ class Novelty:
             self._known = set(numbers)
         self._known |= new
         is_few = 0 < len(new) <= _SHARE_MAX * len(numbers)
-        is_habit = is_few and self._suspicion > 0
+        is_habit = is_few and self._suspicion > _SUSPICION
         change = _SUSPICION if is_few else -1
         self._suspicion = min(max(self._suspicion + change, 0), _SUSPICION_MAX)
         if not is_habit:

@@ -29,12 +29,19 @@ class Program:
     """It never changes once it is made, and its site frees it when it goes."""
 
     def __init__(
-        self, trace: Trace, pattern: Pattern, is_held: Mask, placement: Placement, order: list[int]
+        self,
+        trace: Trace,
+        pattern: Pattern,
+        is_held: Mask,
+        is_spent: Mask,
+        placement: Placement,
+        order: list[int],
     ) -> None:
         """`order` is empty if the instructions keep theirs."""
         outline = trace.outline
         self.stream, self.pattern = trace.stream, pattern
-        self.is_held, self.placement = is_held, placement
+        self.is_held = is_held = is_held & ~is_spent
+        self.placement = placement
         is_bound = trace.is_output | ~outline.is_created
         self.held, self.passed = np.flatnonzero(is_held), np.flatnonzero(is_bound & ~is_held)
         self.uploads: list[int] = []
@@ -45,7 +52,8 @@ class Program:
         layouts = [trace.uploads[index].layout for index in self.uploads]
         instructions: list[ins.PlanInstruction]
         instructions = [item for item in body if not isinstance(item, ins.Upload)]
-        self._register = ins.Register(0, len(self.held), len(self.passed), layouts, instructions)
+        counts, spent = (len(self.held), len(self.passed)), slots[is_spent].tolist()
+        self._register = ins.Register(0, *counts, layouts, instructions, spent)
         self.note = self._replay_note(outline)
         self._definitions = list(outline.definitions.values())
         self._size_bytes = len(frames.encode(self._register))

@@ -4,18 +4,20 @@ None of it bears on the results: a program is only ever sent the ids and numbers
 that it stands in for. It decides how little the site has to look at again.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 
 from farpoint.client.plans.matching.pattern import Pattern
 from farpoint.client.plans.matching.program import Program
-from farpoint.client.plans.matching.schedule import Dependencies, Placement
+from farpoint.client.plans.matching.schedule import Placement
 from farpoint.client.plans.matching.trace import Mask, Trace
 
 _WIDENINGS_TO_FREE_SCALARS, _WIDENINGS_TO_FREE_ALL = 4, 12
 """Each widening has the site compile again, so numbers that keep surprising all become inputs."""
 _SURPRISE, _PATIENCE = 4, 12
 """A sighting whose lasting slots are not the held ones adds the first. A usual one takes off 1."""
-_PLACEMENTS_MAX = 8
+_PROGRAMS_MAX = 8
 
 
 class Recording:
@@ -24,13 +26,13 @@ class Recording:
         self.used_at = 0
         """The matcher's count of segments."""
         self.is_too_large = False
-        self.programs: dict[Placement, Program] = {}
+        self.programs: dict[tuple[Placement, bytes], Program] = {}
         self.last_held: tuple[int, ...] = ()
         self._first_numbers, self._last_ids = trace.numbers, trace.ids
         self._pattern: Pattern | None = None
         self._is_held: Mask | None = None
         self._always_lasting: Mask = trace.is_output
-        self._widenings = self._surprise = 0
+        self._widenings = self._variations = self._surprise = 0
         self._patience = _PATIENCE
 
     def take(self, trace: Trace) -> list[int | float]:
@@ -43,7 +45,7 @@ class Recording:
 
     def follow_ids(self, trace: Trace) -> None:
         """A slot is lasting if its id stays, or if it is an output that replaces the last one."""
-        is_lasting = (trace.ids == self._last_ids) & ~trace.outline.is_created
+        is_lasting = (trace.ids == self._last_ids) & ~(trace.outline.is_created | trace.is_spent)
         if trace.dropped:
             replaced = self._last_ids[trace.is_output].tolist()
             is_lasting[trace.is_output] = list(map(set(trace.dropped).__contains__, replaced))
@@ -65,17 +67,20 @@ class Recording:
         if self._is_held is None or not np.array_equal(is_held, self._is_held):
             self._is_held, self.programs = is_held, {}
 
-    def program(self, trace: Trace, placement: Placement, site: Dependencies | None) -> Program:
-        """`site` is None if the trace has no transfers. It may raise `TooLarge`."""
-        if placement not in self.programs:
+    def program(
+        self, trace: Trace, placement: Placement, order: Callable[[], list[int]]
+    ) -> Program:
+        """It may raise `TooLarge`."""
+        # Inputs that are freed in ever new combinations wait for the end of the replay.
+        is_spent = trace.is_spent & (self._variations < _PROGRAMS_MAX)
+        if (key := (placement, is_spent.tobytes())) not in self.programs:
             assert self._pattern and self._is_held is not None
-            if len(self.programs) >= _PLACEMENTS_MAX:
+            if len(self.programs) >= _PROGRAMS_MAX:
                 del self.programs[next(iter(self.programs))]
-            order = site.order(placement) if site else []
-            self.programs[placement] = Program(
-                trace, self._pattern, self._is_held, placement, order
-            )
-        return self.programs[placement]
+            self._variations += any(other[0] == placement for other in self.programs)
+            masks = self._is_held, is_spent
+            self.programs[key] = Program(trace, self._pattern, *masks, placement, order())
+        return self.programs[key]
 
     def _free_positions(self, trace: Trace) -> list[int]:
         self._widenings += 1

@@ -26,7 +26,7 @@ class Placement(NamedTuple):
 
 class Dependencies:
     def __init__(self, outline: Outline) -> None:
-        self.needs: list[set[int]] = []
+        self.needs: list[tuple[int, ...]] = []
         """For each instruction, the earlier ones that it must follow."""
         self.transfers: dict[int, bool] = {}
         """By index: whether it is a send, and not a receive."""
@@ -42,7 +42,7 @@ class Dependencies:
                 writer[slot] = index
             for slot in read:
                 readers[slot].append(index)
-            self.needs.append(earlier)
+            self.needs.append(tuple(earlier))
 
     def rounds(
         self, result: list[int], sent_in: dict[int, int], tickets: Sequence[int]

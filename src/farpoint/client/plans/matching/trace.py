@@ -100,6 +100,8 @@ class Trace:
     """For each slot."""
     is_output: Mask
     """Created and still alive."""
+    is_spent: Mask
+    """Made before it, and freed."""
     numbers: bytes
     """Encoded as one list."""
     uploads: list[ins.Upload]
@@ -108,8 +110,6 @@ class Trace:
     """Uploads that outlive the segment or come in pieces. They depend on nothing, so go first."""
     dropped: list[int]
     """Frees of ids that no instruction here names."""
-    spent: list[int]
-    """Frees of ids that were made before it, and that it uses."""
 
     @property
     def key(self) -> Hashable:
@@ -146,10 +146,10 @@ def trace_of(
     is_alive = np.frombuffer(bytes(map(listed.__contains__, named)), np.bool_) == is_listed_alive
     return Trace(
         *(stream, outline, ids, outline.is_created & is_alive),
+        ~(outline.is_created | is_alive) & (kept is None),
         frames.array_of(len(outline.is_scalar), columns.numbers),
         *(others.uploads, others.tickets, others.ahead),
         dropped=list(freed.difference(named)),
-        spent=ids[~(outline.is_created | is_alive)].tolist(),
     )
 
 

@@ -94,7 +94,9 @@ class Case:
         self._new_results = effects.allocations[: effects.result_count]
         self._new_gradients = effects.allocations[effects.result_count :]
         named = chain(effects.written, *(share.held for share in self._shares))
-        reads_gradients = any(table is Table.GRADIENTS for table, _ in named)
+        self._reads_gradients = reads_gradients = any(
+            table is Table.GRADIENTS for table, _ in named
+        )
         self._ignores_gradients = not reads_gradients and not effects.gradients
         self._can_refill_gradients = not reads_gradients and all(
             isinstance(node, NewPointer) for _, node in effects.gradients
@@ -119,6 +121,11 @@ class Case:
                 _roll_back(undo)
                 return MISS
             reused = self._reusable_ids(gradients, lookups)
+            if reused is None and effects.gradients and not self._reads_gradients:
+                # As the function does, so that the old and the new need not fit together.
+                for leaf, _ in effects.gradients:
+                    snapshot.pointers[leaf].grad = None
+                gradients.let_go()
             new = _allocate(effects.allocations if reused is None else self._new_results)
             tables = snapshot.storages, gradients.storages, arguments.storages, new
             held = reused or self._held_ids(tables)
@@ -172,6 +179,7 @@ class Case:
 
     def _values(self, sources: list[Any], lookups: _Lookups, undo: Undo) -> list[Any] | None:
         for shadow, calls in zip(lookups.shadows, self._step_calls, strict=True):
+            shadow.load()
             outcome = shadow.run()
             if outcome is None or outcome[0] != calls:
                 return None

@@ -112,7 +112,7 @@ _BARRED_ATTRIBUTES = (
         format format_map mro gi_frame gi_code cr_frame ag_frame tb_frame tofile dump ctypes
     """)
 )
-OPTIMIZER_ATTRIBUTES = _words("param_groups state")
+OPTIMIZER_ATTRIBUTES = _words("param_groups state _init_group")
 """They lead to the settings and counts that may change from one replay to the next."""
 UNSEEN_COPIES = _words("tensor as_tensor asarray new_tensor new")
 """They read a tensor without asking its `__torch_function__`."""
@@ -159,6 +159,13 @@ def _pure() -> dict[int, object]:
 def is_pure(value: object) -> bool:
     """For a compiled function or class."""
     return id(value) in _pure()
+
+
+def is_foreign_method(value: Any) -> bool:
+    """As `log.append` is, which someone may have put in the place of one of PyTorch's functions."""
+    owner = value.__self__ if is_built_in(value) else None
+    is_instance = owner is not None and not isinstance(owner, type | types.ModuleType)
+    return is_instance and not type(owner).__name__.startswith(("PyCapsule", "pybind11"))
 
 
 def is_built_in(value: object) -> bool:

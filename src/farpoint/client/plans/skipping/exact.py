@@ -2,7 +2,6 @@
 
 import struct
 from collections.abc import Hashable
-from pathlib import PosixPath, PurePosixPath
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -13,7 +12,7 @@ from farpoint.wire import tensors
 
 NUMPY_SCALARS = frozenset(np.dtype(code).type for code in "?bhilqBHILQefd")
 PLAIN = frozenset(
-    {type(None), type(...), bool, int, float, complex, str, bytes, range, PosixPath, PurePosixPath}
+    {type(None), type(...), bool, int, float, complex, str, bytes, range}
     | {torch.dtype, torch.device, torch.layout, torch.memory_format, torch.Size}
     | NUMPY_SCALARS
 )

@@ -10,7 +10,6 @@ from itertools import chain
 import torch
 
 from farpoint.client.plans.skipping import pytorch, tripwires
-from farpoint.client.plans.skipping.guards import requires_grad_of
 from farpoint.client.plans.skipping.snapshot import Snapshot, StorageKey, storage_key
 from farpoint.client.plans.skipping.tripwires import Shortcut
 from farpoint.client.pointer import Location, Pointer
@@ -43,7 +42,6 @@ class Gradients:
         """Those that the snapshot lacks."""
         self.storage_numbers: dict[StorageKey, int] = {}
         self._locations: list[Location] = []
-        self._flags: list[bool] = []
         self.fingerprint = snapshot.fingerprints.of(
             [self._note(one, snapshot) for one in self.of_leaves]
         )
@@ -55,11 +53,13 @@ class Gradients:
         self._leaves = snapshot.pointers
         # A tripwire needs the attributes in a dictionary, and `vars` makes sure that they are.
         self._attribute_counts = list(map(len, map(vars, self.pointers)))
-        self.are_plain = not any(self._flags) and set(self._attribute_counts) <= {1}
+        self.are_plain = self._are_bare() and set(self._attribute_counts) <= {1}
         layouts = tripwires.layouts()
         self._same_gradients = Shortcut((snapshot.pointers, layouts.gradient))
         self._same_attributes = Shortcut((self.pointers, layouts.attributes))
-        self._same_flags = Shortcut((self.pointers, layouts.autograd))
+        self._same_flags = Shortcut(
+            (self.pointers, layouts.autograd), (self.pointers, layouts.gradient)
+        )
         self._same_references = Shortcut()
         if fresh:
             self._mark_unshared(list(fresh.values()))
@@ -68,11 +68,18 @@ class Gradients:
         return (
             self._same_gradients.holds(lambda: all(self._compare_gradients()))
             and self._same_attributes.holds(lambda: all(self._compare_attributes()))
-            and self._same_flags.holds(self._are_flags_same)
+            and self._same_flags.holds(self._are_bare)
         )
 
-    def _are_flags_same(self) -> bool:
-        return list(map(requires_grad_of, self.pointers)) == self._flags
+    def let_go(self) -> None:
+        """Drop every reference to a gradient. It is of no more use."""
+        for table in (self.of_leaves, self.pointers, self.storages, self._locations):
+            table.clear()
+        self._own.clear()
+        self._own_parts.clear()
+
+    def _are_bare(self) -> bool:
+        return not any(each.requires_grad or each.grad is not None for each in self.pointers)
 
     def _compare_gradients(self) -> Iterator[bool]:
         return map(operator.is_, map(grad_of, self._leaves), self.of_leaves)
@@ -131,7 +138,6 @@ class Gradients:
         if number == len(self.pointers):
             self.pointers.append(gradient)
             self._locations.append(gradient._location)
-            self._flags.append(gradient.requires_grad)
         storage, layout, offset = self._locations[number]
         key = storage_key(storage)
         captured = snapshot.storage_numbers.get(key)

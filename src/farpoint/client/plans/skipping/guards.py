@@ -48,6 +48,7 @@ class Guards:
     def __init__(self) -> None:
         self._always, self._wired = _Readings(), _Readings()
         self._tables: dict[int, dict[Any, Any]] = {}
+        self._functions: dict[int, Any] = {}
         self._objects: list[Any] = []
         self._pointers: list[Pointer] = []
         self._flagged: list[Pointer] = []
@@ -89,6 +90,11 @@ class Guards:
         """One that compiled code gives, as the same object for as long as it is unchanged."""
         return self._attribute(self._always, target, name)
 
+    def part(self, function: Any, name: str) -> Any:
+        """One of a function's `tripwires.FUNCTION_PARTS`."""
+        self._functions[id(function)] = function
+        return self._attribute(self._wired, function, name)
+
     def attributes(self, target: Any) -> dict[str, Any]:
         """An object's class and its `__dict__`, which can both be assigned. Gives the latter."""
         readings = self._wired
@@ -122,6 +128,7 @@ class Guards:
         self._shortcuts = (
             Shortcut(
                 (tables, layouts.entries),
+                (list(self._functions.values()), layouts.function),
                 (self._objects, layouts.shell),
                 (self._pointers, layouts.attributes),
             ),

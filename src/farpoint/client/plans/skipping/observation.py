@@ -145,16 +145,16 @@ class Observation(Tracing):
         self._passing = Passing(arguments.local_tensors, self.tracer.refuse)
         self._sources = sources_of(arguments)
         self._steps: list[OptimizerStep] = []
-        self._shadow: optimizers.Shadow | None = None
+        self._step: tuple[Any, optimizers.Cohorts, optimizers.Shadow] | None = None
         self._ambient, self._generator = pytorch.ambient(), frozen(torch.get_rng_state())
         # No gradient is kept, since the call may drop it.
         self._gradient_storages = gradients.storage_numbers
         self._old_gradients = [None if it is None else _state_of(it) for it in gradients.of_leaves]
         self._gradient_numbers = gradients.pointer_numbers
         self._old_states = list(map(_state_of, snapshot.pointers + arguments.pointers))
-        for optimizer in snapshot.optimizers:
-            code = inspect.unwrap(type(optimizer).step).__code__
-            self.tracer.watchers[id(code)] = self._watch_step
+        local = snapshot.local_tensors + arguments.mutables
+        self._local = [(it, pytorch.version_of(it)) for it in local if type(it) is torch.Tensor]
+        self.tracer.step_watchers = self._begin_step, self._end_step
 
     def on_surprise(self) -> None:
         self._passing.end()
@@ -202,27 +202,31 @@ class Observation(Tracing):
         )
         return Sample(effects, matcher, traces, self._sources)
 
-    def _watch_step(self, frame: FrameType, event: str) -> None:
-        optimizer = frame.f_locals["self"]
-        known = list(map(id, self._snapshot.optimizers))
-        if id(optimizer) not in known or self.tracer.is_surprised:
+    def _begin_step(self, frame: FrameType) -> None:
+        optimizer, self._step = frame.f_locals["self"], None
+        if id(optimizer) not in map(id, self._snapshot.optimizers):
             return
+        own_code = inspect.unwrap(type(optimizer).step).__code__
+        if frame.f_code is not own_code or frame.f_locals["closure"] is not None:
+            return self.tracer.refuse("it steps an optimizer with a closure, or as another kind")
         cohorts = optimizers.cohorts_of(optimizer)
-        if event == "return":
-            members = optimizers.members_of(cohorts)
-            agrees = self._shadow and self._shadow.agrees()
-            if agrees and members == optimizers.members_of(self._steps[-1].cohorts):
-                return
-        elif frame.f_locals["closure"] is None:
-            self._shadow = optimizers.Shadow(optimizer, cohorts)
-            if outcome := self._shadow.run():
-                self._steps.append(
-                    OptimizerStep(known.index(id(optimizer)), cohorts, tuple(outcome[0]))
-                )
-                self._sources += outcome[1]
-                return
-        name = type(optimizer).__name__
-        self.tracer.refuse(f"the numbers of its {name} step cannot be worked out beforehand")
+        self._step = optimizer, cohorts, optimizers.Shadow(optimizer, cohorts)
+        self._step[2].load()
+
+    def _end_step(self) -> None:
+        """Only now is it known that the step runs no code of the user's, which would run twice."""
+        if self._step is None or self.tracer.is_surprised:
+            return
+        optimizer, cohorts, shadow = self._step
+        members = optimizers.members_of(optimizers.cohorts_of(optimizer))
+        outcome = shadow.run()
+        if outcome and shadow.agrees() and members == optimizers.members_of(cohorts):
+            number = list(map(id, self._snapshot.optimizers)).index(id(optimizer))
+            self._steps.append(OptimizerStep(number, cohorts, tuple(outcome[0])))
+            self._sources += outcome[1]
+        else:
+            name = type(optimizer).__name__
+            self.tracer.refuse(f"the numbers of its {name} step cannot be worked out beforehand")
 
     def _check_code(self) -> None:
         """Each function of the user's must be in the snapshot, or be defined by one that ran."""
@@ -243,6 +247,8 @@ class Observation(Tracing):
         before = self._arguments
         if not self._snapshot.guards.hold():
             raise NotClosed("it changes Python's state")
+        if any(pytorch.version_of(tensor) != version for tensor, version in self._local):
+            raise NotClosed("it writes to a CPU tensor")
         if frozen(torch.get_rng_state()) != self._generator:
             raise NotClosed("it draws random numbers on the CPU")
         pairs = zip(before.pointers, self._old_states[len(self._snapshot.pointers) :], strict=True)

@@ -5,12 +5,13 @@ stand-in serves for them all. An observation checks that against the real step.
 """
 
 import inspect
+import operator
 from collections.abc import Callable, Hashable
 from typing import Any
 
 import torch
 
-from farpoint.client.plans.skipping.exact import frozen, is_local_tensor
+from farpoint.client.plans.skipping.exact import PLAIN, frozen, is_local_tensor
 from farpoint.client.pointer import Pointer
 from farpoint.wire import tensors
 
@@ -163,13 +164,16 @@ class Shadow:
             own["params"].append(stand_in := _StandIn(members[0], self._log))
             states[stand_in] = self._merge([optimizer.state.get(m, {}) for m in members])
 
+    def load(self) -> None:
+        """Take the real optimizer's local state."""
+        self._before = [counter.load() for counter in self._counters]
+
     def run(self) -> tuple[list[Hashable], list[int | float]] | None:
-        """The next step's operations and numbers. None if they cannot be worked out."""
+        """The operations and numbers of the step after `load`. None if they cannot be known."""
         log = self._log
         settings = [value for group, _ in self._groups.values() for value in group.values()]
         if not self._counters and _are_same_plain(settings, self._last_settings):
             return log.calls, log.numbers
-        self._before = [counter.load() for counter in self._counters]
         if None in self._before:
             return None
         log.calls, log.numbers, self._last_settings = [], [], []
@@ -179,7 +183,14 @@ class Shadow:
         except Exception:
             # The real step comes next. It may read values, or make its state, or raise this too.
             return None
-        self._last_settings = settings
+        if self._counters:
+            return log.calls, log.numbers
+        pairs = (
+            (it, group["params"]) for group, _ in self._groups.values() for it in group.values()
+        )
+        # A list of parameters is guarded. Any other value that can change in place is not.
+        if all(is_tunable(each) or type(each) in PLAIN or each is params for each, params in pairs):
+            self._last_settings = settings
         return log.calls, log.numbers
 
     def advance(self, undo: Undo) -> None:
@@ -204,7 +215,4 @@ class Shadow:
 
 
 def _are_same_plain(settings: list[Any], earlier: list[Any]) -> bool:
-    return len(settings) == len(earlier) > 0 and all(
-        one is other and type(one) is not torch.Tensor
-        for one, other in zip(settings, earlier, strict=True)
-    )
+    return len(settings) == len(earlier) > 0 and all(map(operator.is_, settings, earlier))

@@ -101,8 +101,10 @@ def name_nodes(function: Any, name: str) -> None:
     function._backward_cls.__name__ = function._backward_cls.__qualname__ = name
 
 
-def spent_graph_of(tensor: torch.Tensor) -> tuple[str, list[torch.Tensor]]:
-    """The error that a backward pass from it raises before it reaches any leaf, and its leaves."""
+def spent_graph_of(tensor: torch.Tensor) -> tuple[str, list[torch.Tensor], set[Any]]:
+    """The error that a backward pass from it raises before it reaches any leaf, its leaves, and
+    the nodes that such a pass does reach.
+    """
     error, leaves = "", []
     seen: set[Any] = {(None, False), (None, True)}
     pending = [(tensor.grad_fn, False)]
@@ -118,7 +120,7 @@ def spent_graph_of(tensor: torch.Tensor) -> tuple[str, list[torch.Tensor]]:
                 raise NotClosed("it returns a tensor for a later backward pass")
             leaves.append(node.variable)
         pending += [(following, is_spent) for following, _ in node.next_functions]
-    return error, leaves
+    return error, leaves, {node for node, is_behind in seen if not is_behind}
 
 
 def _error_of(node: Any) -> str:

@@ -101,6 +101,7 @@ class Describer:
         self.allocations: list[tuple[Place, int]] = []
         """For each new storage, its place and size."""
         self._snapshot, self._arguments = snapshot, arguments
+        self._graphs: list[tuple[Any, set[Any]]] = []
         self._mutables = {*snapshot.visits, *map(id, arguments.mutables)}
 
     def describe(self, value: Any, depth: int = 0) -> Node:
@@ -138,7 +139,10 @@ class Describer:
     def _graph_of(self, pointer: Pointer) -> Graph | None:
         if not pointer.requires_grad:
             return None
-        error, leaves = pytorch.spent_graph_of(pointer)
+        error, leaves, reached = pytorch.spent_graph_of(pointer)
+        if any(root in reached or pointer.grad_fn in nodes for root, nodes in self._graphs):
+            raise NotClosed("one of its results can still be differentiated by another")
+        self._graphs.append((pointer.grad_fn, reached))
         numbers = {self._snapshot.pointer_numbers.get(id(leaf), -1) for leaf in leaves}
         if not error or -1 in numbers:
             raise NotClosed("it returns a tensor whose graph a replay cannot stand in for")

@@ -1,6 +1,7 @@
 """The choice, at each call of a plan, between skipping its Python, observing it and running it."""
 
 import functools
+import sys
 import weakref
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
@@ -24,7 +25,7 @@ Run = Callable[[CallCapture, Any, Any], Any]
 
 CASES_MAX = 256
 _RIVALS_MAX, _SAMPLES_MAX, _SCOPES_MAX = 8, 6, 8
-_SIGHTINGS_MAX, _RECENT_CALLS = 1024, 4
+_SIGHTINGS_MAX, _RECENT_CALLS = 1024, 8
 _SAVED, _SPARED, _CREDIT_MAX = 0.5, 0.05, 64.0
 """In observations: what a skip saves, and what a call that runs may lose."""
 _FREE_FAILURES, _PAUSE_CALLS_MAX = 3, 1024
@@ -60,6 +61,9 @@ class _Backoff:
         self._failures += 1
         if self._failures >= _FREE_FAILURES:
             self._pause = min(4 ** min(self._failures - _FREE_FAILURES + 1, 8), _PAUSE_CALLS_MAX)
+
+    def give_up(self) -> None:
+        self._pause = sys.maxsize
 
     def succeed(self) -> None:
         self._failures = self._pause = 0
@@ -184,6 +188,9 @@ class Skipper:
             raise
         if any(each.place.courier is not courier for each in snapshot.storages):
             raise NotClosed("it can reach the pointers of another session")
+        # While it replaced them again, the snapshot would keep the old ones too.
+        if any(each.id in self._matchers.last_ids for each in snapshot.storages):
+            raise NotClosed("it keeps tensors of its own making")
         return snapshot
 
     def _learn_code(self, tracing: Tracing) -> bool:
@@ -191,6 +198,9 @@ class Skipper:
         tracer = tracing.tracer
         if tracer.objection:
             self._refuse(tracer.objection)
+            # Python shows most warnings once, so a later observation would not see it.
+            if tracer.has_warned:
+                self._observations.give_up()
         elif tracer.is_surprised:
             if self._ran:
                 self._observations.fail()

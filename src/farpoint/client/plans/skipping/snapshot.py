@@ -35,6 +35,7 @@ class Snapshot:
     """Positions in `pointers`, by `id`."""
     storages: list[Storage] = field(default_factory=list)
     storage_numbers: dict[StorageKey, int] = field(default_factory=dict)
+    local_tensors: list[torch.Tensor] = field(default_factory=list)
     optimizers: list[torch.optim.Optimizer] = field(default_factory=list)
     """PyTorch's own, whose settings and counters may change from one replay to the next."""
     functions: set[int] = field(default_factory=set)

@@ -23,7 +23,6 @@ class Ran(NamedTuple):
 
 Code = dict[int, Ran]
 """By the `id` of the code."""
-Watcher = Callable[[FrameType, str], None]
 
 
 def line_of(code: CodeType) -> str:
@@ -35,9 +34,11 @@ class Tracer:
         """`on_surprise` runs before any code that is not `known`, and when tracing stops."""
         self.ran: Code = {}
         self.objection: str | None = None
-        self.is_surprised = False
-        self.watchers: dict[int, Watcher] = {}
-        """By the `id` of listed code: told of its calls and returns."""
+        self.is_surprised = self.has_warned = False
+        self.step_watchers: tuple[Callable[[FrameType], None], Callable[[], None]] | None = None
+        """Told when the step of one of PyTorch's optimizers begins and ends."""
+        self._is_stepping = False
+        self._steps: set[int] = set()
         self._known, self._on_surprise = known, on_surprise
         self._authors: dict[int, Author] = {}
         self._entries: set[int] = set()
@@ -59,7 +60,7 @@ class Tracer:
                     self.objection = "a debugger or a signal interrupted its tracing"
                 # They lead back here, and the cycle would keep the call's pointers.
                 self._on_surprise = _do_nothing
-                self.watchers.clear()
+                self.step_watchers = None
 
     def refuse(self, objection: str) -> None:
         self.objection = self.objection or objection
@@ -67,7 +68,7 @@ class Tracer:
         self._on_surprise()
 
     def _hook(self, held: list[int]) -> Callable[[FrameType, str, Any], Any]:
-        authors, watchers, entries = self._authors, self.watchers, self._entries
+        authors, steps, entries = self._authors, self._steps, self._entries
 
         def trace_call(frame: FrameType, event: str, arg: Any) -> Any:
             key, local = id(frame.f_code), None
@@ -76,12 +77,15 @@ class Tracer:
                 local, frame.f_trace_lines = self._trace_users, False
                 if frame.f_globals is not self.ran[key].scope:
                     self.refuse(f"{line_of(frame.f_code)} runs with two sets of globals")
+                elif self._is_stepping:
+                    self.refuse(f"{line_of(frame.f_code)} runs inside an optimizer's step")
             elif author is _LISTED:
                 if key not in self.ran:
                     self._note(frame, author)
-                if key in watchers:
-                    local, frame.f_trace_lines = self._trace_watched, False
-                    watchers[key](frame, event)
+                if key in steps:
+                    local, frame.f_trace_lines, self._is_stepping = self._trace_step, False, True
+                    if self.step_watchers:
+                        self.step_watchers[0](frame)
             elif author is not _CLIENT or key not in entries:
                 self._check_caller(frame, author)
             # Python itself would run a handler here.
@@ -96,10 +100,12 @@ class Tracer:
             self.refuse(f"{line_of(frame.f_code)} met a {arg[0].__name__}")
         return self._trace_users
 
-    def _trace_watched(self, frame: FrameType, event: str, arg: Any) -> Any:
+    def _trace_step(self, frame: FrameType, event: str, arg: Any) -> Any:
         if event == "return":
-            self.watchers[id(frame.f_code)](frame, event)
-        return self._trace_watched
+            self._is_stepping = False
+            if self.step_watchers:
+                self.step_watchers[1]()
+        return self._trace_step
 
     def _meet(self, frame: FrameType) -> Author:
         author = self._author_of(frame)
@@ -119,6 +125,8 @@ class Tracer:
         self._kept.append(code)
         if author is _CLIENT and closed_set.is_client_entry(str(module), code.co_qualname):
             self._entries.add(id(code))
+        elif code.co_name == "step" and str(module).startswith("torch.optim"):
+            self._steps.add(id(code))
         return author
 
     def _is_the_clients_own(self, frame: FrameType | None) -> bool:
@@ -148,6 +156,7 @@ class Tracer:
         if author is _HELPER and caller and caller.f_code.co_qualname == "Plan.__call__":
             is_allowed = False
         if not (is_allowed or self._is_the_clients_own(frame)):
+            self.has_warned = "warnings" in str(frame.f_globals.get("__name__"))
             self.refuse(f"it calls {line_of(frame.f_code)}")
 
 
@@ -156,6 +165,6 @@ def _do_nothing() -> None:
 
 
 def _is_in_the_hook(frame: FrameType | None) -> bool:
-    while frame and frame.f_code.co_name not in ("trace_call", "_trace_users", "_trace_watched"):
+    while frame and frame.f_code.co_name not in ("trace_call", "_trace_users", "_trace_step"):
         frame = frame.f_back
     return frame is not None

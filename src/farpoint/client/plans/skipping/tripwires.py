@@ -26,6 +26,8 @@ _REFERENCES, _CLASS, _DICTIONARY, _VERSION_TAG = 0, 8, -24, 24
 _TENSOR_REFERENCES = 8
 _MANAGED_DICTIONARY = 1 << 4
 
+FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__", "__dict__", "__qualname__")
+
 Words = bytes
 """Pairs of an earlier word's index, or `_OBJECT`, and an offset from where that points."""
 
@@ -49,6 +51,8 @@ class Layouts(NamedTuple):
     references: Words | None = None
     tensor_references: Words | None = None
     """Those from C++, and the weak ones."""
+    function: Words | None = None
+    """Its `FUNCTION_PARTS`."""
 
 
 class Tripwires:
@@ -115,7 +119,7 @@ def layouts() -> Layouts:
     if _read is None or sys.maxsize < 2**32:
         return Layouts()
     with torch._C.DisableTorchFunction(), torch.inference_mode(False), torch.enable_grad():
-        return Layouts(*_python_layouts(), *_tensor_layouts())
+        return Layouts(*[*_python_layouts(), *_tensor_layouts(), _function_layout()])
 
 
 class _Sample:
@@ -150,6 +154,21 @@ def _python_layouts() -> tuple[Words | None, ...]:
     words = [(_OBJECT, _DICTIONARY), (0, _VERSION_TAG)]
     attributes = _tried(pointer, words, *[lambda: assign(pointer)] * 100) if is_managed else None
     return entries, shell, attributes
+
+
+def _function_layout() -> Words | None:
+    def sample(one: object = (), *, other: object = ()) -> None:
+        pass
+
+    offsets = range(0, type(sample).__basicsize__, _WORD_BYTES)
+    parts = {id(getattr(sample, name)) for name in FUNCTION_PARTS}
+    others: Any = (lambda: None).__code__, (0,), {}, {}, "other"
+    changes = [
+        functools.partial(setattr, sample, *it) for it in zip(FUNCTION_PARTS, others, strict=True)
+    ]
+    return _tried(
+        sample, [(_OBJECT, at) for at in offsets if _word(id(sample) + at) in parts], *changes
+    )
 
 
 def _tensor_layouts() -> tuple[Words | None, ...]:

@@ -8,6 +8,7 @@ import abc
 import enum
 import functools
 import gc
+import inspect
 import types
 import warnings
 import weakref
@@ -87,6 +88,7 @@ class _Walk:
         users = (each.code for each in ran.values() if each.author is Author.USER)
         self._users_names = {name for code in users for name in code.co_names}
         self._referents: list[Any] = []
+        self._modules: set[int] = set()
         self._counters: dict[int, int] = {}
         self._has_numpy = False
 
@@ -156,6 +158,9 @@ class _Walk:
                 break
             if is_users and type(value) is not types.ModuleType:
                 return value
+            if is_users and id(value) not in self._modules:
+                self._modules.add(id(value))
+                self._guards.attribute(value, "__class__")
             module = vars(value)
             is_busy = closed_set.author_of(module.get("__name__"), "") is Author.USER
             value = self._guards.entry(module, name, is_busy=is_busy)
@@ -188,7 +193,7 @@ class _Walk:
             self._unknown(value, is_whole, name)
 
     def _unknown(self, value: Any, is_whole: bool, name: object) -> None:
-        if is_whole:
+        if is_whole or closed_set.is_foreign_method(value):
             where = ".".join(name) if isinstance(name, tuple) else name
             raise NotClosed(f"it can reach a {type(value).__qualname__}, through {where}")
         self._tokens.append(Identity(value))
@@ -235,8 +240,8 @@ class _Walk:
         ran = self._ran.get(id(code))
         self._tokens.append(id(function))
         if is_whole:
-            self._tokens.append(guards.attribute(function, "__qualname__"))
-            self._attributes(_readable(guards.items(guards.attribute(function, "__dict__"))), True)
+            self._tokens.append(guards.part(function, "__qualname__"))
+            self._attributes(_readable(guards.items(guards.part(function, "__dict__"))), True)
         if ran is None:
             return
         is_users = ran.author is Author.USER
@@ -245,9 +250,9 @@ class _Walk:
         if function.__globals__ is not ran.scope:
             raise NotClosed(f"{line_of(code)} has two sets of globals")
         self.snapshot.functions.add(id(code))
-        self._tokens.append(id(guards.attribute(function, "__code__")))
+        self._tokens.append(id(guards.part(function, "__code__")))
         for part in ("__defaults__", "__kwdefaults__"):
-            self._add(guards.attribute(function, part), is_users, code.co_qualname)
+            self._add(guards.part(function, part), is_users, code.co_qualname)
         for variable, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             if gc.get_referents(cell):
                 # A listed decorator calls what it wraps for the user.
@@ -320,6 +325,12 @@ class _Walk:
     def _optimizer(self, optimizer: Any) -> None:
         """All but its tunable settings and its counters, which its shadow reads at each call."""
         guards = self._guards
+        if (
+            not inspect.unwrap(type(optimizer).step)
+            .__globals__["__name__"]
+            .startswith("torch.optim")
+        ):
+            raise NotClosed(f"the step of {type(optimizer).__name__} has been replaced")
         self.snapshot.optimizers.append(optimizer)
         self._hidden |= closed_set.OPTIMIZER_ATTRIBUTES
         for group in guards.elements(optimizer.param_groups):
@@ -340,9 +351,7 @@ class _Walk:
     def _client_object(self, value: Any, name: object) -> None:
         self._tokens.append(id(value))
         if issubclass(type(value), dict):
-            return self._push(
-                value.values() if type(value).__name__ == "_Sites" else (), True, name
-            )
+            return self._push([item for _, item in self._guards.items(value)], True, name)
         pairs = self._guards.items(self._guards.attributes(value))
         self._hidden.update(key for key, _ in pairs if key.startswith("_"))
         self._hidden.update(_slots_of(type(value)))
@@ -365,7 +374,8 @@ class _Walk:
     def _local_tensor(self, tensor: torch.Tensor, is_whole: bool, name: object) -> None:
         if not is_local_tensor(tensor) or tensor.nbytes > LOCAL_BYTES_MAX:
             return self._unknown(tensor, True, name)
-        self._tokens.append(self._guards.contents(functools.partial(frozen, tensor)))
+        self.snapshot.local_tensors.append(tensor)
+        self._tokens.append(self._guards.contents(lambda: (frozen(tensor), tensor.data_ptr())))
 
     def _check_hidden(self) -> None:
         for ran in self._ran.values():
@@ -388,7 +398,7 @@ def _readable(pairs: list[tuple[Any, Any]]) -> list[tuple[Any, Any]]:
         (name, value)
         for name, value in pairs
         if not (type(name) is str and name.startswith("__"))
-        or name == "__module__"
+        or (type(value) in PLAIN and name != "__doc__")
         or (name != "__wrapped__" and (callable(value) or hasattr(type(value), "__get__")))
     ]
 
