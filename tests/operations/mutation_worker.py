@@ -26,7 +26,7 @@ from farpoint.site.kernels import argument_checks
 from farpoint.site.kernels import trials as kernel_trials
 from farpoint.wire.tensors import layout_of, view
 from tests.operations.calls import Call, load_calls, raw_bytes
-from tests.operations.mutations import single_mutations
+from tests.operations.mutations import single_mutations, with_odd_values
 
 CALL_CPU_S_MAX = 2
 BLOCK_BYTES_MAX = 16 << 20
@@ -112,6 +112,16 @@ def cases(calls, mutations_max, seed):
     return [*(lambda call=call: call for call in calls), *singles, *pairs]
 
 
+def cases_of_values(calls, count, seed):
+    """Valid calls, changed in their operands' values alone."""
+
+    def make(number):
+        chance = random.Random(f"{seed} {number}")
+        return with_odd_values(chance.choice(calls), chance)
+
+    return [lambda number=number: make(number) for number in range(count)]
+
+
 def report(name, call, fault):
     line = json.dumps({"operation": name, "fault": fault, "note": call.note, "call": str(call)})
     os.write(sys.stdout.fileno(), f"{line}\n".encode())
@@ -176,6 +186,7 @@ def main():
     parser.add_argument("--mutations", type=int, required=True, help="for each operation")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--unchecked", action="store_true", help="switch the argument checks off")
+    parser.add_argument("--values", action="store_true", help="change values alone, many at once")
     options = parser.parse_args()
     if options.unchecked:
         argument_checks.check_signature = lambda operation, arguments: None
@@ -189,7 +200,8 @@ def main():
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     guard = Guard()
     for name in map(str.strip, sys.stdin):
-        makers = cases(harvested[name], options.mutations, f"{options.seed} {name}")
+        choose = cases_of_values if options.values else cases
+        makers = choose(harvested[name], options.mutations, f"{options.seed} {name}")
         run_operation(name, makers, guard)
 
 

@@ -36,6 +36,31 @@ def single_mutations(call):
     return mutations
 
 
+def with_odd_values(call, chance):
+    """The call with odd values strewn over its operands, as a function of a record can do."""
+
+    def strew(tensor):
+        tensor = snapshot(tensor)
+        span = tensor.untyped_storage().nbytes() // tensor.element_size()
+        flat = tensor.as_strided((span,), (1,))
+        flat = flat.view(torch.uint8) if flat.dtype == torch.bool else flat
+        if flat.is_floating_point() or flat.is_complex():
+            limits = torch.finfo(flat.dtype)
+            odd = [*FLOATS, -math.inf, 1.0, 2.0, limits.max, limits.min, limits.tiny / 4, 2.0**63]
+        else:
+            limits = torch.iinfo(flat.dtype)
+            odd = [each for each in (*INTEGERS, 3, limits.min) if limits.min <= each <= limits.max]
+        odd, share = chance.sample(odd, chance.randint(1, 3)), chance.choice([0, 0.1, 0.5, 1])
+        places = [at for at in range(span) if chance.random() < share]
+        wide = torch.float64 if type(odd[0]) is float else torch.int64
+        flat[places] = torch.tensor(chance.choices(odd, k=len(places)), dtype=wide).to(flat.dtype)
+        return tensor
+
+    if dtype := chance.choice([None, None, torch.float64, torch.float16]):
+        call = _retype_everywhere(call, dtype)
+    return call.map_tensors(strew).changed("all:odd values")
+
+
 def _overflowing_division(call, dtype, swap):
     """The least integer and -1, whose quotient stops the processor as a zero divisor does."""
     pair = [torch.iinfo(dtype).min, -1][:: -1 if swap else 1]
