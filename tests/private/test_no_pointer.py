@@ -10,7 +10,7 @@ import torch
 
 import farpoint as fp
 from tests.gate import test_known_limits, wards
-from tests.private.conftest import SITE
+from tests.private.conftest import AMPLE, SITE
 
 FIELDS = {"x": torch.arange(80.0).view(20, 4)}
 KNOWN_LIMITS = [
@@ -150,3 +150,31 @@ def test_all_that_a_researcher_sees_is_the_same_whether_records_fail_or_not(clin
             )
 
     assert observe(1.0) == observe(5.0) == observe(math.nan) == observe(-1e30)
+
+
+def odd_booleans(clinic, width):
+    """A kernel's 32nd success brings a faster form, and these tell `index`'s two forms apart."""
+    return torch.full((2, width), 2, dtype=torch.uint8).to(clinic.device).view(torch.bool)
+
+
+def gathering(table):
+    def gather(record):
+        rows = [table[record["x"] - 7] for _ in range(40)]
+        return rows[0].view(torch.uint8)[0, 0]
+
+    return gather
+
+
+def test_a_record_does_not_choose_how_a_kernel_runs_afterwards(clinic):
+    def observe(value, width):
+        table = odd_booleans(clinic, width)
+        clinic.open({"x": torch.tensor([[value]])}).sum(gathering(table), [0], clip=1, noise=1e6)
+        return table[torch.tensor([0]).to(clinic.device)].view(torch.uint8)[0, 0].item()
+
+    assert observe(7, width=101) == observe(99, width=102)
+
+
+def test_a_record_does_not_choose_how_a_kernel_runs_for_the_next(clinic):
+    data = clinic.open({"x": torch.full((20, 1), 7)}, epsilon=AMPLE)
+    total = data.sum(gathering(odd_booleans(clinic, 103)), range(20), clip=2, noise=1e-3)
+    assert round(total.item()) in (20, 40)

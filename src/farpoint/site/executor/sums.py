@@ -27,6 +27,7 @@ from farpoint.site.executor.record_function import RecordFunction
 from farpoint.site.executor.revocations import Revocations
 from farpoint.site.executor.summation import Summation
 from farpoint.site.executor.waiting import Waiting, at_once
+from farpoint.site.kernels import kernels
 from farpoint.site.policy.labels import OPEN, Label
 from farpoint.site.policy.privacy import noise
 from farpoint.site.policy.privacy.admission import Admission, SumGate
@@ -279,7 +280,8 @@ class Sums:
                 yield at_once
             allowed_s = self._gate.allowance_s(job.records, expected_s)
             self._turn = turn = turns.PaddedTurn(allowed_s, on_overrun)
-            self._work(job.threads, turn.take, steps, count)
+            with kernels.frozen():
+                self._work(job.threads, turn.take, steps, count)
             if overruns:
                 # The next turn's padding must allow for it.
                 yield from self._on_disk(overruns.pop().result)

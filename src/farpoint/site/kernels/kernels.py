@@ -7,8 +7,8 @@ generated function that does nothing but call it: its layouts depend on the sign
 
 import contextlib
 import functools
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Iterator, Sequence
+from typing import Any, ClassVar
 
 import msgspec
 import torch
@@ -72,8 +72,24 @@ def _filled(value: object, tensors: Sequence[object], scalars: Sequence[object])
     return [_filled(item, tensors, scalars) for item in value] if type(value) is list else value
 
 
+@contextlib.contextmanager
+def frozen() -> Iterator[None]:
+    """Calls inside it leave every kernel as it was.
+
+    Kernels are shared, and their forms differ in speed and on invalid operands. So one that changed
+    after a private record's calls would tell later records and sessions which calls had succeeded.
+    """
+    Kernel.is_frozen = True
+    try:
+        yield
+    finally:
+        Kernel.is_frozen = False
+
+
 class Kernel:
     """One operation with all but its operands' and scalars' values fixed."""
+
+    is_frozen: ClassVar[bool] = False
 
     run: Run
     """Gives one new tensor for each of `results`, or every result if that is None. The tensors
@@ -144,6 +160,8 @@ class Kernel:
             returned = self._call(tensors, scalars)
         raw = flatten(returned)
         results = kernel_results.settle(name, raw, self.signature.results, tensors)
+        if self.is_frozen:
+            return results
         self._calls += 1
         if self._calls == CALLS_BEFORE_SPECIALISING:
             untouched = set(map(id, results)) <= set(map(id, raw))
@@ -198,4 +216,4 @@ class Kernel:
                     f"{self.operation.name} would resize or restride an operand of {before}. "
                     "Use the form of the operation that returns a new tensor"
                 )
-        self._may_resize = False
+        self._may_resize = self.is_frozen
