@@ -1,5 +1,7 @@
 # Python numbers and CPU tensors as a plan's arguments
 
+*This design was replaced by [matched replay](matched-replay.md) and a [closed set](closed-set.md).*
+
 ## The problem
 
 `step(rows, rate)` must not record again for each rate, yet the function may do anything with it: scale a tensor,

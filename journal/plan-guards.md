@@ -1,5 +1,7 @@
 # Guards: when a call may be replayed
 
+*This design was replaced by [matched replay](matched-replay.md) and a [closed set](closed-set.md).*
+
 Times are the least of 2,000 runs on a shared 32-core Xeon virtual machine, for the reference step at 4 sites:
 84 modules, 160 parameters and 160 gradients. Medians were up to three times that under load.
 

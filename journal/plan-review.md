@@ -1,5 +1,7 @@
 # A second reading of plans
 
+*This design was replaced by [matched replay](matched-replay.md) and a [closed set](closed-set.md).*
+
 The method: read the guards, guess what they cannot see, and write that as a program which runs with and without
 the decorator and changes something after many replays. The cases are in `tests/plans/test_oddities.py` and
 `test_faults.py`. Random loops that reload, freeze, clear and retune between calls found no wrong value. Every
