@@ -193,6 +193,7 @@ OPEN_ACTIONS = [
         "a$[:] += 0.25\nh = h + send(torch.tensor(a$), here)",
         "a$.tolist()",
     ),
+    _action("i$ = itertools.count(1)", "h = F.layer_norm(h, (4,), eps=next(i$) / 100)"),
     _action("", "print(K, file=output)"),
     _action("", "print(h.detach()[0, 0].item(), file=output)"),
     _action("", "h = h * (2 if h.sum() > 0 else 0.5)"),
