@@ -24,6 +24,7 @@ import farpoint as fp
 from tests.plans.twins import WARM_CALLS, compare
 
 CASES = {}
+config = None
 
 
 def case(function):
@@ -322,6 +323,55 @@ def rate_that_becomes_an_array(plan, x, patch):
         step()
     rate.fill(0.25)
     return step()
+
+
+@case
+def step_of_another_optimizers_class(plan, x, patch):
+    optimizer = optim.RMSprop([x.requires_grad_()], 0.125)
+    optimizer.param_groups[0].update(dampening=0, nesterov=False, fused=None)
+    optimizer._init_group = partial(optim.SGD._init_group, optimizer)
+    optimizer.step = partial(optim.SGD.step, optimizer)
+    return across(descent(plan, [x], optimizer), lambda: optimizer.param_groups[0].update(lr=1.0))
+
+
+@case
+def effect_inside_an_optimizers_step(plan, x, patch):
+    optimizer, log = optim.SGD([x.requires_grad_()], 0.125), []
+    optimizer._init_group = lambda *args: log.append(1) or optim.SGD._init_group(optimizer, *args)
+    return across(descent(plan, [x], optimizer), int), log
+
+
+@case
+def graph_between_two_results(plan, x, patch):
+    @plan
+    def step():
+        x.grad, hidden = None, x * x
+        (loss := hidden.sum()).backward()
+        return loss, hidden
+
+    x.requires_grad_()
+    return outcome(torch.autograd.grad, *across(step, int)[-1])
+
+
+@case
+def gradient_of_a_gradient(plan, x, patch):
+    x.grad = x + 0
+    return across(plan(lambda: x * (x.grad.grad is None)), lambda: setattr(x.grad, "grad", x + 0))
+
+
+@case
+def attribute_of_an_instances_plan(plan, x, patch):
+    owner = type("Owner", (), {"inner": fp.plan(lambda self: None)})()
+    owner.inner.gain = 1.0
+    return across(plan(lambda: x * owner.inner.gain), lambda: setattr(owner.inner, "gain", 2.0))
+
+
+@case
+def module_whose_class_changes(plan, x, patch):
+    computed = type("Computed", (types.ModuleType,), {"gain": property(lambda _: 2.0)})
+    patch.setitem(globals(), "config", types.ModuleType("config"))
+    config.gain = 1.0
+    return across(plan(lambda: x * config.gain), lambda: setattr(config, "__class__", computed))
 
 
 @pytest.mark.parametrize("name", CASES)

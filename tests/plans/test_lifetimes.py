@@ -8,6 +8,7 @@ import functools
 import itertools
 import time
 import types
+import weakref
 
 import pytest
 import torch
@@ -286,3 +287,22 @@ def test_gradients_are_not_refilled_because_others_were_let_go(device):
         return held
 
     assert compare(program).skips >= 4
+
+
+@pytest.mark.parametrize("calls", [1, 2, 3, 4, WARM_CALLS])
+def test_a_plan_that_is_no_longer_called_keeps_no_dropped_pointer(cluster, device, calls):
+    state = types.SimpleNamespace(weight=torch.ones(1 << 18, device=device, requires_grad=True))
+
+    @fp.plan
+    def step():
+        state.weight.grad = None
+        state.weight.square().sum().backward()
+
+    for _ in range(calls):
+        step()
+    storages = [weakref.ref(each._location[0]) for each in (state.weight, state.weight.grad)]
+    state.weight = None
+    deadline = time.monotonic() + RECLAIM_S
+    while any(each() for each in storages) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    assert [each() for each in storages] == [None, None]

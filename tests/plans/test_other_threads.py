@@ -204,3 +204,21 @@ def test_threads_share_a_plan(device):
         thread.join()
     assert [total[0].item() for total in totals] == [0, 4950, 9900, 14850]
     assert step.replays > 0
+
+
+def test_a_plan_is_skipped_while_another_thread_is_inside_a_traced_call(device):
+    x, inside, leave = torch.ones(2, device=device), threading.Event(), threading.Event()
+    quick = fp.plan(lambda: x * 2)
+    slow = fp.plan(lambda waits: (x + 1, waits and (inside.set(), leave.wait())))
+    for _ in range(WARM_CALLS):
+        quick()
+    slow(False)
+    thread, skips = threading.Thread(target=slow, args=(True,)), quick.skips
+    thread.start()
+    try:
+        assert inside.wait(60)
+        assert [quick().tolist() for _ in range(5)] == [[2, 2]] * 5
+    finally:
+        leave.set()
+        thread.join()
+    assert quick.skips == skips + 5

@@ -301,3 +301,14 @@ def test_a_plan_inside_a_plan(device):
         return [(outer(weight + 0), inner(weight + 0)) for _ in range(WARM_CALLS)]
 
     assert compare(program).skips >= 4
+
+
+def test_sixty_batch_shapes_in_random_order_are_each_recorded_once(device):
+    def program(plan):
+        model = network(device)
+        step = plan(trainer(model, optim.SGD(model.parameters(), 0.1), *dataset(device)))
+        sizes = [size + 2 for _ in range(3) for size in torch.randperm(60).tolist()]
+        return [step(draw_rows(size)) for size in sizes], model.state_dict()
+
+    step = compare(program)
+    assert (step.recordings, step.replays) == (60, 120)
