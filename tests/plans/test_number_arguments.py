@@ -67,7 +67,7 @@ def test_equal_numbers_of_different_types_differ(device):
     def program(plan):
         counts = torch.arange(3, device=device)
         step = plan(lambda number: counts * number)
-        return [step(number) for number in [1, 1.0, True, 0.0, -0.0] * WARM_CALLS]
+        return [step(number) for number in [1, 1.0, True, 0.0, -0.0] * 3 * WARM_CALLS]
 
     assert compare(program).skips >= 10
 
