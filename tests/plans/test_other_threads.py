@@ -57,19 +57,19 @@ def test_a_change_during_a_snapshot_is_seen_by_the_next_call(device, monkeypatch
     assert [plan().tolist() for _ in range(4)] == [function().tolist()] * 4 != before
 
 
-def test_a_gradient_taken_during_a_replay_keeps_its_value(device, monkeypatch):
+def test_no_thread_can_take_a_new_gradient_before_its_references_are_counted(device, monkeypatch):
     model, count, taken = network(device), Gradients._count_references, []
     step = fp.plan(trainer(model, torch.optim.SGD(model.parameters(), 0.1), *dataset(device)))
 
     def count_after_taking(gradients):
         monkeypatch.undo()
-        taken.extend((model[0].bias.grad, model[0].bias.grad.tolist()))
+        taken.append(model[0].bias.grad)
         return count(gradients)
 
     monkeypatch.setattr(Gradients, "_count_references", count_after_taking)
     for _ in range(2 * WARM_CALLS):
         step(draw_rows())
-    assert taken[0].tolist() == taken[1]
+    assert taken == [None]
     last_id = model[0].bias.grad._location[0].id
     step(draw_rows())
     assert model[0].bias.grad._location[0].id == last_id, "those that nobody holds are refilled"
