@@ -178,3 +178,24 @@ def test_a_record_does_not_choose_how_a_kernel_runs_for_the_next(clinic):
     data = clinic.open({"x": torch.full((20, 1), 7)}, epsilon=AMPLE)
     total = data.sum(gathering(odd_booleans(clinic, 103)), range(20), clip=2, noise=1e-3)
     assert round(total.item()) in (20, 40)
+
+
+def in_a_large_workspace(index, width):
+    """The kernel checks the index first, and then copies 8,000 bytes for each unit of width."""
+    gradient = torch.ones((), dtype=torch.float64, device=index.device).expand(1000, width)
+    return torch.ops.aten.embedding_dense_backward(gradient, index.expand(1000), 1, -1, False).sum()
+
+
+def test_a_record_leaves_no_memory_that_would_let_a_kernel_pass_its_quota(clinic):
+    data, outcomes = clinic.open({"x": torch.tensor([[2], [2], [9], [2], [9]])}), []
+    with clinic.cluster.connect() as session:
+        device = session.sites[SITE].device
+        quota_bytes = clinic.cluster.config(SITE).session_memory_bytes
+        zeros = torch.zeros(quota_bytes // 8 - (1 << 18), dtype=torch.int64, device=device)
+        for row in range(len(data)):
+            data.sum(lambda r: in_a_large_workspace(r["x"] - 9, 8000), [row], clip=1, noise=9).cpu()
+            try:
+                outcomes.append(in_a_large_workspace(zeros[:1], 7000 + row).item() * 0)
+            except fp.QuotaExceeded:
+                outcomes.append(None)
+    assert len(set(outcomes)) == 1

@@ -82,6 +82,11 @@ class Runner:
             results[at] = tensor
         return results
 
+    def reserve_scratch(self) -> None:
+        """Grows the arena now, and not at the first run."""
+        with arena.lock:
+            arena.reserve(self._arena_bytes)
+
     def bind(
         self,
         inputs: list[Tensor],

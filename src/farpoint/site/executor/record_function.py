@@ -4,7 +4,7 @@ Nothing passes from one record to the next. The function reads its own copy of o
 tensors that it cannot write, and all else that it touches is made afresh.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,7 +15,6 @@ from farpoint import errors
 from farpoint.site.compiler import Runner
 from farpoint.site.compiler.memory import deaths
 from farpoint.site.executor.definitions import Defined, Refused
-from farpoint.site.executor.heap import NOTHING
 from farpoint.site.executor.plans import compile_for
 from farpoint.site.kernels.block import Block, Step
 from farpoint.site.kernels.internals import zeroed_allocations
@@ -33,8 +32,6 @@ _UNBOUNDED = "_polynomial_"
 class _Part:
     block: Block
     runner: Runner
-    dying: list[int]
-    """Earlier parts' outputs that no later one reads."""
 
 
 class RecordFunction:
@@ -60,10 +57,10 @@ class RecordFunction:
         """Captured tensors of which each record gets a copy of its own."""
         if not set(self.copied) <= set(request.copied):
             raise errors.PlanError("a function of one record may not write to a captured tensor")
-        self.parts = list(_parts(steps, layouts, len(inputs), request.output, threads))
-        own = [*range(self.field_count), *self.copied]
-        own += [slot for part in self.parts for slot in part.block.outputs]
-        self.size_bytes = max(part.runner.peak_bytes for part in self.parts)
+        self.parts = list(_parts(steps, layouts, request.output, threads))
+        self.passed = {slot: layouts[slot] for part in self.parts for slot in part.block.outputs}
+        own = [*range(self.field_count), *self.copied, *self.passed]
+        self.size_bytes = max(_working_bytes(part, layouts) for part in self.parts)
         self.size_bytes += sum(layouts[slot].span_bytes for slot in own)
         self._steps = steps
 
@@ -84,77 +81,63 @@ class BoundFunction:
 
     def __init__(self, function: RecordFunction, captured: Sequence[Tensor]) -> None:
         self.fields = [tensors.allocate(item) for item in function.inputs[: function.field_count]]
-        self.output = NOTHING
         self.part = function.parts[0]
         """The one that is running, or that failed."""
         self._function = function
-        self._inputs = inputs = [*self.fields, *captured]
+        inputs = [*self.fields, *captured]
         self._copies = []
         for slot in function.copied:
             original, inputs[slot] = inputs[slot], tensors.allocate(function.inputs[slot])
             self._copies.append((_storage_bytes(inputs[slot]), _storage_bytes(original)))
+        # Made once, so that the memory in use between turns owes nothing to a record.
+        with zeroed_allocations:
+            passed = {slot: tensors.allocate(layout) for slot, layout in function.passed.items()}
+        self._held = dict(enumerate(inputs)) | passed
+        self.output = passed[function.output_slot]
         self._runs = []
-        self._kept: dict[int, Tensor] = {}
         for part in function.parts:
-            slots = part.block.inputs
-            passed = [(at, slot) for at, slot in enumerate(slots) if slot >= len(inputs)]
-            held = [inputs[slot] if slot < len(inputs) else NOTHING for slot in slots]
-            outputs = [
-                tensors.allocate(function.output) if self._refills(part, at) else None
-                for at in range(len(part.block.outputs))
-            ]
+            outputs: list[Tensor | None] = [passed[slot] for slot in part.block.outputs]
+            held = [self._held[slot] for slot in part.block.inputs]
+            part.runner.reserve_scratch()
             # A detour would let one record's values choose the code that runs the next.
-            run = part.runner.bind(held, outputs, [at for at, _ in passed], may_detour=False)
-            self._runs.append((part, run, held, passed))
-            self._kept |= {
-                slot: tensor
-                for slot, tensor in zip(part.block.outputs, outputs, strict=True)
-                if tensor is not None
-            }
-
-    def _refills(self, part: _Part, at: int) -> bool:
-        """Whether each run can write the whole vector over the last one."""
-        return at in part.runner.refills and part.block.outputs[at] == self._function.output_slot
+            self._runs.append((part, part.runner.bind(held, outputs, (), may_detour=False)))
 
     def run(self) -> Iterator[None]:
         """Yields between parts. A failure is raised."""
         self._begin()
-        live = self._kept.copy()
-        for part, run, held, passed in self._runs:
+        for part, run in self._runs:
             if part is not self._function.parts[0]:
                 yield
             self.part = part
-            for at, slot in passed:
-                held[at] = live[slot]
-            try:
-                for at, tensor in run(()):
-                    live[part.block.outputs[at]] = tensor
-            finally:
-                for at, _ in passed:
-                    held[at] = NOTHING
-            for slot in part.dying:
-                del live[slot]
-        self.output = live[self._function.output_slot]
+            self._keep((part.block.outputs[at], tensor) for at, tensor in run(()))
 
     def run_past_failures(self) -> Iterator[None]:
         """Like `run`, but a step that fails gives zeros, so that the later ones can be timed."""
         self._begin()
-        live = dict(enumerate(self._inputs))
         for part in self._function.parts:
             if part is not self._function.parts[0]:
                 yield
+            live = self._held.copy()
             for step, dying in zip(part.block.steps, deaths(part.block), strict=True):
                 live.update(zip(step.results, _results_or_zeros(step, live), strict=True))
                 for slot in dying:
                     del live[slot]
-            for slot in part.dying:
-                del live[slot]
-        self.output = live[self._function.output_slot]
+            self._keep((slot, live.pop(slot)) for slot in part.block.outputs)
+
+    def _keep(self, results: Iterable[tuple[int, Tensor]]) -> None:
+        for slot, tensor in results:
+            _storage_bytes(self._held[slot]).copy_(_storage_bytes(tensor))
 
     def _begin(self) -> None:
-        self.output = NOTHING
         for copy, original in self._copies:
             copy.copy_(original)
+
+
+def _working_bytes(part: _Part, layouts: Mapping[int, Layout]) -> int:
+    """An output that cannot be written in place is made anew, and then copied."""
+    outputs = enumerate(part.block.outputs)
+    new = (layouts[slot].span_bytes for at, slot in outputs if at not in part.runner.refills)
+    return part.runner.peak_bytes + sum(new)
 
 
 def _results_or_zeros(step: Step, live: Mapping[int, Tensor]) -> Sequence[Any]:
@@ -209,7 +192,7 @@ def _vector(layouts: Mapping[int, Layout], slot: int, input_count: int) -> Layou
 
 
 def _parts(
-    steps: list[Step], layouts: Mapping[int, Layout], input_count: int, output: int, threads: int
+    steps: list[Step], layouts: Mapping[int, Layout], output: int, threads: int
 ) -> Iterator[_Part]:
     """Blocks of a bounded size, since other sessions can have a turn only between two."""
     last_use = {slot: index for index, step in enumerate(steps) for slot in step.operands}
@@ -232,5 +215,4 @@ def _parts(
         compiled = compile_for(block, tuple(layouts[slot] for slot in inputs), threads)
         if compiled is None:
             raise errors.OperationFailed("a view lies outside its storage")
-        dying = [slot for slot in inputs if slot >= input_count and last_use[slot] < end]
-        yield _Part(block, compiled.runner, dying)
+        yield _Part(block, compiled.runner)

@@ -13,8 +13,8 @@ import torch
 from torch import Tensor
 
 from farpoint.site.compiler import Runner, StepFailed
-from farpoint.site.executor.heap import NOTHING
 from farpoint.site.executor.record_function import BoundFunction, RecordFunction
+from farpoint.site.kernels.internals import trim_tensor_memory
 from farpoint.site.policy.privacy.clipping import ClippedSum
 from farpoint.wire import tensors
 
@@ -62,7 +62,7 @@ class Summation:
                     raise
                 self.sum.add(None)
             else:
-                self._add_output()
+                self.sum.add(self._bound.output)
             if index == len(seeds) - 1:
                 self.sum.flush()
             yield from itertools.repeat(None, parts_left)
@@ -87,33 +87,34 @@ class Summation:
         runs = _WARM_UP_RUNS if runner not in _record_s else int(_record_s[runner] < _SHORT_S)
         warmed_s = 0.0
         for _ in range(runs):
-            warmed_s += sum((yield from self._timed(run, 1)))
+            _record_s[runner] = sum((yield from self._timed(run, 1, is_cold=False)))
+            warmed_s += _record_s[runner]
             if warmed_s > _WARM_UP_S:
                 break
-        self.part_s = yield from self._timed(run, trials)
+        self.part_s = yield from self._timed(run, trials, _record_s.get(runner, 0) >= _SHORT_S)
         _record_s[runner] = sum(self.part_s)
 
     def _timed(
-        self, run: Callable[[], Iterator[None]], trials: int
+        self, run: Callable[[], Iterator[None]], trials: int, is_cold: bool
     ) -> Generator[None, None, list[float]]:
-        """Each part's mean time."""
+        """Each part's mean time. A long one fills a turn, and so finds no memory kept for it."""
+        cool = trim_tensor_memory if is_cold else lambda: None
+        cool()
         part_s = [0.0] * len(self._function.parts)
         for trial in range(trials):
             began_s = time.thread_time()
             for part, _ in enumerate(run()):
+                cool()
                 part_s[part] += time.thread_time() - began_s
                 yield
                 began_s = time.thread_time()
-            self._add_output()
+            self.sum.add(self._bound.output)
             if trial == trials - 1:
                 self.sum.flush()
+            cool()
             part_s[-1] += time.thread_time() - began_s
             yield
         return [max(each / trials, _PART_S_MIN) for each in part_s]
-
-    def _add_output(self) -> None:
-        self.sum.add(self._bound.output)
-        self._bound.output = NOTHING
 
     def _make_up(self, integer: int) -> None:
         torch.default_generator.manual_seed(0)

@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 
+from farpoint.site.kernels.internals import trim_tensor_memory
 from farpoint.site.policy.privacy import padding
 
 TURN_S = 0.005
@@ -46,9 +47,12 @@ class PaddedTurn:
         self._watched_since_s: float | None = None
 
     def take(self, steps: Iterator[object], count: int) -> None:
+        trim_tensor_memory()  # What others left must not count against this turn.
         began_s = self._watched_since_s = self._processor_s()
         for _ in itertools.islice(steps, count):
             pass
+        # Memory kept for reuse would let a later kernel run faster, or pass its quota.
+        trim_tensor_memory()
         taken_s = self._processor_s() - began_s
         self._settle(is_late=taken_s > self._allowed_s)
         until_s = began_s + padding.padded_s(self._allowed_s, taken_s)
