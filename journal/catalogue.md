@@ -70,7 +70,19 @@ the audit log can go on for a while, and its heads would have eaten the room kep
 
 Writers lock the mirrors' directories. A lock file in `state` would have made that one folder essential.
 
-## What is left
+## A disk that hangs
 
-A disk that hangs, where others fail, holds the writers' lock, and a revocation waits behind it. Allowances
-cannot be renewed either, so releases stop within about twice the last 3 seconds' worth.
+At first a writer whose disk hung kept the lock, and a revocation waited behind it for ever.
+
+| Option | Verdict |
+|---|---|
+| A time limit on taking the lock | Two writers could each hold some mirrors, and write two histories |
+| A time limit on every call to a disk | A disk that is merely slow would fail every save |
+| A limit of 1 s that applies only while a revocation, a block or the stop switch is waiting | Built |
+
+A call that was left behind may complete at any time, and a late rewrite would put an old snapshot over
+newer commits. So its mirror stays marked until it returns, and other writers treat that mirror as failed.
+The last mirror that works is always waited for.
+
+If even reading a mirror hangs, the steward's command waits. So does every check of a grant, and nothing
+leaves meanwhile.

@@ -11,6 +11,7 @@ import os
 import secrets
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,6 +19,7 @@ import msgspec
 
 from farpoint.config import SiteConfig
 from farpoint.errors import OperationFailed, SetupError
+from farpoint.site.catalogue import stalls
 from farpoint.site.catalogue.interface import Changes, Transaction
 from farpoint.site.catalogue.mirror import Mirror, encode
 from farpoint.site.catalogue.state import Commit, State, epoch_key
@@ -42,6 +44,8 @@ class Embedded:
         """After a failed sync, a file can read back what its disk does not hold."""
         self._reported: set[Mirror] = set()
         self._memory = threading.Lock()
+        self._locked: list[int] = []
+        """The directories of the writer whose turn it is."""
 
     @classmethod
     def of(cls, config: SiteConfig) -> "Embedded":
@@ -61,9 +65,14 @@ class Embedded:
             return state.scan(prefix)
 
     def update(
-        self, change: Callable[[Transaction], T], *, any_copy: bool = False, urgent: bool = False
+        self,
+        change: Callable[[Transaction], T],
+        *,
+        any_copy: bool = False,
+        urgent: bool = False,
+        overtakes: bool = False,
     ) -> T:
-        with self._writers_turn() as failures:
+        with self._writers_turn(overtakes) as failures:
             with self._current() as state:
                 transaction = Transaction(state)
             # Only the writer moves the state on, so it needs no lock to read it.
@@ -130,18 +139,37 @@ class Embedded:
                 )
 
     @contextlib.contextmanager
-    def _writers_turn(self) -> Iterator[_Failures]:
+    def _writers_turn(self, overtakes: bool = False) -> Iterator[_Failures]:
         """Lock every mirror that can be locked, so that no one folder is needed."""
         failures: _Failures = {}
         with contextlib.ExitStack() as stack:
+            directories = {}
             for mirror in self._mirrors:
                 with _noting(failures, mirror):
-                    directory = mirror.open_directory()
-                    stack.callback(os.close, directory)
+                    directories[mirror] = mirror.open_directory()
+                    stack.callback(os.close, directories[mirror])
+                    if overtakes:
+                        stack.enter_context(stalls.marking(mirror.directory, stalls.OVERTAKING))
+            for mirror, directory in directories.items():
+                with _noting(failures, mirror):
                     fcntl.flock(directory, fcntl.LOCK_EX)
                     # Closing would not do: a child forked meanwhile shares the open file.
                     stack.callback(fcntl.flock, directory, fcntl.LOCK_UN)
+                    if stalls.is_marked(directory, stalls.STALLED):
+                        raise stalls.stalled_error()
+            self._locked = list(directories.values())
             yield failures
+
+    def _on_disk(self, mirror: Mirror, failures: _Failures, work: Callable[[], None]) -> None:
+        """A slow disk is waited for, unless a change that overtakes could go on without it."""
+
+        def must_go_on() -> bool:
+            is_overtaken = any(stalls.is_marked(each, stalls.OVERTAKING) for each in self._locked)
+            if is_overtaken and len(self._working(failures)) > 1:
+                failures[mirror] = stalls.stalled_error()
+            return mirror in failures
+
+        stalls.call(mirror.directory, work, must_go_on)
 
     def _commit(self, changes: Changes, failures: _Failures, any_copy: bool, urgent: bool) -> None:
         has_caught_up = self._catch_up(failures)
@@ -149,7 +177,7 @@ class Embedded:
         size_bytes = len(msgspec.msgpack.encode(changes))
         for mirror in self._working(failures):
             with _noting({} if urgent else failures, mirror):
-                mirror.reserve(size_bytes)
+                self._on_disk(mirror, failures, partial(mirror.reserve, size_bytes))
         self._require(failures, any_copy)
         self._append(changes, failures, has_caught_up or not changes)
         if failures and not any_copy:
@@ -173,7 +201,7 @@ class Embedded:
             ]
         for mirror in behind:
             with _noting(failures, mirror):
-                mirror.replace(state.snapshot())
+                self._on_disk(mirror, failures, partial(mirror.replace, state.snapshot()))
                 self._unsynced.discard(mirror)
                 if state.generation:
                     _log.warning("the catalogue in %s was brought up to date", mirror.folder)
@@ -193,10 +221,10 @@ class Embedded:
         # All are written before any is synced, so that a revocation waits for no slow disk.
         for mirror, end in zip(mirrors, ends, strict=True):
             with _noting(failures, mirror):
-                mirror.write(end, record)
+                self._on_disk(mirror, failures, partial(mirror.write, end, record))
         for mirror in self._working(failures):
             with _noting(failures, mirror):
-                mirror.sync(generation)
+                self._on_disk(mirror, failures, partial(mirror.sync, generation))
         self._unsynced.update(mirror for mirror in mirrors if mirror in failures)
 
     def _compact(self, failures: _Failures) -> None:
@@ -205,7 +233,7 @@ class Embedded:
         for mirror in long:
             # A full disk has no room for the new file, and the old one serves as well.
             with contextlib.suppress(OSError):
-                mirror.replace(state.snapshot())
+                self._on_disk(mirror, failures, partial(mirror.replace, state.snapshot()))
 
     def _working(self, failures: _Failures) -> list[Mirror]:
         return [mirror for mirror in self._mirrors if mirror not in failures]

@@ -55,7 +55,12 @@ class Catalogue(View, Protocol):
     """
 
     def update(
-        self, change: Callable[[Transaction], T], *, any_copy: bool = False, urgent: bool = False
+        self,
+        change: Callable[[Transaction], T],
+        *,
+        any_copy: bool = False,
+        urgent: bool = False,
+        overtakes: bool = False,
     ) -> T:
         """Apply `change` atomically, and return its result once every copy has it on disk.
 
@@ -64,7 +69,8 @@ class Catalogue(View, Protocol):
         change back as far as the disks allow: only `settle` then makes the outcome certain.
 
         With `any_copy` it succeeds if one copy takes it. So does an `urgent` change, such as a
-        revocation, which may also use the room that is kept for full disks.
+        revocation, which may also use the room that is kept for full disks. If such a change
+        `overtakes`, a copy that does not answer counts as failed, for the writers ahead of it too.
         """
 
     def settle(self) -> None:

@@ -73,7 +73,7 @@ def put_switch(transaction: Transaction, stopped: bool) -> None:
 class Grants:
     """A yes may be `STALE_SECONDS_MAX` old. A no is always read afresh.
 
-    Whatever narrows access is urgent: it takes effect even if some mirrors cannot be written.
+    Whatever narrows access is urgent: it takes effect even if some mirrors fail or hang.
     """
 
     def __init__(self, catalogue: Catalogue) -> None:
@@ -144,7 +144,7 @@ class Grants:
 
     def _change(self, change: Callable[[Transaction], T], urgent: bool = False) -> T:
         try:
-            return self._catalogue.update(change, urgent=urgent)
+            return self._catalogue.update(change, urgent=urgent, overtakes=urgent)
         finally:
             self._found.clear()
             self._releasing_until = -math.inf

@@ -1,0 +1,71 @@
+"""Lets a writer leave behind a disk that does not answer.
+
+A call to a disk cannot be cancelled, so it runs in a thread, and may still change the mirror long
+after its writer has gone on. Until it returns, the mirror is marked and no writer touches it.
+
+Marks are read locks on single bytes of the mirror's directory. They need no disk, do not affect
+the writers' `flock`, and end with their process.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+import struct
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
+from pathlib import Path
+
+from farpoint.site.durable import opened
+
+PATIENCE_S = 1.0
+"""How long a call may take before it is left behind for a change that cannot wait."""
+STALLED, OVERTAKING = 0, 1
+_F_OFD_GETLK, _F_OFD_SETLK = 36, 37
+_LOCK = struct.Struct("hhqqi4x")
+
+
+def stalled_error() -> OSError:
+    return OSError(errno.ETIMEDOUT, "the disk does not answer")
+
+
+@contextlib.contextmanager
+def marking(directory: Path, mark: int) -> Iterator[None]:
+    with opened(directory) as descriptor:
+        _lock(descriptor, _F_OFD_SETLK, fcntl.F_RDLCK, mark)
+        try:
+            yield
+        finally:
+            _lock(descriptor, _F_OFD_SETLK, fcntl.F_UNLCK, mark)
+
+
+def is_marked(descriptor: int, mark: int) -> bool:
+    return _lock(descriptor, _F_OFD_GETLK, fcntl.F_WRLCK, mark) != fcntl.F_UNLCK
+
+
+def call(directory: Path, work: Callable[[], None], must_go_on: Callable[[], bool]) -> None:
+    """Do work on the mirror in this directory. Raises `OSError` if it is left behind."""
+    outcome: Future[None] = Future()
+    mark = contextlib.ExitStack()
+    mark.enter_context(marking(directory, STALLED))
+
+    def run() -> None:
+        try:
+            with mark:
+                work()
+        except BaseException as error:
+            outcome.set_exception(error)
+        else:
+            outcome.set_result(None)
+
+    threading.Thread(target=run, name="catalogue", daemon=True).start()
+    while not wait([outcome], PATIENCE_S).done:
+        if must_go_on():
+            raise stalled_error()
+    outcome.result()
+
+
+def _lock(descriptor: int, command: int, kind: int, byte: int) -> int:
+    answer = fcntl.fcntl(descriptor, command, _LOCK.pack(kind, os.SEEK_SET, byte, 1, 0))
+    return int(_LOCK.unpack(answer)[0])
