@@ -27,6 +27,13 @@ class-weighted loss is a plain mean.
 The single call is also faster. With the reference model and 4,096 records at each of four sites at 40 ms,
 `evaluate` took 0.16 to 0.22 s, against 0.74 to 1.12 s in batches, on a shared machine in the same minute.
 
+The test's blind spot was then closed by reading the metric's operations. It is traced on meta tensors for
+2 records and for all of them, which costs no memory, and the sizes that differ mark the records' axes. A
+sort along such an axis, a size of 100 that does not grow with the records, or a clamp after the sum is
+refused. The comparison of values stays, since only values show a sum that is no mean, class weights or
+ignored labels. The price is that an honest mean which reads values, as MONAI's `DiceMetric` does, needs
+`summary` on a large dataset.
+
 ## What went wrong
 
 - The single call hands the metric the stored fields, so that nothing is copied. They are read-only, and a

@@ -59,7 +59,12 @@ def root_mean_square(model, batch):
     return model(batch["scans"].tanh()).square().mean().sqrt()
 
 
-NO_MEANS = [auroc, class_weighted, counts, root_mean_square]
+def top_precision(model, batch):
+    found = model(batch["scans"].tanh())[:, 1]
+    return (found.topk(min(100, len(found))).values > 0).float().mean()
+
+
+NO_MEANS = [auroc, class_weighted, counts, root_mean_square, top_precision]
 
 
 @pytest.fixture(scope="module")
@@ -104,9 +109,7 @@ def test_a_mean_is_pooled_where_the_dataset_does_not_fit(trainer_on, settings):
 @pytest.mark.parametrize("metric", NO_MEANS)
 def test_anything_else_is_then_an_error_that_names_the_cure(trainer_on, metric):
     trainer = trainer_on("large")
-    # A batch has too few of the rare class for its counts to leave.
-    kind = fp.ReleaseRefused if metric is counts else fp.QuotaExceeded
-    with pytest.raises(kind, match=r"does not fit the session's memory.*summary="):
+    with pytest.raises(fp.QuotaExceeded, match=r"does not fit the session's memory.*summary="):
         trainer.evaluate(metric)
     trainer.fit(2)
 

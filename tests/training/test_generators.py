@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import torch
 
+import farpoint as fp
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same
 
@@ -76,3 +77,59 @@ def test_a_run_that_draws_locally_resumes_to_the_same_bits(make_trainer, tmp_pat
     for never_or_always in (1, 0):
         fixed = OneMachine(loss=flipping(lambda value=never_or_always: value)).fit(12)
         assert unbroken.losses != fixed.losses
+
+
+def torch_s(seed):
+    generator = torch.Generator().manual_seed(seed)
+    return lambda: torch.rand((), generator=generator).item()
+
+
+class Holder:
+    def __init__(self, seed):
+        self.sources = {"flip": np.random.RandomState(seed)}
+
+    def __call__(self):
+        return self.sources["flip"].rand()
+
+
+OWNED = {
+    "torch": torch_s,
+    "numpy": lambda seed: np.random.default_rng(seed).random,
+    "philox": lambda seed: np.random.Generator(np.random.Philox(seed)).random,
+    "attribute": Holder,
+    "random": lambda seed: random.Random(seed).random,
+}
+
+
+@pytest.mark.parametrize("owned", OWNED.values(), ids=OWNED)
+def test_a_generator_that_the_loss_owns_is_part_of_the_run(make_trainer, tmp_path, owned):
+    def stop_at_five(event):
+        resumed.evaluate()
+        if event.step == 5:
+            raise StopIteration
+
+    unbroken = make_trainer(loss=flipping(owned(1)))
+    unbroken.fit(12)
+    resumed = make_trainer(loss=flipping(owned(1)), checkpoint=tmp_path / "run")
+    with pytest.raises(StopIteration):
+        resumed.fit(12, stop_at_five)
+    resumed = make_trainer(loss=flipping(owned(2)), checkpoint=tmp_path / "run")
+    resumed.fit(12)
+    assert resumed.losses == {step: unbroken.losses[step] for step in range(6, 13)}
+
+
+def test_a_generator_that_cannot_be_restored_is_an_error(make_trainer, tmp_path):
+    def lazily():
+        made = {}
+        return flipping(lambda: made.setdefault(0, random.Random(1)).random())
+
+    def trainer():
+        def loss(model, batch):
+            return (one_machine.loss if batch["scans"].is_cpu else flips)(model, batch)
+
+        flips = lazily()
+        return make_trainer(loss=loss, checkpoint=tmp_path / "run")
+
+    trainer().fit(2)
+    with pytest.raises(fp.SetupError, match=r"generator loss\.flips\.draw\.made\[0\]"):
+        trainer()

@@ -5,7 +5,7 @@ import os
 import re
 import secrets
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -204,7 +204,7 @@ Keeper = OnDisk | AtSites
 class Saving(NamedTuple):
     keeper: Keeper
     every: int
-    terms: dict[str, Any]
+    terms: Callable[[], dict[str, Any]]
 
 
 def keeper_for(

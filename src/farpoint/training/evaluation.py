@@ -16,6 +16,7 @@ import farpoint as fp
 from farpoint.training.batches import batch_size_for
 from farpoint.training.generators import drawing_afresh
 from farpoint.training.learner import in_passes
+from farpoint.training.means import doubt_about
 from farpoint.training.records import Records
 from farpoint.training.results import UNNAMED, as_numbers, named
 from farpoint.training.settings import Batch, Metric, Settings
@@ -25,6 +26,7 @@ _JOINED_MAX = 256
 """Tensors that one call joins."""
 _ROUNDING = 1e-5
 """How far the two poolings of a mean may lie apart, as a share of its size."""
+_CURE = "Let metric give a value for each record, and give the rest as summary="
 
 T = TypeVar("T")
 _Arrivals = dict[str, Future[Tensor]]
@@ -35,11 +37,12 @@ class Evaluation:
         self,
         metric: Metric,
         summary: Callable[[Any], Any] | None,
+        template: nn.Module,
         settings: Settings,
         settle: Callable[[tuple[type[Exception], ...]], None],
     ) -> None:
         self._metric, self._summary, self._settings = metric, summary, settings
-        self._settle = settle
+        self._template, self._settle = template, settle
 
     @torch.no_grad()
     def run(self, models: Sequence[nn.Module], datasets: Sequence[Records]) -> dict[str, Any]:
@@ -57,6 +60,15 @@ class Evaluation:
         too_large = [name for name in pairs if errors[name]]
         if too_large:
             self._settle((fp.QuotaExceeded,))
+        for name in too_large:
+            records = pairs[name][1]
+            if doubt := doubt_about(
+                self._metric, self._template, records.info.fields, records.count
+            ):
+                raise fp.QuotaExceeded(
+                    f"{_too_large(records)}, and batches cannot be pooled, since the metric may "
+                    f"not be a plain mean over records: {doubt}. {_CURE}"
+                ) from errors[name]
         batched = {name: self._issue(self._in_batches, *pairs[name]) for name in too_large}
         return {
             name: as_numbers(
@@ -149,11 +161,14 @@ def _failure_among(arrivals: _Arrivals) -> BaseException | None:
     return next(filter(None, [arrival.exception() for arrival in arrivals.values()]), None)
 
 
+def _too_large(records: Records) -> str:
+    return f"{records.title} does not fit the session's memory as one batch"
+
+
 def _pooled(
     groups: list[tuple[int, _Arrivals, _Arrivals]], records: Records, cause: BaseException | None
 ) -> dict[str, Tensor]:
-    too_large = f"{records.title} does not fit the session's memory as one batch"
-    cure = "Let metric give a value for each record, and give the rest as summary="
+    too_large, cure = _too_large(records), _CURE
     for arrivals in (each for _, *both in groups for each in both):
         if isinstance(refusal := _failure_among(arrivals), fp.ReleaseRefused):
             raise fp.ReleaseRefused(

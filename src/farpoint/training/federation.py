@@ -16,12 +16,14 @@ from farpoint.training.batches import Batches
 from farpoint.training.generators import SiteGenerators, derived_seed
 from farpoint.training.learner import Recipe
 from farpoint.training.member import Member
+from farpoint.training.own_generators import OwnGenerators
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
 from farpoint.training.state import Frozen, Snapshot
 
 _STATISTICS = ("running_mean", "running_var")
+_OWN_GENERATORS = "own generators"
 
 
 class Federation:
@@ -53,8 +55,14 @@ class Federation:
         self.generators = SiteGenerators(
             {site: derived_seed(settings.seed, site.name, "step", self.step) for site in sites}
         )
+        self._own_generators = [
+            (recipe.own_generators, OwnGenerators(model=each.learner.model))
+            for each in self.members
+        ]
         if start:
             self._load(start)
+        else:
+            recipe.own_generators.load(recipe.first_draws)
         learners = [member.learner for member in self.members]
         self._local_step = fp.plan(functools.partial(steps.local_step, learners))
         everyone = (learners, self._weights)
@@ -94,6 +102,10 @@ class Federation:
             self._average_parameters()
         return losses
 
+    def find_own_generators(self) -> None:
+        for each in {each for both in self._own_generators for each in both}:
+            each.find()
+
     def snapshot(self) -> Snapshot:
         """A copy of each site's state, which stays at that site. Nothing waits."""
         underway = [(each.is_used, each.means(self._weights)) for each in self._underway]
@@ -101,6 +113,7 @@ class Federation:
         for number, member in enumerate(self.members):
             state = member.state() | {"generator": self.generators.state(member.site)}
             state["underway"] = [(is_used, means[number]) for is_used, means in underway]
+            state[_OWN_GENERATORS] = [each.states() for each in self._own_generators[number]]
             parts[member.site.name] = {name: Frozen.of(value) for name, value in state.items()}
         common = ["scheduler", "underway"]
         common += ["parameters"] * self.is_between_rounds
@@ -160,11 +173,14 @@ class Federation:
                 f"step {start.step} was taken at {list(start.parts)}: include one of those sites"
             )
         underway = []
-        for member in self.members:
+        for member, own_generators in zip(self.members, self._own_generators, strict=True):
             name, device = member.site.name, member.site.device
             parts = start.parts[name if name in holders else holders[0]]
             state = {part: frozen.thawed(device) for part, frozen in parts.items()}
             member.load(state)
+            # A checkpoint of release 0.1.0 has none.
+            for each, states in zip(own_generators, state.get(_OWN_GENERATORS, ()), strict=False):
+                each.load(states)
             if name in holders:
                 self.generators.load(member.site, state["generator"])
             underway.append(state["underway"])

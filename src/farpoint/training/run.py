@@ -314,8 +314,10 @@ class Run:
 
     def _save(self, spending: Spending | None = None) -> None:
         assert self._saving
+        self.federation.find_own_generators()
         snapshot, spending = self._confirm_now(), spending or self.spending
-        notes = {"terms": self._saving.terms, "spending": spending and dataclasses.asdict(spending)}
+        terms = self._saving.terms()
+        notes = {"terms": terms, "spending": spending and dataclasses.asdict(spending)}
         self._saving.keeper.write(dataclasses.replace(snapshot, notes=notes))
         self._saved_step = self.step
         self._restore_point = RestorePoint(snapshot)

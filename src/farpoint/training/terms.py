@@ -13,6 +13,7 @@ import farpoint as fp
 from farpoint.training.batches import batch_size_for
 from farpoint.training.learner import Recipe
 from farpoint.training.made_up import made_up_batch, tried
+from farpoint.training.own_generators import OwnGenerators
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
 
@@ -20,6 +21,7 @@ Terms = dict[str, Any]
 """In JSON's types. Where a term is a dict, only the keys that both runs have are compared."""
 
 _PINS = "pins"
+CODE = "code"
 _TRIAL = "loss or forward"
 _TRIAL_ROUNDING = 1e-4
 """Another processor may resume the run."""
@@ -70,6 +72,13 @@ def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], sour
             differs = _trials_differ if name == _TRIAL else lambda a, b: a != b
             keys = {key for key in keys if differs(old[key], new[key])}
             old, new = ({key: each[key] for key in sorted(keys)} for each in (old, new))
+        if old != new and name == CODE:
+            path = min(old, key=len)
+            values = "" if "#" in old[path] + new[path] else f": {old[path]}, not {new[path]}"
+            raise fp.SetupError(
+                f"{source} is of a run that differs in {path}{values}. Use another checkpoint to "
+                "start afresh, or give check_code=False if the change does not affect training"
+            )
         if old != new:
             is_shown = name not in (_TRIAL, "rows") and len(repr((old, new))) < 400
             raise fp.SetupError(
@@ -121,8 +130,7 @@ def _text(value: Any) -> str:
 def _trial(recipe: Recipe, records: Records) -> dict[str, float]:
     """The loss of made-up weights on made-up records, under the records' shapes.
 
-    Code cannot be compared, but what it computes can. The given weights would not do, since a
-    script that is run again may draw others.
+    The given weights would not do, since a script that is run again may draw others.
     """
     model = copy_on(recipe.model, torch.device("cpu"))
     source = torch.Generator().manual_seed(0)
@@ -135,8 +143,11 @@ def _trial(recipe: Recipe, records: Records) -> dict[str, float]:
         elif tensor.dim() == 0:
             tensor.zero_()
     batch = made_up_batch(records.info.fields, (0, 1))
+    drawn = recipe.own_generators.states()
     one, two = (tried(recipe.loss, copy_on(model, torch.device("cpu")), batch) for _ in range(2))
     # A loss with a state of its own, such as a generator, says nothing about the run.
+    if drawn != recipe.own_generators.states() or OwnGenerators(model=model).states():
+        return {}
     if one is None or two is None or len(one) != 1 or not torch.equal(one, two):
         return {}
     return {str([(field, t.dtype, *t.shape) for field, t in batch.items()]): one.item()}

@@ -16,7 +16,9 @@ from farpoint.training.agreement import check_agreement
 from farpoint.training.evaluation import Evaluation
 from farpoint.training.events import Event, SiteLost, SiteReturned
 from farpoint.training.federation import Federation
+from farpoint.training.fingerprint import Fingerprint
 from farpoint.training.learner import Recipe
+from farpoint.training.own_generators import OwnGenerators
 from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.records import Pin, Records, Selection
@@ -73,6 +75,7 @@ class Trainer(Generic[M]):
         checkpoint: str | os.PathLike[str] | None = None,
         checkpoint_at: Literal["researcher", "sites"] = "researcher",
         checkpoint_every: int = 1000,
+        check_code: bool = True,
         on_site_loss: Literal["raise", "continue"] = "raise",
     ) -> None:
         settings = Settings(
@@ -94,7 +97,8 @@ class Trainer(Generic[M]):
         selections = arguments.selections(self._sites, dataset, rows, where)
         template = copy_on(model, _CPU)
         template = template if template.training else template.train()
-        self._recipe = Recipe(template, loss, optimizer, scheduler, settings)
+        own = OwnGenerators(loss=loss)
+        self._recipe = Recipe(template, loss, optimizer, scheduler, settings, own, own.states())
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
         start = keeper.read() if keeper else None
         spent = start.notes.get("spending") if start else None
@@ -110,10 +114,15 @@ class Trainer(Generic[M]):
         check_agreement(datasets.values(), self._may_differ)
         saving = None
         if keeper:
-            run_terms = terms.terms_of(self._recipe, datasets, saved)
-            saving = checkpoints.Saving(keeper, checkpoint_every, run_terms)
+            code = Fingerprint(template, loss=loss, scheduler=scheduler, where=where)
+            with own.untouched():
+                run_terms = terms.terms_of(self._recipe, datasets, saved)
+            saving = checkpoints.Saving(
+                keeper, checkpoint_every, lambda: run_terms | {terms.CODE: code.lasting()}
+            )
             if start:
-                terms.check_same(saved, saving.terms, datasets, keeper.title)
+                compared = {terms.CODE: code.at_start()} if check_code else {}
+                terms.check_same(saved, run_terms | compared, datasets, keeper.title)
         spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
         self._has_said_spending = False
         outlives_sites = on_site_loss == "continue"
@@ -189,22 +198,27 @@ class Trainer(Generic[M]):
         """
         federation = self._run.as_reported()
         datasets = self._to_evaluate(dataset, rows, where)
+        untouched = self._recipe.own_generators.untouched
         recipe, settle = self._recipe, self._run.roster.settle
         if recipe.settings.privacy:
             bound = (_METRIC_BOUND if metric else _LOSS_BOUND) if bound is None else bound
             check_positive("bound", bound)
             if summary:
                 raise ValueError("with privacy no value for each record is kept: leave summary out")
-            independence.check_metric(metric or recipe.loss, recipe.model, datasets[0])
+            with untouched():
+                independence.check_metric(metric or recipe.loss, recipe.model, datasets[0])
         metric = metric or recipe.loss
         try:
             models = federation.consensus(local_statistics=local_statistics)
             if bound is None or not recipe.settings.privacy:
-                return Evaluation(metric, summary, recipe.settings, settle).run(models, datasets)
+                evaluation = Evaluation(metric, summary, recipe.model, recipe.settings, settle)
+                with untouched():
+                    return evaluation.run(models, datasets)
             noise = self._run.pay_for_evaluation(datasets)
-            return private_steps.noised_means(
-                metric, models, datasets, bound=bound, noise=noise, seed=recipe.settings.seed
-            )
+            with untouched():
+                return private_steps.noised_means(
+                    metric, models, datasets, bound=bound, noise=noise, seed=recipe.settings.seed
+                )
         except fp.FarpointError:
             # One cause fails many operations. The session must not raise the rest at a later fit.
             settle((fp.FarpointError,))

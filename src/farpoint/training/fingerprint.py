@@ -1,0 +1,106 @@
+"""The researcher's code and the values that it names, in a form that a checkpoint can keep.
+
+A trial on made-up records cannot see a small coefficient, a rare branch or a loss that needs real
+records. This sees them, but not what a library or a file supplies, so both are compared.
+"""
+
+import contextlib
+import enum
+import sys
+import types
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import torch
+import xxhash
+from torch import Tensor, nn
+
+import farpoint as fp
+from farpoint.training.reachable import is_own, is_plain, names_in, reachable
+
+_FETCHED_ELEMENTS_MAX = 4096
+"""Enough for class weights that are kept at a site."""
+
+
+class Fingerprint:
+    def __init__(self, model: nn.Module, **functions: Any) -> None:
+        self._roots = {**functions, "model": model}
+        self._weights = {id(each) for each in (*model.parameters(), *model.buffers())}
+        found = self._relevant()
+        self._tensors = {
+            path: _of_tensor(each) for path, each in found.items() if isinstance(each, Tensor)
+        }
+        self._others = _described(found)
+
+    def at_start(self) -> dict[str, str]:
+        return self._tensors | self._others
+
+    def lasting(self) -> dict[str, str]:
+        """Without what has changed since, such as a list of losses, which is no setting."""
+        now = _described(self._relevant())
+        return self._tensors | dict(sorted(self._others.items() & now.items()))
+
+    def _relevant(self) -> dict[str, Any]:
+        found = reachable(self._roots)
+        functions = [each for each in found if _is_own_function(each.value)]
+        mentioned: set[str] = set()
+        while used := [each for each in functions if each.keys <= mentioned]:
+            functions = [each for each in functions if not each.keys <= mentioned]
+            mentioned.update(name for each in used for name in names_in(each.value.__code__))
+        return {
+            path: value
+            for path, value, keys in found
+            if keys <= mentioned and id(value) not in self._weights
+        }
+
+
+def _is_own_function(value: Any) -> bool:
+    return isinstance(value, types.FunctionType) and is_own(value)
+
+
+def _described(found: Mapping[str, Any]) -> dict[str, str]:
+    described = {}
+    for path, value in found.items():
+        if _is_own_function(value):
+            # Another Python compiles the same source otherwise, so it uses another key.
+            path = f"{path} (its code, in {sys.implementation.cache_tag})"
+            described[path] = _digest(_text(value.__code__).encode())
+        elif isinstance(value, np.ndarray) and not value.dtype.hasobject:
+            described[path] = _digest(value.tobytes())
+        elif is_plain(value) or isinstance(value, enum.Enum | torch.dtype):
+            text = _text(value)
+            is_short = len(text) <= 24 and not isinstance(value, str | bytes)
+            described[path] = text if is_short else _digest(text.encode())
+        elif callable(value):
+            described[path] = getattr(value, "__name__", type(value).__name__)
+    return described
+
+
+def _text(value: Any) -> str:
+    if isinstance(value, types.CodeType):
+        return _text([value.co_code, value.co_names, value.co_consts])
+    if isinstance(value, list | tuple):
+        return f"[{', '.join(map(_text, value))}]"
+    if isinstance(value, set | frozenset):
+        return _text(sorted(map(_text, value)))
+    return repr(value.item() if isinstance(value, np.generic) else value)
+
+
+def _of_tensor(tensor: Tensor) -> str:
+    if tensor.layout is torch.strided and (
+        tensor.is_cpu or tensor.numel() <= _FETCHED_ELEMENTS_MAX
+    ):
+        with contextlib.suppress(fp.FarpointError, NotImplementedError):
+            flat = tensor.detach().cpu().resolve_conj().flatten()
+            return _digest(
+                flat.clone(memory_format=torch.contiguous_format)
+                .view(torch.uint8)
+                .numpy()
+                .tobytes()
+            )
+    return f"{tensor.dtype} {list(tensor.shape)}"
+
+
+def _digest(content: bytes) -> str:
+    return "#" + xxhash.xxh3_64_hexdigest(content)

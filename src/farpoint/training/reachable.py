@@ -1,0 +1,156 @@
+"""Finds what the researcher's functions can reach: their own code, its values, and generators.
+
+It follows closures, defaults, named globals, attributes and containers. It does not read
+libraries' code, or enter a session.
+"""
+
+import functools
+import inspect
+import logging
+import site
+import sys
+import sysconfig
+import types
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from torch import Tensor, nn
+
+_OBJECTS_MAX = 200_000
+"""The search goes breadth first, and ends after this many."""
+_PLAIN = (bool, int, float, complex, str, bytes, type(None), range, np.generic)
+_LIBRARIES = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
+
+
+class Found(NamedTuple):
+    path: str
+    value: Any
+    keys: frozenset[str]
+    """Names on the way to it that matter only if code mentions them, as a setting's does."""
+
+
+_Edge = tuple[str, Any, str | None]
+
+
+def reachable(roots: Mapping[str, Any]) -> list[Found]:
+    """Paths are the same in every process that runs the same program."""
+    found = [Found(name, root, frozenset()) for name, root in roots.items()]
+    waiting, seen = deque(found), {id(root) for root in roots.values()}
+    while waiting and len(found) < _OBJECTS_MAX:
+        path, value, keys = waiting.popleft()
+        for step, child, key in _edges(value):
+            is_leaf = is_plain(child)
+            if is_leaf or id(child) not in seen:
+                found.append(Found(path + step, child, keys | {key} if key else keys))
+                if not is_leaf:
+                    seen.add(id(child))
+                    waiting.append(found[-1])
+    return found
+
+
+def is_plain(value: Any) -> bool:
+    if type(value) in (list, tuple, set, frozenset):
+        return all(map(is_plain, value))
+    return isinstance(value, _PLAIN)
+
+
+def is_own(value: Any) -> bool:
+    """Whether the researcher wrote this function, class or module."""
+    name = value.__name__ if isinstance(value, types.ModuleType) else value.__module__
+    if name == "__main__" or name not in sys.modules:
+        return True
+    file = getattr(sys.modules[name], "__file__", None)
+    return bool(file) and not str(file).startswith(_LIBRARIES) and not _is_farpoint(name)
+
+
+def names_in(code: types.CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from names_in(constant)
+        elif isinstance(constant, str):
+            yield constant
+
+
+def _is_farpoint(module: str) -> bool:
+    return module.partition(".")[0] == "farpoint"
+
+
+def _edges(value: Any) -> Iterable[_Edge]:
+    if isinstance(value, types.FunctionType):
+        return _of_function(value)
+    if isinstance(value, types.MethodType):
+        return [(".__self__", value.__self__, None), (".__func__", value.__func__, None)]
+    if isinstance(value, types.BuiltinMethodType):
+        return [(".__self__", value.__self__, None)]
+    if isinstance(value, functools.partial):
+        keywords = [(f".{key}", each, None) for key, each in value.keywords.items()]
+        return [(".func", value.func, None), (".args", value.args, None), *keywords]
+    if isinstance(value, staticmethod | classmethod):
+        return [(".__func__", value.__func__, None)]
+    if isinstance(value, property):
+        return [(".fget", value.fget, None)]
+    if isinstance(value, list | tuple):
+        return [(f"[{at}]", each, None) for at, each in enumerate(value)]
+    if isinstance(value, dict):
+        items = [(key, each) for key, each in list(value.items()) if is_plain(key)]
+        return [(f"[{key!r}]", each, key if isinstance(key, str) else None) for key, each in items]
+    if isinstance(value, type):
+        return _of_class(value)
+    if isinstance(value, Tensor | types.ModuleType | logging.Logger):
+        return []
+    return [] if _is_farpoint(type(value).__module__) else _of_object(value)
+
+
+def _of_function(function: types.FunctionType) -> Iterator[_Edge]:
+    code = function.__code__
+    named = dict(function.__kwdefaults__ or {})
+    named |= zip(
+        code.co_varnames[: code.co_argcount][::-1],
+        (function.__defaults__ or ())[::-1],
+        strict=False,
+    )
+    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+        try:
+            named[name] = cell.cell_contents
+        except ValueError:
+            continue
+    names = list(names_in(code)) if is_own(function) else []
+    named = {key: function.__globals__[key] for key in names if key in function.__globals__} | named
+    for name, value in named.items():
+        yield f".{name}", value, None
+        if isinstance(value, types.ModuleType) and is_own(value):
+            members = vars(value)
+            yield from ((f".{name}.{key}", members[key], None) for key in names if key in members)
+
+
+def _of_class(kind: type) -> Iterator[_Edge]:
+    for base in kind.__mro__:
+        own = is_own(base)
+        for name, member in vars(base).items():
+            is_called = name in ("__call__", "forward")
+            if own and (is_called or not name.startswith("__")):
+                yield f".{base.__name__}.{name}", member, None if is_called else name
+            # MONAI's transforms share a generator that belongs to their base class.
+            elif isinstance(member, np.random.RandomState | np.random.Generator):
+                yield f".{name}", member, name
+
+
+def _of_object(value: Any) -> Iterator[_Edge]:
+    kind = type(value)
+    yield ".__class__", kind, None
+    slots = [name for name, slot in vars(kind).items() if inspect.ismemberdescriptor(slot)]
+    attributes: dict[str, Any] = {
+        name: getattr(value, name, None) for name in slots if is_own(kind)
+    }
+    attributes |= vars(value) if kind.__dictoffset__ else {}
+    if isinstance(value, nn.Module):
+        attributes = {key: each for key, each in attributes.items() if not key.endswith("hooks")}
+        for group in ("_modules", "_buffers", "_parameters"):
+            attributes |= attributes.pop(group, {})
+    for name, each in attributes.items():
+        # A library's code is not read, so all the public settings of what it calls count.
+        counts = callable(value) and not name.startswith("_")
+        yield f".{name}", each, None if counts else name

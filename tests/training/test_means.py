@@ -1,0 +1,71 @@
+"""Batches are pooled only for a metric whose operations show it to be a mean over records."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+import torch.nn.functional as F
+from monai.losses import DiceCELoss, DiceLoss
+from monai.networks.nets import UNet
+from torch import nn
+
+from farpoint.training.means import doubt_about
+
+MODEL = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.LayerNorm(8), nn.Linear(8, 2))
+
+
+def doubt(metric, model=MODEL, scans=(8,), labels=("int64",)):
+    layouts = {
+        "scans": SimpleNamespace(dtype="float32", shape=(0, *scans)),
+        "labels": SimpleNamespace(dtype=labels[0], shape=(0, *labels[1:])),
+    }
+    return doubt_about(
+        lambda model, batch: metric(model(batch["scans"]), batch["labels"]), model, layouts, 5000
+    )
+
+
+MEANS = {
+    "cross entropy": F.cross_entropy,
+    "smoothed": lambda x, y: F.cross_entropy(x, y, label_smoothing=0.1),
+    "accuracy": lambda x, y: (x.argmax(1) == y).sum() / len(y),
+    "logits": lambda x, y: F.binary_cross_entropy_with_logits(x[:, 0], y.float()),
+    "indexed": lambda x, y: -x.log_softmax(1)[torch.arange(len(y)), y].mean(),
+    "several": lambda x, y: {"a": 1 - 2 * x.mean(0), "b": F.mse_loss(x[:, 0], y.float())},
+    "top two": lambda x, y: (x.topk(2).indices == y[:, None]).any(1).float().mean(),
+}
+OTHERS = {
+    "top 100": lambda x, y: y[x[:, 1].topk(min(100, len(y))).indices].float().mean(),
+    "top 100 by slice": lambda x, y: y[x[:, 1].argsort()[:100]].float().mean(),
+    "first 100": lambda x, y: x[:100].mean(),
+    "first 100 by mask": lambda x, y: (y * (torch.arange(len(y), device=y.device) < 100)).sum(),
+    "by rank": lambda x, y: (y * (x[:, 1].argsort().argsort() < 100)).float().mean(),
+    "capped count": lambda x, y: y.sum().clamp(max=100) / len(y),
+    "capped divisor": lambda x, y: y.sum() / min(100, len(y)),
+    "branch": lambda x, y: (x.relu() if len(y) > 100 else x).mean(),
+    "maximum": lambda x, y: y.max(),
+    "ratio": lambda x, y: (x[:, 0] * y).sum() / x[:, 1].sum(),
+    "centred": lambda x, y: (x - x.mean()).square().mean(),
+    "read": lambda x, y: x.mean() * (y.sum().item() < 100),
+}
+
+
+@pytest.mark.parametrize("metric", MEANS.values(), ids=MEANS)
+def test_means_pass(metric):
+    assert doubt(metric) is None
+
+
+@pytest.mark.parametrize("metric", OTHERS.values(), ids=OTHERS)
+def test_what_only_looks_like_a_mean_on_small_batches_does_not(metric):
+    assert doubt(metric)
+
+
+def test_a_segmentation_s_loss_passes_unless_it_is_over_the_batch():
+    model = UNet(3, in_channels=1, out_channels=1, channels=(4, 8, 16), strides=(2, 2))
+    shapes = {"scans": (1, 16, 16, 16), "labels": ("float32", 1, 16, 16, 16)}
+    assert doubt(DiceCELoss(sigmoid=True), model, **shapes) is None
+    assert doubt(DiceLoss(sigmoid=True, batch=True), model, **shapes)
+
+
+def test_attention_within_a_record_passes():
+    layer = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
+    assert doubt(lambda x, y: F.cross_entropy(x.mean(1), y), layer, (5, 8)) is None
