@@ -1,5 +1,6 @@
 """A session's objects at a site, and the memory that they are charged."""
 
+import bisect
 from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -21,6 +22,7 @@ _OBJECT_BYTES = 600
 """About what Python and PyTorch keep for a tensor, beside its elements."""
 _FREE_OBJECTS = 1024
 """So many count as the session's own overhead, and are charged only their elements."""
+_REFUSED_RUNS_MAX = 256
 NOTHING = torch.empty(0)
 
 
@@ -105,6 +107,8 @@ class Heap:
         """How often a bound cell has got another label."""
         self.asked_bytes = 0
         """By the last call of `make_room`. A running kernel may be using it."""
+        self._refused: list[tuple[int, int, Failure]] = []
+        """Ascending runs of ids, first and last, whose poison the quota had no cells for."""
         self._site_name = site_name
         self._site_limit_bytes = queue.ledger.limit_bytes
 
@@ -218,6 +222,30 @@ class Heap:
         label = cell.label
         self.empty(cell)
         cell.failure, cell.label = failure, label
+
+    def shed(self, frame: Frame, key: int) -> None:
+        """Keep only the id of a refused result, if the quota has no room even for its cell."""
+        cell, runs = frame[key], self._refused
+        failure = cell.failure
+        is_new = frame is self.cells and not cell.is_held and (not runs or key > runs[-1][1])
+        if not (is_new and failure and self.overhead_bytes and self.quota_left_bytes < 0):
+            return
+        if failure.kind == errors.QuotaExceeded.__name__:
+            del frame[key]
+            first = runs.pop()[0] if runs and runs[-1][2] is failure else key
+            runs.append((first, key, failure))
+            if len(runs) > _REFUSED_RUNS_MAX:
+                runs[:2] = [(runs[0][0], *runs[1][1:])]
+
+    def refusal_of(self, key: int) -> Failure | None:
+        """The poison of an id that has no cell."""
+        runs = self._refused
+        at = bisect.bisect_right(runs, key, key=lambda run: run[0]) - 1
+        return runs[at][2] if at >= 0 and key <= runs[at][1] else None
+
+    def new_cell(self, key: int) -> Cell:
+        cell = self.cells[key] = Cell(failure=self.refusal_of(key) if self._refused else None)
+        return cell
 
     def empty(self, cell: Cell) -> None:
         if cell.is_bound:

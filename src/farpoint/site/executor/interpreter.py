@@ -100,6 +100,9 @@ class Interpreter:
             if cell is None or cell.layout is None:
                 if cell is not None and cell.failure:
                     raise Poisoned(cell.failure)
+                if cell is None and frame is self._heap.cells:  # noqa: SIM102
+                    if refusal := self._heap.refusal_of(key):
+                        raise Poisoned(refusal)
                 if cell is None or cell.ticket is None:
                     raise errors.ObjectLost("an operand does not exist")
                 awaited.append(cell)
@@ -367,5 +370,6 @@ class Interpreter:
     def _poison(self, frame: Frame, keys: Iterable[int], random: bool, failure: Failure) -> None:
         for key in keys:
             self._heap.blank(frame, key).failure = failure
+            self._heap.shed(frame, key)
         if random and not self.generator.failure:
             self.generator.failure = failure
