@@ -153,3 +153,21 @@ def test_sessions_that_train_take_turns_for_room(small_site, wrap):
         steps = [wrap(trainer(session.sites[SITE].device)) for session in sessions]
         losses = [[step() for step in steps] for _ in range(4)]
         assert len({loss.item() for loss in losses[-1]}) == 1
+
+
+@pytest.mark.parametrize("is_uploaded", [False, True])
+def test_refused_results_take_no_memory_and_stay_refused(small_site, is_uploaded):
+    with small_site.connect() as session:
+        one = torch.ones((), device=session.sites[SITE].device)
+        double = fp.plan(lambda value: value * 2)
+        assert [double(one).item() for _ in range(5)] == [2] * 5
+        ballast = torch.ones(QUOTA_BYTES - MB, dtype=torch.uint8, device=one.device)
+        kept = [torch.ones(()).to(one.device) if is_uploaded else one + 1 for _ in range(20_000)]
+        with pytest.raises(fp.QuotaExceeded):
+            session.synchronize()
+        assert within(5, lambda: 1000 < small_site.stats(SITE).objects < 4000)
+        del ballast
+        for use in (torch.neg, double, lambda value: value.add_(1), lambda value: value):
+            with pytest.raises(fp.QuotaExceeded):
+                use(kept[15_000]).item()
+        assert double(kept[0]).item() == (2 if is_uploaded else 4)

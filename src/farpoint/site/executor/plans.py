@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from farpoint.errors import ProtocolError
 from farpoint.site.compiler import Runner, compile_block
 from farpoint.site.executor.definitions import Defined, Runnable
-from farpoint.site.executor.heap import NOTHING, Cell, Frame, Heap, fits
+from farpoint.site.executor.heap import NOTHING, Frame, Heap, fits
 from farpoint.site.executor.workspace import Workspace
 from farpoint.site.kernels.block import Block, Step, exactly
 from farpoint.site.policy.labels import BlockRule
@@ -148,10 +148,10 @@ class Plan:
         if frame is None:
             frame = heap.prepared[self] = {}
             for slot, key in enumerate(self.held):
-                cell = frame[slot] = cells.get(key) or cells.setdefault(key, Cell())
+                cell = frame[slot] = cells.get(key) or heap.new_cell(key)
                 cell.is_held = True
         for slot, key in enumerate(replay.passed, self.held_count):
-            frame[slot] = cells.get(key) or cells.setdefault(key, Cell())
+            frame[slot] = cells.get(key) or heap.new_cell(key)
         return frame
 
     def _renew_outputs(self, held: tuple[int, ...], replaced: list[int], cells: Frame) -> bool:

@@ -231,7 +231,7 @@ class Session:
             del encoded
 
     def _check_object_count(self) -> None:
-        """A refused result still takes a cell for its poison, so refusals alone bound nothing."""
+        """A failed result may still take a cell for its poison, so refusals alone bound nothing."""
         count = self.objects + len(self.arrivals)
         if count > limits.OBJECTS_MAX:
             raise errors.QuotaExceeded(f"a session may hold {limits.OBJECTS_MAX} objects")
@@ -404,6 +404,8 @@ class Session:
                 cell.tensor = tensors.allocate(layout)
         cell = frame.get(upload.result) or Cell()
         if cell.failure:
+            if end == layout.span_bytes:
+                self.heap.shed(frame, upload.result)
             return
         is_next_piece = cell.layout is None and cell.size_bytes == upload.start
         if not is_next_piece or (upload.start and tensors.layout_of(cell.tensor) != layout):
