@@ -17,9 +17,9 @@ The old guards asked what a function might read, and refused what they knew to b
 
 | Choice | Other option | Why |
 |---|---|---|
-| `sys.settrace`, with no line events | The profile hook, as in 0.1.0 | It has no events for compiled calls or returns. An observed call costs 1.4 to 3.4 times op by op, against 7 to 20 |
+| `sys.settrace`, with no line events | The profile hook, as in 0.1.0 | It has no events for compiled calls or returns. An observed call costs 1.4 to 3.4 times op by op, against 9 to 20 |
 | Whole functions | Only the lines that ran | Simpler, and narrower. A `print` in a branch that never runs now costs the skip |
-| Objects whole | Only the attributes that code names | `repr`, `==` and `format` read the rest, which was five of the known faults |
+| Objects whole | Only the attributes that code names | `repr`, `==` and `format` read the rest, which was four of the known faults |
 | A changing number selects a case | Stand-ins that follow arithmetic, as in 0.1.0 | A stand-in changes behaviour: NumPy promoted one to float64 |
 | A CPU argument has a watching subclass for one call | A torch function mode | Under any mode, attention layers leave their fast path and give other bits |
 | Functions and objects count by address | By structure | Their `repr` and their order in a set show it. Pointers count by position, so replaced weights keep their case |
