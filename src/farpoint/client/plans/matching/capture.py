@@ -7,7 +7,7 @@ from typing import Any
 from farpoint.client.plans.matching.matcher import Matcher
 from farpoint.client.transport import issue
 from farpoint.client.transport.courier import Courier
-from farpoint.client.transport.holding import Held, Hold, Segment
+from farpoint.client.transport.holding import Held, Hold, Segment, send_as_issued
 from farpoint.client.transport.stream import Stream
 
 _ANSWERS_MAX = 64
@@ -35,10 +35,18 @@ class CallHold(Hold):
         self.is_eager = False
         self.outcomes: set[bool | None] = set()
         self._streams: dict[Stream, None] = {}
+        self._torn_segments = 0
+        """Those on either side of a cut by time, which will not fall at that call again."""
         self._has_overrun = self._is_end_queued = False
 
     def send(self, segment: Segment) -> None:
-        self.outcomes.add(self.matcher.send(segment, is_eager=self.is_eager))
+        if self._torn_segments:
+            self._torn_segments -= 1
+            self.outcomes.add(False)
+            for stream, parts in segment.items():
+                send_as_issued(stream, parts)
+        else:
+            self.outcomes.add(self.matcher.send(segment, is_eager=self.is_eager))
         self._streams.update(dict.fromkeys(segment))
         self.matcher.last_streams = list(self._streams)
         if self.is_over and not self._has_overrun:
@@ -60,7 +68,7 @@ class CallHold(Hold):
         return self.matcher.last_streams
 
     def overran(self, calls: int) -> None:
-        self._has_overrun = True
+        self._has_overrun, self._torn_segments = True, 2
         self.matcher.overran(calls)
 
 

@@ -5,6 +5,7 @@ import itertools
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -60,6 +61,7 @@ class _SiteRecordings:
         self.replayed: OrderedDict[Hashable, Recording] = OrderedDict()
         self.sighted: OrderedDict[Hashable, Recording] = OrderedDict()
         """Seen, but with no program yet."""
+        self._sighted_size = 0
         self.novelty = Novelty()
 
     def find(self, trace: Trace, now: int) -> tuple[Recording, bool]:
@@ -70,8 +72,11 @@ class _SiteRecordings:
         recording = table[key] if is_known else table.setdefault(key, Recording(trace))
         table.move_to_end(key)
         recording.used_at = now
-        if len(self.sighted) > _IDLE_SEGMENTS:
-            self.sighted.popitem(last=False)
+        self._sighted_size += 0 if is_known else recording.size
+        while len(self.sighted) > _IDLE_SEGMENTS or (
+            self._sighted_size > INSTRUCTIONS_MAX and len(self.sighted) > 1
+        ):
+            self._sighted_size -= self.sighted.popitem(last=False)[1].size
         return recording, is_known
 
     def admit(self, trace: Trace, recording: Recording) -> bool:
@@ -86,6 +91,7 @@ class _SiteRecordings:
                 return False
             self.replayed.popitem(last=False)
         self.replayed[key] = self.sighted.pop(key)
+        self._sighted_size -= recording.size
         return True
 
 
@@ -95,7 +101,7 @@ class Matcher:
         self.calls_max = holding.CALLS_MAX
         self.last_streams: list[Stream] = []
         self._sites: dict[Stream, _SiteRecordings] = {}
-        self._outlines: Recent[Form, Outline] = Recent(2 * _IDLE_SEGMENTS)
+        self._outlines: WeakValueDictionary[Form, Outline] = WeakValueDictionary()
         self._dependencies: Recent[Outline, Dependencies] = Recent(RECORDINGS_MAX)
         self._placements: Recent[Hashable, list[Placement]] = Recent(RECORDINGS_MAX)
         self._segments = self._overruns = 0
@@ -156,7 +162,7 @@ class Matcher:
             self._find(trace)[0].take(trace)
 
     def _trace(self, stream: Stream, parts: list[Part], kept: set[int] | None = None) -> Trace:
-        return trace_of(stream, parts, self._outlines.get, kept)
+        return trace_of(stream, parts, self._outlines, kept)
 
     def _site(self, stream: Stream) -> _SiteRecordings:
         if stream not in self._sites:

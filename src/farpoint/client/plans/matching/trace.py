@@ -2,7 +2,7 @@
 
 import functools
 from array import array
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, MutableMapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -116,12 +116,11 @@ class Trace:
         return self.stream, self.outline, self.is_output.tobytes()
 
 
-Outliner = Callable[[Form, Callable[[], Outline]], Outline]
-"""Gives the one outline that is kept for a form."""
-
-
 def trace_of(
-    stream: Stream, parts: list[Part], outliner: Outliner, kept: set[int] | None = None
+    stream: Stream,
+    parts: list[Part],
+    outlines: MutableMapping[Form, Outline],
+    kept: set[int] | None = None,
 ) -> Trace:
     """With `kept`, all else that it creates counts as freed, and the frees in it are ignored."""
     columns, others = Columns(), _Others()
@@ -140,7 +139,8 @@ def trace_of(
     uses = _integers(columns.ids)
     _, firsts, inverse = np.unique(uses, return_index=True, return_inverse=True)
     form = Form(columns.forms.tobytes(), frames.encode(others.blanks), firsts[inverse].tobytes())
-    outline = outliner(form, lambda: Outline(form, others.blanks, definitions_in(parts)))
+    if (outline := outlines.get(form)) is None:
+        outline = outlines[form] = Outline(form, others.blanks, definitions_in(parts))
     ids = uses[outline.firsts]
     named = ids.tolist()
     is_alive = np.frombuffer(bytes(map(listed.__contains__, named)), np.bool_) == is_listed_alive
