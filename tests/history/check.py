@@ -57,7 +57,8 @@ class Checker:
     def right_values(self):
         """Promises 1 and 5: the reference runs plans op by op."""
         for call in self.calls("replay", "train"):
-            self.judged[f"plans replayed in {call.op}"] += call.replays
+            self.judged[f"plans matched in {call.op}"] += call.replays - call.skips
+            self.judged[f"plans skipped in {call.op}"] += call.skips
         for call in self.calls(*READS):
             owed = self.owed[call.id]
             self.judged["poisoned reads"] += bool(owed.fate.must_fail)
@@ -306,7 +307,10 @@ def _found_nothing(call):
 def report(folder):
     """Print what a history holds and breaks, and return an exit code."""
     history = load(folder)
-    checker = Checker(history)
+    return summarize(folder, history, Checker(history))
+
+
+def summarize(folder, history, checker):
     violations = checker.violations()
     lines = [f"{folder}: {len(history.calls)} calls, {len(history.samples)} samples"]
     for title, counts in (

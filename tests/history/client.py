@@ -18,8 +18,8 @@ import torch
 
 import farpoint as fp
 from tests.history.history import Log
-from tests.history.programs import COMPUTATIONS, PLAN_SIZE, RECORDS, VIEWS, WRITES
-from tests.history.remote import THEFTS, Remote, replays_so_far
+from tests.history.programs import COMPUTATIONS, PLAN_SIZE, PLAN_STYLES, RECORDS, VIEWS, WRITES
+from tests.history.remote import THEFTS, Remote, so_far
 
 LOSSES = (fp.ObjectLost, fp.LeaseExpired, fp.SiteUnreachable)
 SQUARES_MAX = 24
@@ -91,7 +91,7 @@ class Program:
             self.thread, op, sites=sites, outs=outs, reads=reads, writes=writes, args=args
         )
         operands = [self.values[name] for name in (*reads, *writes)]
-        replays = replays_so_far(operands)
+        counts = {count: so_far(count, operands) for count in ("replays", "skips")}
         try:
             value = getattr(self.researcher.machine, op)(*operands, sites=sites, **args)
         except Exception as error:
@@ -100,7 +100,8 @@ class Program:
             if outs:
                 self.values.update(zip(outs, value, strict=True))
             self.last_value = None if outs else value
-            outcome = {"value": self.last_value, "replays": replays_so_far(operands) - replays}
+            outcome = {count: so_far(count, operands) - before for count, before in counts.items()}
+            outcome["value"] = self.last_value
             self.researcher.log.write("return", id=call, end=time.time(), **outcome)
             return True
         self.researcher.log.write("return", id=call, end=time.time(), error=kind, message=message)
@@ -304,9 +305,9 @@ class Program:
             self.call("scramble", [site], writes=[a, self.generators[site]])
 
     def replay(self):
-        if len(self.plans) < 2:
+        if len(self.plans) < 3:
             name, sites = next(self.names), self.some_sites(self.random.randint(1, 2))
-            if self.call("define", sites, [name]):
+            if self.call("define", sites, [name], style=self.random.choice(PLAN_STYLES)):
                 self.plans[name] = sites, self.random.random() < 0.5
             return
         name, (sites, noisy) = self.random.choice(list(self.plans.items()))

@@ -40,6 +40,8 @@ class Call:
     message: str = ""
     replays: int = 0
     """How many plans it replayed by reference."""
+    skips: int = 0
+    """How many of those ran no Python."""
 
     @property
     def ok(self):
@@ -57,6 +59,8 @@ class Fault:
     margin_s: float = 0.0
     victims: list = field(default_factory=list)
     """The researchers whose sessions lived in a killed executor."""
+    state: str = "current"
+    """How a crashed site's `state` folder came back: current, old or empty."""
 
 
 @dataclass

@@ -1,6 +1,9 @@
 """What each step of a program means, in plain PyTorch. Clients and the reference both run this."""
 
+import contextlib
 import hashlib
+import math
+from concurrent.futures import ThreadPoolExecutor
 
 import torch
 import torch.nn.functional as F
@@ -31,6 +34,8 @@ WRITES = {
     "scale": lambda a, b: a.mul_(b.sigmoid() + 0.5),
     "row": lambda a, b: a[1].sub_(b[:, 0].cos()),
 }
+PLAN_STYLES = ("plain", "plain", "counting", "reading", "looping", "threaded", "raising")
+"""Only a plain plan's Python can be skipped. The others run theirs, and are matched."""
 
 
 def noise(seed, *shape):
@@ -81,7 +86,7 @@ class Machine:
         with self.generator(generator):
             a.add_(torch.bernoulli(a.sigmoid()))
 
-    def define(self, sites):
+    def define(self, sites, style):
         home, away = sites[0], sites[-1]
         total = torch.zeros(PLAN_SIZE, PLAN_SIZE, device=self.device(home))
 
@@ -93,7 +98,44 @@ class Machine:
             result = total.sin()
             return (result if away == home else self.to(result, away)) + 1
 
-        return [self.plan(body)]
+        calls = []
+
+        def counting(a, b, scale, noisy):
+            calls.append(scale)
+            return body(a, b, math.sin(len(calls)), noisy) + len(calls) % 3
+
+        def reading(a, b, scale, noisy):
+            total.add_(a.cos())
+            corner = total[0, 0].item()
+            result = body(b, a, math.tanh(corner), noisy)
+            return result * scale if result[1, 1] > 1 else result.cos()
+
+        def looping(a, b, scale, noisy):
+            for _ in range(1 + int(scale * 3)):
+                result = body(a, b, scale, noisy)
+            return result
+
+        def threaded(a, b, scale, noisy):
+            total.mul_(0.9)
+            with ThreadPoolExecutor(1) as helper:
+                shifted = helper.submit(lambda: total.add_(b.sin()).cos()).result()
+            return body(a, shifted, scale, noisy)
+
+        def stops_half_way(a, scale):
+            total.sub_(a.tanh())
+            if scale > 0.6:
+                raise ArithmeticError
+            total.mul_(scale)
+
+        inner = self.plan(stops_half_way)
+
+        def raising(a, b, scale, noisy):
+            with contextlib.suppress(ArithmeticError):
+                inner(a, scale)
+            return body(a, b, scale, noisy)
+
+        styles = {each.__name__: each for each in (counting, reading, looping, threaded, raising)}
+        return [self.plan(styles.get(style, body))]
 
     def replay(self, a, b, planned, generator=None, *, sites, scale):
         if generator is None:

@@ -100,10 +100,10 @@ class Remote(Machine):
         return digest(THEFTS[way](self._session, scans, row, sites).cpu())
 
 
-def replays_so_far(operands):
-    """The replays of the plans among a step's operands, its learners' included."""
+def so_far(count, operands):
+    """The replays or the skips of the plans among a step's operands, its learners' included."""
     return sum(
-        replays_so_far(each) if isinstance(each, list | tuple) else getattr(each, "replays", 0)
+        so_far(count, each) if isinstance(each, list | tuple) else getattr(each, count, 0)
         for each in operands
     )
 

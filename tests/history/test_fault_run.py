@@ -35,6 +35,14 @@ def a_stale_plan_input(history):
             call.args = {"scale": 0.5}
 
 
+def a_frozen_side_effect(history):
+    """As if a matched plan's Python had not run, or its value reads gave the recording's."""
+    del history.calls[PREFIX_CALLS:]
+    for call in history.calls:
+        if call.op == "define":
+            call.args = {"style": "plain"}
+
+
 def a_missed_poisoning(history):
     for call in history.calls:
         if call.op in ("fetch", "collect") and call.error == "OperationFailed":
@@ -116,6 +124,7 @@ FORGERIES = {
     a_wrong_bit: "right_values",
     a_repeated_write: "right_values",
     a_stale_plan_input: "right_values",
+    a_frozen_side_effect: "right_values",
     a_missed_poisoning: "right_values",
     a_loss_with_no_fault: "justified_errors",
     a_torn_save: "durable_saves",
@@ -129,7 +138,7 @@ FORGERIES = {
     a_released_scan: "scans_stay",
     a_hang: "nothing_hangs",
 }
-OTHER_PROGRAMS = (a_repeated_write, a_stale_plan_input)
+OTHER_PROGRAMS = (a_repeated_write, a_stale_plan_input, a_frozen_side_effect)
 """These change what the reference computes, as the bug would change what a site computes."""
 
 
@@ -138,7 +147,8 @@ def test_a_fault_run_keeps_every_promise_and_no_forgery_of_it_passes(tmp_path):
     checker = Checker(history)
     assert checker.violations() == []
     assert {"cut", "crash", "kill_executor", "kill_client"} <= {f.kind for f in history.faults}
-    for case in ("values", "losses", "plans replayed in replay", "plans replayed in train"):
+    plans = ("plans matched in replay", "plans skipped in replay", "plans skipped in train")
+    for case in ("values", "losses", *plans):
         assert checker.judged[case], f"the run has no {case}"
 
     for forge, rule in FORGERIES.items():
