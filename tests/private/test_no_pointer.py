@@ -199,3 +199,14 @@ def test_a_record_leaves_no_memory_that_would_let_a_kernel_pass_its_quota(clinic
             except fp.QuotaExceeded:
                 outcomes.append(None)
     assert len(set(outcomes)) == 1
+
+
+def test_an_exact_sum_that_outlasts_its_grant_gives_no_pointer(clinic):
+    data = clinic.open({"x": torch.ones(300, 1)}, release="aggregates")
+    clinic.site.manual_seed(0)
+    total = data.sum(lambda r: r["x"].repeat(1 << 20).lgamma().sum(), range(300), noise=0)
+    torch.bernoulli(total + 2)
+    pending = fp.fetch(torch.rand(1, device=clinic.device))
+    time.sleep(0.2)
+    clinic.cluster.grant(SITE, data.name, release="private")
+    assert isinstance(pending.exception(), fp.AccessDenied)
