@@ -16,16 +16,17 @@ from tests.history.programs import digest, noise
 from tests.history.stewardship import records
 from tests.history.stewardship.acts import LIMITS, Acts
 from tests.history.stewardship.records import BATCH, CROWD, RECORDS_MAX, ROLES, SITES
-from tests.history.timeline import LEASE_S, Timeline
+from tests.history.timeline import LEASE_S, SILENCES, Timeline, merged
 from tests.private.one_machine import normal_noise, sum_on_one_machine
 from tests.training.one_machine import OneMachine, adamw, cosine
 
 SUMS = ("total", "recall")
 FITS = ("fit", "count", "private_fit")
 DELTA = 1e-5
+ROOM_PATIENCE_S = 10.0
 SLACK = 1 + 1e-6
 WAIT_S = 45.0
-"""No silence in these runs is long, so this allows for a busy machine and a wait for room."""
+"""Beyond what silences explain. It allows for a busy machine and a wait for room."""
 
 
 @functools.cache
@@ -90,11 +91,13 @@ class Checker:
                 yield f"went back before its checkpoint of step {reached[call.op, run]}: {call}"
             reached[call.op, run] = step
             if call.op == "count":
+                self.judged["fits that outlived a site"] += bool(call.value["events"])
                 if call.value["uses"] != step * BATCH * len(SITES):
                     yield f"lost or repeated a step: {call}"
                 continue
             if run not in runs or runs[run].step > step:
-                runs = {run: OneMachine(optimizer=adamw, scheduler=cosine, sites=SITES, seed=run)}
+                settings = {"sites": SITES, "seed": run, **records.averaging_of(run)}
+                runs = {run: OneMachine(optimizer=adamw, scheduler=cosine, **settings)}
             state = runs[run].fit(step).model().state_dict()
             if call.value["digests"] != [digest(each) for each in state.values()]:
                 yield f"one machine gives other weights: {call}"
@@ -168,7 +171,7 @@ class Checker:
                 span = call.begin, call.end or math.inf
                 if self.acts.is_surely_limited(site, limit, name, *span):
                     self.judged[f"calls under a {limit}"] += 1
-                    if call.ok and self._needs_access(call, limit):
+                    if call.ok and self._needs_access(call, site, limit):
                         yield f"served under a {limit} at {site}: {call}"
         for call in self.done("terms"):
             self.judged["readings of the terms"] += 1
@@ -191,9 +194,9 @@ class Checker:
             for limit in LIMITS
         ]
 
-    def _needs_access(self, call, limit):
+    def _needs_access(self, call, site, limit):
         if call.op in FITS:
-            return call.value["step"] > call.value["first"]
+            return bool(_bytes_out(call, site))
         if call.op == "keep":
             return limit != "stop" and call.args["way"] != "pointer"
         return limit != "stop" or call.op != "open"
@@ -293,8 +296,10 @@ class Checker:
         if call.error in LOSSES:
             return "block" in limits or self._may_be_lost(call)
         if call.error == "QuotaExceeded":
-            # A dead client's step keeps its room for a lease.
-            return bool(self._faults(("kill_client",), CROWD, call.begin - LEASE_S, call.end))
+            # A dead or silent client's step keeps its room for a lease.
+            holders, span = (*CROWD, *SITES), (call.begin - LEASE_S, call.end)
+            faults = self._faults(("kill_client", "cut", "freeze"), holders, *span)
+            return any(f.kind == "kill_client" or f.end - f.begin > ROOM_PATIENCE_S for f in faults)
         if call.error == "ReleaseRefused":
             return "stop" in limits or self._may_be_over_budget(call)
         return call.error == "AccessDenied" and bool(limits - {"stop"})
@@ -331,12 +336,19 @@ class Checker:
             if call.end is None:
                 if not self._faults(deaths, [victim], call.begin, call.begin + WAIT_S):
                     yield f"never returned: {call}"
-            elif call.end - call.begin > WAIT_S:
+            elif call.end - call.begin - self._silent_s(call) > WAIT_S:
                 yield f"took {call.end - call.begin:.1f} s: {call}"
         closed = {call.researcher for call in self.done("close")}
         for name in {call.researcher for call in self.history.calls if "since" in call.args}:
             if name not in closed:
                 yield f"{name} never finished its program: see its log"
+
+    def _silent_s(self, call):
+        if call.end - call.begin < WAIT_S:
+            return 0
+        silences = self._faults(SILENCES, [call.researcher, *SITES], call.begin, call.end)
+        spans = [(max(each.begin, call.begin), min(each.end, call.end)) for each in silences]
+        return sum(end - begin for begin, end in merged(spans))
 
 
 def _charged_at_most(sums, moment):
@@ -369,6 +381,8 @@ def _crowd_digest(seed):
 
 def _bytes_out(call, site):
     """The least that a call's success shows to have left a site."""
+    if call.op == "count":
+        return 4 * any(slot // RECORDS_MAX == SITES.index(site) for slot in call.value["used"])
     if call.op in FITS:
         return 4 * (call.value["step"] - call.value["first"])
     if call.op == "private_sum" and call.sites == [site]:

@@ -165,14 +165,22 @@ class Analyst(Researcher):
 class Spender(Researcher):
     """Takes private sums. Each has the first row, so each is a pass of its own."""
 
+    def forget(self):
+        super().forget()
+        self.planned = fp.plan(_private_total)
+
     def work(self, site):
         if self.open(site, "private"):
             data, ids = self.opened[site]
             rows = [0, *self.random.sample(range(1, len(ids)), 40)]
             terms = {"clip": self.random.choice([1.0, 20.0]), "noise": self.random.uniform(3, 6)}
 
+            function = self.random.choice([_private_total, self.planned])
+            if function is self.planned:
+                terms = {"clip": 1.0, "noise": 4.0}
+
             def total():
-                return data.sum(records.private_function, rows, **terms).tolist()
+                return function(data, torch.tensor(rows), **terms).tolist()
 
             self.attempt("private_sum", [site], total, ids=[ids[row] for row in rows], **terms)
             if self.error is fp.ReleaseRefused:
@@ -180,6 +188,11 @@ class Spender(Researcher):
                 return
         if self.error:
             self.start_afresh()
+
+
+def _private_total(data, rows, clip, noise):
+    # The operations around the sum change no bit, and give a plan something to match.
+    return data.sum(records.private_function, rows, clip=clip, noise=noise).neg().neg()
 
 
 class Training(Researcher):
@@ -231,6 +244,7 @@ class Learner(Training):
             optimizer=one_machine.adamw,
             scheduler=one_machine.cosine,
             batch_size=one_machine.BATCH,
+            **records.averaging_of(settings["seed"]),
             **settings,
         )
 
@@ -257,6 +271,7 @@ class Counter(Training):
             optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=BATCH * len(SITES)),
             batch_size=BATCH,
             weighting="equal",
+            on_site_loss=("raise", "continue")[settings["seed"] // 2 % 2],
             **settings,
         )
 
@@ -264,7 +279,8 @@ class Counter(Training):
         before = trainer.model().weight.detach()[0]
         self.advance(trainer)
         after, self.has_retried = trainer.model().weight.detach()[0], False
-        return {"used": (after > before).nonzero()[:, 0].tolist(), "uses": after.sum().item()}
+        used = (after > before).nonzero()[:, 0].tolist()
+        return {"used": used, "uses": after.sum().item(), "events": len(trainer.events)}
 
     def after_error(self):
         """After a withdrawal, the same Trainer goes on with the records that are left."""

@@ -61,6 +61,10 @@ def ids_in(ranges):
     return [each for span in ranges for each in range(*span)]
 
 
+def averaging_of(run):
+    return [{}, {"average_every": 4}, {"delay": 2}][run % 3]
+
+
 def private_function(record):
     return record["scans"][:12].tanh() * 3
 

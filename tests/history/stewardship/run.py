@@ -29,6 +29,15 @@ SCHEDULES = {
         ]),
         "clients": (5.0, [("kill_client", 0), ("freeze", 2), ("kill_client", 0)]),
     },
+    "leases": {
+        "links": (8.0, [
+            ("cut_client", run.PAST_LEASE_S), ("cut_client", 25), ("cut_site", run.PAST_LEASE_S),
+            ("cut_client", run.PAST_LEASE_S), ("cut_sites", run.PAST_LEASE_S),
+        ]),
+        "resets": (4.0, [("reset", 0)]),
+        "sites": (15.0, [("pause", 10), ("age_folders", 0), ("kill_executor", 0)]),
+        "clients": (5.0, [("freeze", run.PAST_LEASE_S), ("kill_client", 0), ("freeze", 20)]),
+    },
     # No fault here excuses an error, so only the stewards' acts do.
     "harmless": {
         "silences": (4.0, [("cut_client", 3), ("pause", 2), ("cut_sites", 3), ("freeze", 2)]),
