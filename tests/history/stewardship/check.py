@@ -16,7 +16,7 @@ from tests.history.programs import digest, noise
 from tests.history.stewardship import records
 from tests.history.stewardship.acts import LIMITS, Acts
 from tests.history.stewardship.records import BATCH, CROWD, RECORDS_MAX, ROLES, SITES
-from tests.history.timeline import LEASE_S, SILENCES, Timeline, merged
+from tests.history.timeline import LEASE_S, OPENING_S, SILENCES, Timeline, merged
 from tests.private.one_machine import normal_noise, sum_on_one_machine
 from tests.training.one_machine import OneMachine, adamw, cosine
 
@@ -307,8 +307,10 @@ class Checker:
     def _may_be_lost(self, call):
         span = call.args["since"], call.end
         pairs = [(call.researcher, site) for site in call.sites] + [SITES]
-        return self._faults(("crash", "kill_executor"), call.sites, *span) or any(
-            self.timeline.may_have_timed_out(*pair, *span) for pair in pairs
+        return (
+            self._faults(("crash",), call.sites, *span)
+            or self._faults(("kill_executor",), call.sites, span[0] - OPENING_S, span[1])
+            or any(self.timeline.may_have_timed_out(*pair, *span) for pair in pairs)
         )
 
     def _may_be_over_budget(self, call):
