@@ -1,5 +1,6 @@
 """What a call issues is held back. No wait, thread, cut, failure or quota may show that."""
 
+import itertools
 import random
 import threading
 
@@ -7,6 +8,7 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.client.dispatch import calls as dispatch_calls
 from farpoint.cluster import LocalCluster
 from tests.plans.twins import WARM_CALLS, compare
 
@@ -251,3 +253,28 @@ def test_what_fits_the_quota_op_by_op_fits_as_a_plan(small_cluster, prepare):
             return [step().item() for _ in range(WARM_CALLS)]
 
     compare(program)
+
+
+def test_a_call_still_matches_after_the_clients_caches_were_emptied(device, monkeypatch):
+    x, calls = torch.ones(7, 3, device=device), itertools.count()
+    step = fp.plan(lambda: (next(calls), x.exp().exp().exp())[1])
+    step()
+    monkeypatch.setattr(dispatch_calls, "RECIPES_MAX", 0)
+    for size in range(1, 9):
+        x.new_ones(size, 11).exp()
+        assert torch.equal(step().cpu(), torch.ones(7, 3).exp().exp().exp())
+    assert (step.recordings, step.replays) == (1, 8)
+
+
+def test_the_calls_around_a_setting_that_is_always_new_are_replayed(device):
+    def program(plan):
+        x = torch.randn(8, 5).to(device)
+
+        @plan
+        def step(rate):
+            hidden = (x.tanh() + 1).sqrt().sin().exp()
+            return torch.nn.functional.dropout(hidden, rate).cos().abs().neg().sum(0)
+
+        return [step(number / 40) for number in range(1, 21)]
+
+    assert compare(program).replays >= 14

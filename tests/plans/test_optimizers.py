@@ -21,7 +21,7 @@ REPLAYED = [
     *("ASGD", "Adadelta", "Adagrad", "Adam", "AdamW", "Adamax"),
     *("Muon", "NAdam", "RAdam", "RMSprop", "Rprop", "SGD"),
 ]
-NOT_SKIPPED = ("ASGD", "Muon")
+NOT_SKIPPED = ("ASGD",)
 
 
 def training(device, make_optimizer, make_scheduler=None, steps=16, between=None):

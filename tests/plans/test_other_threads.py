@@ -6,6 +6,7 @@ import threading
 import time
 import types
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -15,6 +16,7 @@ import farpoint as fp
 from farpoint.client.plans.skipping import tripwires
 from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.guards import Guards
+from farpoint.client.plans.skipping.passing import Passing
 from tests.plans.twins import WARM_CALLS, assert_skipped, dataset, draw_rows, network, trainer
 
 
@@ -222,3 +224,17 @@ def test_a_plan_is_skipped_while_another_thread_is_inside_a_traced_call(device):
         leave.set()
         thread.join()
     assert quick.skips == skips + 5
+
+
+def test_one_observation_does_not_end_anothers_watch_on_a_shared_argument():
+    rows, objections = torch.arange(4), ([], [])
+    first = Passing([rows], objections[0].append)
+    first.begin()
+    with ThreadPoolExecutor(1) as pool:
+        second = pool.submit(Passing, [torch.arange(2)], objections[1].append).result()
+        second._tensors = [rows]
+        pool.submit(lambda: (second.begin(), second.end())).result()
+    rows.sum()
+    first.end()
+    assert type(rows) is torch.Tensor
+    assert "in sum" in objections[0][0] and "another thread" in objections[1][0]

@@ -5,6 +5,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
 
 import torch
 
@@ -21,6 +22,8 @@ RECIPES_MAX = 16_384
 """Cached for each operation."""
 _COMPARISONS = frozenset({"eq", "ne", "lt", "le", "gt", "ge"})
 _numbers = itertools.count(1)
+_definitions: WeakValueDictionary[bytes, Definition] = WeakValueDictionary()
+"""A signature keeps its number while any cache has it, or equal calls of a plan would not match."""
 
 Nesting = Callable[[list[Any]], Any]
 """Gives the returned tensors the structure that the schema states."""
@@ -208,7 +211,9 @@ def _wire_arguments(traits: Traits, given: dict[str, Any]) -> dict[str, Argument
 
 
 def _note(signature: Signature) -> Note:
-    definition = Definition(next(_numbers), frames.encode(signature), _users_line())
+    encoded = frames.encode(signature)
+    if (definition := _definitions.get(encoded)) is None:
+        definition = _definitions[encoded] = Definition(next(_numbers), encoded, _users_line())
     tensor_count = len(signature.operands) + len(signature.results or ())
     return Note((definition,), size_bytes=32 * (1 + tensor_count))
 

@@ -47,7 +47,7 @@ _decode_replies: frames.Decoder[list[Reply]] = frames.Decoder(list[Reply])
 _decode_batch: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, slots=True, eq=False, weakref_slot=True)
 class Definition:
     """An encoded signature, with its number in this process."""
 

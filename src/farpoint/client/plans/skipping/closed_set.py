@@ -38,6 +38,7 @@ _LISTED_MODULES = _words("""
 """)
 _LISTED_FUNCTIONS = {
     "torch": _words("is_tensor _assert _check"),
+    "torch._library.simple_registry": _words("find_torch_dispatch_rule"),
     "torch._jit_internal": _words("is_scripting boolean_dispatch.<locals>.fn"),
     "torch.nn.parameter": _words("_ParameterMeta.__instancecheck__ _BufferMeta.__instancecheck__"),
     "torch.nn.utils.convert_parameters": _words("parameters_to_vector"),

@@ -20,6 +20,8 @@ _UPLOADING = frozenset({"to", "__getitem__", "copy_"})
 
 _watchers: dict[int, "Passing"] = {}
 """By the id of the thread."""
+_owners: dict[int, "Passing"] = {}
+"""By the `id` of each watched tensor."""
 
 
 class _Watched(torch.Tensor):
@@ -50,11 +52,15 @@ class Passing:
     def begin(self) -> None:
         _watchers[self._thread] = self
         for tensor in self._tensors:
+            if _owners.setdefault(id(tensor), self) is not self:
+                return self._refuse("another thread is observing a call with its CPU argument")
             tensor.__class__ = _Watched
 
     def end(self) -> None:
         for tensor in self._tensors:
-            tensor.__class__ = torch.Tensor
+            if _owners.get(id(tensor)) is self:
+                tensor.__class__ = torch.Tensor
+                del _owners[id(tensor)]
         _watchers.pop(self._thread, None)
 
     def use(self, func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:

@@ -28,7 +28,7 @@ _RIVALS_MAX, _SAMPLES_MAX, _SCOPES_MAX = 8, 6, 8
 _SIGHTINGS_MAX, _RECENT_CALLS = 1024, 8
 _SAVED, _SPARED, _CREDIT_MAX = 0.5, 0.05, 64.0
 """In observations: what a skip saves, and what a call that runs may lose."""
-_FREE_FAILURES, _PAUSE_CALLS_MAX = 3, 1024
+_FREE_FAILURES, _PAUSE_CALLS_MAX = 4, 1024
 
 
 def _remember(table: dict[Any, T], key: Hashable, value: T, size_max: int) -> T:
@@ -60,7 +60,7 @@ class _Backoff:
     def fail(self) -> None:
         self._failures += 1
         if self._failures >= _FREE_FAILURES:
-            self._pause = min(4 ** min(self._failures - _FREE_FAILURES + 1, 8), _PAUSE_CALLS_MAX)
+            self._pause = min(1 << min(self._failures - _FREE_FAILURES, 16), _PAUSE_CALLS_MAX)
 
     def give_up(self) -> None:
         self._pause = sys.maxsize
