@@ -133,6 +133,10 @@ x.new_zeros(96).scatter_add(0, x[:, 0].argsort() + 0, x[:, 1])
 torch.bincount(x[:, 0].argsort(), x[:, 1])
 F.dropout(x.new_ones(96, 96)) @ x
 x.amax(0)
+(x * eye(96)[:, :1].repeat(1, 96).diagonal()[:, None]).sum(0)
+x.new_ones(96, 16).index_put((x.new_ones(96).bool(),), x, accumulate=True)
+x.new_zeros(2, 96, 16).index_put((y * 0, x.new_ones(96).bool()), x, accumulate=True).sum(0)
+x + x[:5].sum(0).expand(96, 16) + x[5:10].sum(0).expand(96, 16)
 x.min(0).values
 x.sort(0).values[0]
 x.topk(1, 0).values

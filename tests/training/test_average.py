@@ -136,8 +136,12 @@ def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
                 replays += is_wanted and mean.replays > before
 
         run_until((), [])
-        recordings = mean.recordings
+        for _ in range(5):
+            run_until((), [])
+        assert mean.skips
+        recordings, matched = mean.recordings, mean.replays - mean.skips
         run_until((1,), others)
+        assert mean.replays - mean.skips > matched, "the Python must run again to find the route"
         assert mean.recordings == recordings and fp.link_sharers(homes[0]) >= 4
         run_until((), [])
 
