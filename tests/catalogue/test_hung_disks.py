@@ -78,3 +78,12 @@ def test_other_changes_wait_for_a_slow_disk(folders):
             assert not change.done()
         change.result(30)
     assert Grants(Embedded(folders[:1])).find("d", "bob")
+
+
+def test_a_process_that_can_start_no_thread_still_writes(folders, monkeypatch):
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    monkeypatch.setattr(threading.Thread, "start", refuse)
+    Grants(Embedded(folders)).put(Grant("d", "bob"))
+    assert all(Grants(Embedded([folder])).find("d", "bob") for folder in folders)

@@ -59,7 +59,11 @@ def call(directory: Path, work: Callable[[], None], must_go_on: Callable[[], boo
         else:
             outcome.set_result(None)
 
-    threading.Thread(target=run, name="catalogue", daemon=True).start()
+    try:
+        threading.Thread(target=run, name="catalogue", daemon=True).start()
+    except RuntimeError:
+        # While a kernel's memory is limited, an executor may have no room for another stack.
+        run()
     while not wait([outcome], PATIENCE_S).done:
         if must_go_on():
             raise stalled_error()
