@@ -239,3 +239,20 @@ def test_ctrl_c_as_an_argument_dies_leaves_nothing_to_the_next(device):
         nn.init.constant_(models[0].weight, weight)
         assert [step(models[0]).item() for _ in range(WARM_CALLS)] == [weight] * WARM_CALLS
         interrupted(models.clear, 1)
+
+
+@pytest.mark.parametrize("part", ["guards._are_same", "optimizers._Log.add"])
+def test_a_signal_handlers_error_during_the_guards_reaches_the_caller(device, monkeypatch, part):
+    model = network(device)
+    step = fp.plan(trainer(model, optim.Adam(model.parameters()), *dataset(device)))
+    for _ in range(WARM_CALLS):
+        step(draw_rows())
+    assert_skipped(step)
+
+    def alarm(*args):
+        monkeypatch.undo()
+        raise TimeoutError
+
+    monkeypatch.setattr(f"farpoint.client.plans.skipping.{part}", alarm)
+    with pytest.raises(TimeoutError):
+        step(draw_rows())

@@ -25,6 +25,13 @@ class NotClosed(Exception):
     """Why a call's Python must run."""
 
 
+READING_ERRORS = (
+    *(NotClosed, ArithmeticError, AssertionError, AttributeError),
+    *(LookupError, RuntimeError, TypeError, ValueError),
+)
+"""What odd or changing state can raise. A signal handler's `TimeoutError`, say, must pass."""
+
+
 def is_local_tensor(value: Any) -> bool:
     """Whether a value is a CPU tensor that is nothing but its elements."""
     return (

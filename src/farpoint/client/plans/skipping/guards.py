@@ -11,6 +11,7 @@ from itertools import chain, repeat
 from typing import Any
 
 from farpoint.client.plans.skipping import tripwires
+from farpoint.client.plans.skipping.exact import READING_ERRORS
 from farpoint.client.plans.skipping.tripwires import Shortcut
 from farpoint.client.pointer import Pointer
 
@@ -144,7 +145,7 @@ class Guards:
                 and flags.holds(self._are_flags_same)
                 and list(map(operator.call, self._readers)) == self._contents
             )
-        except Exception:  # an attribute or a cell was emptied, or another thread is at work
+        except READING_ERRORS:  # an attribute or a cell was emptied, or another thread is at work
             return False
 
     def _are_flags_same(self) -> bool:

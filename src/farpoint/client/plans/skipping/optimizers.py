@@ -11,7 +11,7 @@ from typing import Any
 
 import torch
 
-from farpoint.client.plans.skipping.exact import PLAIN, frozen, is_local_tensor
+from farpoint.client.plans.skipping.exact import PLAIN, READING_ERRORS, frozen, is_local_tensor
 from farpoint.client.pointer import Pointer
 from farpoint.wire import tensors
 
@@ -180,7 +180,7 @@ class Shadow:
         self._twin.param_groups = [group | own for group, own in self._groups.values()]
         try:
             self._step(self._twin)
-        except Exception:
+        except READING_ERRORS:
             # The real step comes next. It may read values, or make its state, or raise this too.
             return None
         if self._counters:

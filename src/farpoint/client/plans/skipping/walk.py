@@ -25,6 +25,7 @@ from farpoint.client.plans.skipping.closed_set import Author
 from farpoint.client.plans.skipping.exact import (
     NUMPY_SCALARS,
     PLAIN,
+    READING_ERRORS,
     Fingerprints,
     Identity,
     NotClosed,
@@ -36,7 +37,8 @@ from farpoint.client.plans.skipping.snapshot import Snapshot
 from farpoint.client.plans.skipping.tracer import Code, Ran, line_of
 from farpoint.client.pointer import Pointer
 
-VALUES_MAX = 1_000_000
+VALUES_MAX, ITEMS_MAX = 2_000_000, 20_000
+"""In all, and in one container. Comparing more would cost as much as running the function."""
 LOCAL_BYTES_MAX = 1 << 16
 """A captured CPU tensor is compared at every call."""
 _LIBRARY_ITEMS_MAX = 64
@@ -68,7 +70,9 @@ def take(roots: Iterable[Any], ran: Code, fingerprints: Fingerprints) -> Snapsho
     try:
         with pytorch.plain_access():
             walk.run(roots)
-    except (RuntimeError, ValueError, AttributeError) as error:
+    except NotClosed:
+        raise
+    except READING_ERRORS as error:
         raise NotClosed(f"its state could not be read: {error}") from None
     return walk.snapshot
 
@@ -198,9 +202,16 @@ class _Walk:
             raise NotClosed(f"it can reach a {type(value).__qualname__}, through {where}")
         self._tokens.append(Identity(value))
 
+    def _is_left_out(self, container: Any, is_whole: bool, name: object) -> bool:
+        if is_whole and len(container) > ITEMS_MAX:
+            raise NotClosed(f"it can reach a container of over {ITEMS_MAX} items, through {name}")
+        is_left_out = not is_whole and len(container) > _LIBRARY_ITEMS_MAX
+        self._tokens.append(is_left_out and id(container))
+        return is_left_out
+
     def _sequence(self, value: Any, is_whole: bool, name: object) -> None:
-        if not is_whole and len(value) > _LIBRARY_ITEMS_MAX:
-            return self._tokens.append(id(value))
+        if self._is_left_out(value, is_whole, name):
+            return
         kind = type(value)
         self._tokens += kind, len(value), getattr(value, "maxlen", None)
         self._push(
@@ -208,8 +219,8 @@ class _Walk:
         )
 
     def _mapping(self, value: Any, is_whole: bool, name: object) -> None:
-        if not is_whole and len(value) > _LIBRARY_ITEMS_MAX:
-            return self._tokens.append(id(value))
+        if self._is_left_out(value, is_whole, name):
+            return
         kind = type(value)
         pairs = self._guards.items(value)
         self._tokens += kind, len(pairs)
