@@ -1,10 +1,13 @@
 from pathlib import Path
 
+import msgspec
 import torch
 import typer
 
 from benchmarks.consortium import local, machines
 from benchmarks.consortium.load import draw
+from benchmarks.consortium.mixed import load as mixed_load
+from benchmarks.consortium.mixed import runs
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -27,6 +30,44 @@ def full(
     if heavy_neighbours:
         load, settings = local.with_heavy_neighbours(load), {"session_memory_bytes": 256 << 20}
     local.full_load(load, seconds, settle_s, checked, plot, **settings)
+
+
+@app.command()
+def mixed(
+    sites: int = 40,
+    researchers: int = 300,
+    seconds: int = 60,
+    mbit_s: float = 1000,
+    capped: bool = True,
+    checked: int = 8,
+    seed: int = 0,
+) -> None:
+    """A realistic mix of jobs on this machine, each against its equal share.
+
+    Jobs. Ten kinds, five with the Trainer and five by hand, and one researcher in 150 with a step
+    of about 500 ms. The seed draws their sizes, sites, intervals and habits. Half the researchers
+    connect in the first 5 s, and a third of those leave early. A third arrive within 5 s, a fifth
+    of the way into the window, which opens after 25 s. The rest visit. Each is judged within the
+    window, from 10 to 15 s after arriving, on the steps that all their sites have finished.
+
+    Equal share. For every 5 s, it is the least of a researcher's rate alone and their rate on 1/n
+    of the cores and of the link at each site, where n are due to be there. A step costs the
+    executors' processor time, measured after the run at a site with nobody else; all is also
+    reported at plain PyTorch's cost. A machine's cores are those that executors used or that were
+    idle. A mean of S bytes over m sites takes 2(m-1)/m x S of each link, each way. Alone, a round
+    takes its steps, those bytes on the slowest link, and one one-way delay between the two farthest
+    sites; a step whose loss is read takes a round trip too. Evaluations, checkpoints, the
+    arithmetic of means and the client's time come out of the share.
+
+    Best possible. This is the highest rate that any schedule could give the slowest 1%, with 80%
+    of every share guaranteed at all times. A stall's limit is 3 s, or three rounds at the share.
+
+    On this machine every link has `--mbit-s`, and every session is owed an equal part of the cores
+    that the command may use. For links of 100 Mbit/s, 1 and 10 Gbit/s, use real machines:
+    `prepare --mixed` prints what to give each, and `serve`, `work` and `summarize` follow it.
+    """
+    mix = mixed_load.draw(sites, researchers, seconds, seed)
+    runs.on_this_machine(mix, mbit_s if capped else None, checked)
 
 
 @app.command()
@@ -58,9 +99,25 @@ def prepare(
     port: int = 7400,
     average_every: int = 50,
     seed: int = 0,
+    mixed: bool = False,
+    seconds: int = 60,
+    capped: bool = True,
+    rtt_ms: list[float] | None = None,
 ) -> None:
-    """For real machines: write keys and settings for one site on each host."""
-    machines.prepare(root, draw(len(hosts), researchers, average_every, seed), hosts, port)
+    """For real machines: write keys and settings for one site on each host.
+
+    The options from `--mixed` on are for the mix. Its shares follow the links that this prints, so
+    set those. If the round trips are given, repeat `--rtt-ms`: they are dealt out to the hosts.
+    """
+    if not mixed:
+        machines.prepare(root, draw(len(hosts), researchers, average_every, seed), hosts, port)
+        return
+    mix = mixed_load.draw(len(hosts), researchers, seconds, seed)
+    if not capped:
+        mix = msgspec.structs.replace(mix, mbit_s=[None] * len(hosts))
+    if rtt_ms:
+        mix = msgspec.structs.replace(mix, rtt_ms=(rtt_ms * len(hosts))[: len(hosts)])
+    machines.prepare(root, mix, hosts, port)
 
 
 app.command(help="For real machines: run the site with this number.")(machines.serve)

@@ -17,6 +17,7 @@ class Researcher(msgspec.Struct, frozen=True):
     average_every: int
     """1 averages gradients in every step. More averages weights after that many."""
     kind: Kind = "plan"
+    dataset: str = "chest"
 
 
 class Load(msgspec.Struct, frozen=True):
@@ -26,21 +27,27 @@ class Load(msgspec.Struct, frozen=True):
     def sessions(self) -> Counter[int]:
         return Counter(site for researcher in self.researchers for site in researcher.sites)
 
+    def datasets(self) -> list[str]:
+        return sorted({researcher.dataset for researcher in self.researchers})
+
 
 def site_name(number: int) -> str:
     return f"site-{number:02}"
 
 
+def popular_sites(source: random.Random, sites: int, count: int, zipf: float) -> list[int]:
+    popularity = [1 / rank**zipf for rank in range(1, sites + 1)]
+    chosen: set[int] = set()
+    while len(chosen) < count:
+        chosen.update(source.choices(range(sites), popularity))
+    return sorted(chosen)
+
+
 def draw(sites: int, researchers: int, average_every: int, seed: int) -> Load:
     """Round trips of 20 to 80 ms, and four sites a researcher with Zipf 1.0 popularity."""
     source = random.Random(seed)
-    popularity = [1 / rank for rank in range(1, sites + 1)]
     drawn = []
     for number in range(researchers):
-        chosen: set[int] = set()
-        while len(chosen) < min(SITES_EACH, sites):
-            chosen.update(source.choices(range(sites), popularity))
-        drawn.append(
-            Researcher(f"r{number:03}", sorted(chosen), source.getrandbits(31), average_every)
-        )
+        chosen = popular_sites(source, sites, min(SITES_EACH, sites), 1)
+        drawn.append(Researcher(f"r{number:03}", chosen, source.getrandbits(31), average_every))
     return Load([source.uniform(20, 80) for _ in range(sites)], drawn)

@@ -5,7 +5,7 @@ import random
 import statistics
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -18,6 +18,7 @@ from benchmarks import harness
 from benchmarks.consortium import crowd, report
 from benchmarks.consortium.load import Load, Researcher, site_name
 from farpoint import reference
+from farpoint.config import MIN_RECORDS_DEFAULT
 
 SETTLE_S = 25.0
 """From the first connection to the start of the measured window."""
@@ -64,21 +65,32 @@ class Run:
         return crowd.records_in(self.folder)
 
 
+def scans(dataset: str, site_number: int) -> dict[str, torch.Tensor]:
+    return reference.synthetic_scans(site_number)
+
+
 @contextlib.contextmanager
-def consortium(load: Load, mbit_s: float = 1000, **settings) -> Iterator[Run]:
+def consortium(
+    load: Load,
+    mbit_s: float | None = 1000,
+    synthetic: Callable = scans,
+    min_records: int = MIN_RECORDS_DEFAULT,
+    **settings,
+) -> Iterator[Run]:
     crowd.warm_up()
     with (
         fp.LocalCluster(len(load.rtt_ms), load.rtt_ms, mbit_s, **settings) as cluster,
         tempfile.TemporaryDirectory() as folder,
     ):
         for number, name in enumerate(cluster.site_names):
-            cluster.add_dataset(name, "chest", reference.synthetic_scans(number))
+            for dataset in load.datasets():
+                cluster.add_dataset(name, dataset, synthetic(dataset, number))
         profiles = {}
         for researcher in load.researchers:
             names = [site_name(number) for number in researcher.sites]
             profiles[researcher.name] = cluster.profile(researcher.name, names)
             for name in names:
-                cluster.grant(name, "chest", researcher.name, release="aggregates")
+                cluster.grant(name, researcher.dataset, researcher.name, "aggregates", min_records)
         print(f"the busiest site has {max(load.sessions().values())} sessions")
         yield Run(cluster, load, Path(folder), profiles)
 

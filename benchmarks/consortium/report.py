@@ -27,6 +27,11 @@ def longest_stall_s(record: Record, begin: float, end: float) -> float:
     return max(later - earlier for earlier, later in itertools.pairwise(times))
 
 
+def slowest_rank(researchers: int) -> int:
+    """The place, from the slowest up, of the rate that stands for the slowest 1%."""
+    return max(round(researchers / 100), 1)
+
+
 def print_start(records: list[Record]) -> None:
     first = min(record.connected_at for record in records)
     training = [record.completions[0][0] - first for record in records if record.completions]
@@ -46,7 +51,7 @@ def print_errors(records: list[Record]) -> None:
 def print_rates(records: list[Record], begin: float, end: float) -> None:
     rates = sorted(rate(record, begin, end) for record in records)
     stall_s = max(longest_stall_s(record, begin, end) for record in records)
-    slowest = rates[max(round(len(rates) / 100), 1) - 1]
+    slowest = rates[slowest_rank(len(rates)) - 1]
     print(
         f"{len(rates)} researchers, steps/s: median {statistics.median(rates):.1f}, "
         f"fastest {rates[-1]:.1f}, slowest {rates[0]:.1f}, all together {sum(rates):.0f}; "
