@@ -4,7 +4,9 @@ It follows closures, defaults, named globals, attributes and containers. It does
 libraries' code, or enter a session.
 """
 
+import csv
 import functools
+import importlib.metadata
 import inspect
 import logging
 import site
@@ -13,6 +15,7 @@ import sysconfig
 import types
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,6 +25,7 @@ _OBJECTS_MAX = 200_000
 """The search goes breadth first, and ends after this many."""
 _PLAIN = (bool, int, float, complex, str, bytes, type(None), range, np.generic)
 _LIBRARIES = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
+_LIBRARY_FOLDERS = frozenset(("site-packages", "dist-packages"))
 
 
 class Found(NamedTuple):
@@ -62,7 +66,7 @@ def is_own(value: Any) -> bool:
     if name == "__main__" or name not in sys.modules:
         return True
     file = getattr(sys.modules[name], "__file__", None)
-    return bool(file) and not str(file).startswith(_LIBRARIES) and not _is_farpoint(name)
+    return bool(file) and not _is_installed(str(file)) and not _is_farpoint(name)
 
 
 def names_in(code: types.CodeType) -> Iterator[str]:
@@ -72,6 +76,24 @@ def names_in(code: types.CodeType) -> Iterator[str]:
             yield from names_in(constant)
         elif isinstance(constant, str):
             yield constant
+
+
+@functools.cache
+def _is_installed(file: str) -> bool:
+    """Libraries also come by PYTHONPATH: from `pip install --target`, or a cluster's modules."""
+    path = Path(file)
+    return file.startswith(_LIBRARIES) or any(
+        folder.name in _LIBRARY_FOLDERS or path.relative_to(folder).as_posix() in _recorded(folder)
+        for folder in path.parents
+    )
+
+
+@functools.cache
+def _recorded(folder: Path) -> frozenset[str]:
+    """The files that installers put under a folder. An editable project's are not among them."""
+    packages = importlib.metadata.distributions(path=[str(folder)])
+    lines = (line for each in packages for line in (each.read_text("RECORD") or "").splitlines())
+    return frozenset(row[0] for row in csv.reader(lines) if row)
 
 
 def _is_farpoint(module: str) -> bool:
