@@ -23,7 +23,7 @@ The old guards asked what a function might read, and refused what they knew to b
 | A changing number selects a case | Stand-ins that follow arithmetic, as in 0.1.0 | A stand-in changes behaviour: NumPy promoted one to float64 |
 | A CPU argument has a watching subclass for one call | A torch function mode | Under any mode, attention layers leave their fast path and give other bits |
 | Functions and objects count by address | By structure | Their `repr` and their order in a set show it. Pointers count by position, so replaced weights keep their case |
-| A snapshot goes when it has been idle for 0.7 s | Weak references | Lists and dictionaries take none, and PyTorch refuses to move a parameter that has one |
+| An idle snapshot is checked every 0.7 s, and goes if anything has changed | Weak references | Lists and dictionaries take none, and PyTorch refuses to move a parameter that has one |
 
 `torch.tensor(rows)` and a few others read a tensor without asking its `__torch_function__`, and a tensor of one element can be read as an integer
 unseen. So code that names those may take no CPU argument, a single element selects a case, and a CPU argument that never differed between observations must keep its value.
@@ -51,7 +51,10 @@ through, nearly all in unusual code, and each narrowed the set:
 Our own worst guess was that a module's unnamed tables could be left out, to save 900 guards. `Module.__getattr__` names `_buffers` in a string. It showed only
 as BatchNorm not being skipped, because a replay may use no pointer that the snapshot lacks. That second check was worth having.
 
-The wrong guess about cost was that functions are cheap to guard. Reading `__code__` and `__defaults__` raises an audit event, and 40 functions took 12 µs of an 80 µs replay. They now
+At first a snapshot simply went after 0.7 s unused. Under the reference load a round of 50 steps took longer than that, so the plan that averages took a
+snapshot at every call, and the clients used 1.4 to 1.6 times the CPU of 0.1.0. Unchanged guards show that the program still holds all that the snapshot does.
+
+Another wrong guess about cost was that functions are cheap to guard. Reading `__code__` and `__defaults__` raises an audit event, and 40 functions took 12 µs of an 80 µs replay. They now
 have tripwires, like dictionaries.
 
 ## Size

@@ -51,6 +51,8 @@ segment, so a call claims its last call's sites from its start.
 - **We expected threads to be cured by holding for each thread.** Sixteen threads with a session each still took 18.5 s, where one took 0.3. Each
   call whose Python ran took 4 s, not 10 ms. PyTorch lets go of the interpreter at every operation, and sixteen threads spent their time handing it over. With
   calls taking turns it was 4.3 s, at one site. The turn is only a hint, with a bounded wait, since two planned functions may wait for each other.
+  Its first form broke down on a slower machine, at 24 s. Threads that were taking snapshots slowed the one whose turn it was, the others took that for a stall
+  and went ahead, and their slow calls then opted them out of turns. Waiters now watch whether it still issues: 7.5 s for 16 threads, against 0.46 for one.
 
 ## Sixty shapes
 

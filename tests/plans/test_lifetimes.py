@@ -16,6 +16,7 @@ from torch import optim
 
 import farpoint as fp
 from farpoint.client.plans.matching.matcher import RECORDINGS_MAX
+from farpoint.wire.limits import HOLD_S
 from tests.conftest import RECLAIM_S
 from tests.plans.twins import (
     WARM_CALLS,
@@ -306,3 +307,18 @@ def test_a_plan_that_is_no_longer_called_keeps_no_dropped_pointer(cluster, devic
     while any(each() for each in storages) and time.monotonic() < deadline:
         time.sleep(0.02)
     assert [each() for each in storages] == [None, None]
+
+
+def test_an_idle_snapshot_stays_while_it_is_current_and_goes_with_a_dropped_pointer(device):
+    state = [torch.ones(3, device=device)]
+    step = fp.plan(lambda: state[0] * 2)
+    for _ in range(WARM_CALLS):
+        step()
+    scope, storage = map(weakref.ref, (*step._skipper._scopes.values(), state[0]._location[0]))
+    time.sleep(3 * HOLD_S)
+    assert scope() is not None
+    state.clear()
+    deadline = time.monotonic() + 5
+    while storage() is not None:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)

@@ -161,7 +161,7 @@ class Plan(Generic[P, R]):
             for courier in self._matchers.last_used:
                 courier.loop.give_way()
             call = functools.partial(capture.run, self._function, args, kwargs)
-            return self._turns.run(call, self._matchers)
+            return self._turns.run(call, capture.holds, self._matchers)
         finally:
             tally.pending.append(capture.holds)
 

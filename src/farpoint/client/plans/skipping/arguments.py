@@ -9,7 +9,13 @@ from typing import Any
 import torch
 
 from farpoint.client.plans.skipping import pytorch
-from farpoint.client.plans.skipping.exact import PLAIN, NotClosed, frozen, is_local_tensor
+from farpoint.client.plans.skipping.exact import (
+    LOCAL_CLASSES,
+    PLAIN,
+    NotClosed,
+    frozen,
+    is_local_tensor,
+)
 from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.snapshot import Snapshot, StorageKey, storage_key
 from farpoint.client.pointer import Pointer
@@ -30,6 +36,7 @@ class Arguments:
         self.pointers: list[Pointer] = []
         self.local_tensors: list[torch.Tensor] = []
         """Those that may be passed on. PyTorch reads a single number unseen, so that is a key."""
+        self.local_layouts: list[Layout] = []
         self.roots: list[Any] = []
         """Objects that are guarded as if the function had captured them."""
         self.mutables: list[Any] = []
@@ -74,7 +81,7 @@ class Arguments:
             self.key += storage.place.stream.id, form, known, numbers.get(key)
 
     def _add(self, value: Any, depth: int) -> None:
-        kind: Any = type(value)
+        kind: Any = torch.Tensor if type(value) in LOCAL_CLASSES else type(value)
         self.key.append(kind)
         if kind in PLAIN:
             self.key.append(frozen(value))
@@ -104,7 +111,8 @@ class Arguments:
         if tensor.numel() < 2:
             self.key.append(frozen(tensor))
         else:
-            self.key += tensors.layout_of(tensor), tensor.is_inference()
+            self.local_layouts.append(tensors.layout_of(tensor))
+            self.key += self.local_layouts[-1], tensor.is_inference()
             self.local_tensors.append(tensor)
 
 

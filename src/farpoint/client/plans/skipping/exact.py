@@ -18,6 +18,8 @@ PLAIN = frozenset(
 )
 """Immutable, and referring to nothing."""
 _INEXACT = NUMPY_SCALARS | {float, complex}
+LOCAL_CLASSES: set[type] = {torch.Tensor}
+"""`passing` adds the one that a tensor has while some thread observes a call with it."""
 _DTYPES = frozenset(tensors.DTYPES.values())
 
 
@@ -35,7 +37,7 @@ READING_ERRORS = (
 def is_local_tensor(value: Any) -> bool:
     """Whether a value is a CPU tensor that is nothing but its elements."""
     return (
-        type(value) is torch.Tensor
+        type(value) in LOCAL_CLASSES
         and value.is_cpu
         and value.layout is torch.strided
         and value.dtype in _DTYPES

@@ -148,6 +148,13 @@ class Guards:
         except READING_ERRORS:  # an attribute or a cell was emptied, or another thread is at work
             return False
 
+    def is_all_reachable(self) -> bool:
+        """Whether all that they hold is still where it was found. Any thread may ask."""
+        try:
+            return self._always.are_same() and self._wired.are_same()
+        except READING_ERRORS:
+            return False
+
     def _are_flags_same(self) -> bool:
         return list(map(requires_grad_of, self._flagged)) == self._flags and all(
             each.is_leaf for each in self._flagged

@@ -84,9 +84,8 @@ class Sample:
 
 def sources_of(arguments: Arguments) -> list[Any]:
     """The values of its CPU tensors, and then its offsets. The optimizers' numbers follow."""
-    local = arguments.local_tensors
-    values = [bytes(tensors.value_bytes(each, tensors.layout_of(each))) for each in local]
-    return [*values, *arguments.offsets]
+    values = map(tensors.value_bytes, arguments.local_tensors, arguments.local_layouts)
+    return [*map(bytes, values), *arguments.offsets]
 
 
 class Tracing(CallCapture):
@@ -153,7 +152,7 @@ class Observation(Tracing):
         self._gradient_numbers = gradients.pointer_numbers
         self._old_states = list(map(_state_of, snapshot.pointers + arguments.pointers))
         local = snapshot.local_tensors + arguments.mutables
-        self._local = [(it, pytorch.version_of(it)) for it in local if type(it) is torch.Tensor]
+        self._local = [(it, pytorch.version_of(it)) for it in local if isinstance(it, torch.Tensor)]
         self.tracer.step_watchers = self._begin_step, self._end_step
 
     def on_surprise(self) -> None:

@@ -12,6 +12,7 @@ from typing import Any
 import torch
 
 from farpoint.client.plans.skipping import pytorch
+from farpoint.client.plans.skipping.exact import LOCAL_CLASSES
 from farpoint.client.pointer import Pointer
 from farpoint.client.transport.storage import Storage
 
@@ -37,6 +38,7 @@ class _Watched(torch.Tensor):
             return passing.use(func, args, kwargs or {})
 
 
+LOCAL_CLASSES.add(_Watched)
 _CLIENT = ("farpoint.client.dispatch.", "farpoint.client.transport.", "farpoint.wire.")
 
 

@@ -14,7 +14,7 @@ from torch.utils.hooks import RemovableHandle
 
 from farpoint.client.device import autocast, node_hooks
 from farpoint.client.plans.skipping.exact import NotClosed
-from farpoint.client.pytorch import TENSOR_HOOKS, is_known_zero
+from farpoint.client.pytorch import TENSOR_HOOKS, key_bits_of
 from farpoint.wire import switches
 
 _C: Any = torch._C
@@ -89,7 +89,8 @@ def version_of(tensor: torch.Tensor) -> int:
 
 def kind_of(tensor: torch.Tensor) -> Hashable:
     """What never changes about a tensor, beside its layout, and bears on the calls it allows."""
-    return tensor.is_inference(), is_known_zero(tensor), tensor._base is None
+    # The keys show an inference tensor and a known zero, without letting go of the interpreter.
+    return key_bits_of(tensor), tensor._base is None
 
 
 def has_hooks(tensor: torch.Tensor) -> bool:

@@ -28,6 +28,7 @@ _RIVALS_MAX, _SAMPLES_MAX, _SCOPES_MAX = 8, 6, 8
 _SIGHTINGS_MAX, _RECENT_CALLS = 1024, 8
 _SAVED, _SPARED, _CREDIT_MAX = 0.5, 0.05, 64.0
 """In observations: what a skip saves, and what a call that runs may lose."""
+_IDLE_S_MAX = 30.0
 _FREE_FAILURES, _PAUSE_CALLS_MAX = 4, 1024
 
 
@@ -246,9 +247,15 @@ def _expire(
 ) -> None:
     """A snapshot holds what the function captured, which the program may have dropped since."""
     skipper, scope = own(), target()
-    if skipper and scope and skipper._scopes.get(key) is scope:
-        left_s = scope.used_at + HOLD_S - courier.loop.now()
-        if left_s > HOLD_S / 100:
-            courier.loop.later(left_s, functools.partial(_expire, own, target, key, courier))
-        else:
+    if not (skipper and scope and skipper._scopes.get(key) is scope):
+        return
+    idle_s = courier.loop.now() - scope.used_at
+    wait_s = HOLD_S - idle_s
+    if wait_s < HOLD_S / 100:
+        # A plan that averages once a round must not take a snapshot each time.
+        holds_arguments = not all(isinstance(root, type) for root in scope.roots)
+        if holds_arguments or idle_s > _IDLE_S_MAX or not scope.snapshot.guards.is_all_reachable():
             skipper._scopes.pop(key, None)
+            return
+        scope.gradients, wait_s = None, HOLD_S
+    courier.loop.later(wait_s, functools.partial(_expire, own, target, key, courier))
