@@ -11,7 +11,6 @@ import torch
 import farpoint as fp
 from benchmarks import harness
 from benchmarks.consortium.load import Researcher, site_name
-from benchmarks.researcher import large_step
 from farpoint import reference
 
 MARK_EVERY_STEPS = 25
@@ -52,6 +51,9 @@ def _work(session: "fp.Session", sites: list["fp.Site"], record: Record, stop_at
             session.synchronize()
         return
     if researcher.kind == "large":
+        # Here, since that module names parts of the site that release 0.1.0 lacks.
+        from benchmarks.researcher import large_step
+
         state, large = torch.ones(1024, 1024, device=sites[0].device), fp.plan(large_step)
         while time.time() < stop_at:
             large(state)

@@ -142,10 +142,10 @@ def risk_score(width: int, depth: int, extent: int) -> nn.Module:
 
 
 def full_resolution_net(width: int, depth: int, extent: int) -> nn.Module:
-    """Nothing is pooled before the end, so each intermediate of a batch has about 4 MB."""
-    layers = [nn.Conv2d(1, width, 3, padding=1), nn.GELU()]
+    """Until the first pooling, each intermediate of a batch has about 4 MB."""
+    layers = [nn.Conv2d(1, width, 3, padding=1), nn.GELU(), nn.AvgPool2d(4)]
     for _ in range(depth):
-        layers += [nn.Conv2d(width, width, 1), nn.ReLU()]
+        layers += [nn.Conv2d(width, width, 3, padding=1), nn.ReLU()]
     return nn.Sequential(Crop(extent, 2, 3), *layers, nn.AdaptiveAvgPool2d(1), *_head(width))
 
 
@@ -190,7 +190,7 @@ KINDS = {
     ),
     "text Transformer": Kind(_text_transformer, "notes", False, (8, 26), (1, 2), (10, 28), (8, 16)),
     "GRU": Kind(_gru, "series", True, (16, 128), (1, 2), (8, 24), (16, 32)),
-    "4 MB layers": Kind(full_resolution_net, "images", False, (15, 17), (1, 1), (62, 64), (16, 17)),
+    "4 MB layers": Kind(full_resolution_net, "images", False, (15, 17), (1, 2), (62, 64), (16, 17)),
 }
 HEAVY = "heavy ResNet"
-ALL_KINDS = KINDS | {HEAVY: Kind(resnet, "images", True, (88, 94), (4, 4), (61, 64), (40, 44))}
+ALL_KINDS = KINDS | {HEAVY: Kind(resnet, "images", True, (88, 94), (4, 4), (61, 64), (38, 42))}

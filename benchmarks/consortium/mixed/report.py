@@ -22,6 +22,8 @@ class Outcome:
     rate: float
     share: float
     stall_s: float
+    client_s: float
+    """The researcher's own processor time for a step at all their sites."""
     start_s: float
     """From connecting to a replayed step, less what those steps need at an equal share."""
 
@@ -40,11 +42,13 @@ def outcome(
     begin, end = (start_at + PERIOD_S * n for n in (demand.judged.start, demand.judged.stop))
     replayed = (at for at, step, _ in record.completions if step >= REPLAYING_STEP)
     own_s = REPLAYING_STEP / rates[demand.present.start]
+    rate = report.rate(record, begin, end)
     return Outcome(
         record,
-        report.rate(record, begin, end),
+        rate,
         shares.judged_mean(demand, rates),
         report.longest_stall_s(record, begin, end),
+        report.client_cpu_s(record, begin, end) / max(rate * (end - begin), 1),
         max(min(replayed, default=math.inf) - record.connected_at - own_s, 0),
     )
 
@@ -84,12 +88,12 @@ def print_all(
     _print_waits(mix, outcomes)
     slowest = sorted(each.rate for each in outcomes)[rank - 1]
     for basis, own, most in (
-        ("plain PyTorch", plain_outcomes, plain_best),
-        ("a site", outcomes, best),
+        ("in plain PyTorch", plain_outcomes, plain_best),
+        ("at a site", outcomes, best),
     ):
         ratios = sorted(each.rate / each.share for each in own)
         print(
-            f"at the step's cost in {basis}: rate over equal share is {ratios[:3][-1]:.2f} for the "
+            f"at the step's cost {basis}: rate over equal share is {ratios[:3][-1]:.2f} for the "
             f"third lowest, {ratios[0]:.2f} lowest, {statistics.median(ratios):.2f} median; "
             f"the slowest 1% get {slowest / most:.0%} of the best possible {most:.2f} steps/s"
         )
@@ -97,12 +101,14 @@ def print_all(
 
 
 def _print_kinds(outcomes: Sequence[Outcome], costs: Mapping[str, Cost]) -> None:
-    print(f"{'kind':20}{'jobs':>5}{'plain ms':>16}{'site ms':>16}{'steps/s':>16}{'over share':>16}")
+    titles = "plain ms", "site ms", "client ms", "steps/s", "over share"
+    print(f"{'kind':20} jobs{''.join(title.rjust(16) for title in titles)}")
     for kind in sorted({each.record.researcher.model for each in outcomes}):
         own = [each for each in outcomes if each.record.researcher.model == kind]
         columns = (
             [1000 * costs[each.record.researcher.name].plain_s for each in own],
             [1000 * costs[each.record.researcher.name].site_s for each in own],
+            [1000 * each.client_s for each in own],
             [each.rate for each in own],
             [each.rate / each.share for each in own],
         )

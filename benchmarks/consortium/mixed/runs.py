@@ -1,6 +1,7 @@
 """Running the mix, on this machine or on real ones."""
 
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Sequence
@@ -56,6 +57,7 @@ def serve(command: list[str], number: int, out: Path) -> None:
         subprocess.Popen(command) as site,
         (out / f"cores-{site_name(number)}.jsonl").open("wb", buffering=0) as log,
     ):
+        signal.signal(signal.SIGTERM, lambda *_: site.terminate())
         try:
             while site.poll() is None:
                 log.write(msgspec.json.encode(cores.sample([site.pid])) + b"\n")

@@ -1,6 +1,5 @@
 """A job's training: by hand, with the Trainer, and in plain PyTorch on one machine."""
 
-import contextlib
 import functools
 import hashlib
 import math
@@ -77,16 +76,14 @@ class Loop:
 
         def train(rows: list[Tensor]) -> list[Tensor]:
             losses = []
-            for number, (model, data) in enumerate(zip(copies, datasets, strict=True)):
+            for model, data, own_rows in zip(copies, datasets, rows, strict=True):
                 model.zero_grad()
-                with own_generator(number):
-                    batch = {field: values[rows[number]] for field, values in data.items()}
-                    loss = models.loss(model, batch)
-                    loss.backward()
-                if job.max_grad_norm:
-                    nn.utils.clip_grad_norm_(model.parameters(), job.max_grad_norm)
+                loss = criterion(model, {field: values[own_rows] for field, values in data.items()})
+                loss.backward()
+                if max_grad_norm:
+                    nn.utils.clip_grad_norm_(model.parameters(), max_grad_norm)
                 losses.append(loss.detach())
-            if job.average_every == 1:
+            if average_every == 1:
                 set_to_mean([[parameter.grad for parameter in own] for own in parameters])
             for optimizer in optimizers:
                 optimizer.step()
@@ -98,14 +95,15 @@ class Loop:
                 for tensor, mean in zip(own, means, strict=True):
                     tensor.copy_(mean)
 
-        # The plans name these and not `self`, whose counters would change under their guards.
+        # The plans name only what a script's globals would be: `self` and `job` would slow them.
+        max_grad_norm, average_every = job.max_grad_norm, job.average_every
         optimizers, parameters = self.optimizers, self.parameters
-        average, own_generator = self.average, self.own_generator
+        average, criterion = self.average, self.criterion
         self._train = wrap(train)
         self._average_weights = wrap(lambda: set_to_mean(parameters))
 
     average: Callable[[list[list[Tensor]]], list[list[Tensor]]]
-    own_generator: Callable[[int], contextlib.AbstractContextManager]
+    criterion: Callable[[nn.Module, Mapping[str, Tensor]], Tensor]
 
     def advance(self) -> list[Tensor]:
         losses = self._train([next(own) for own in self.batches])
@@ -132,11 +130,13 @@ class OnOneMachine(Loop):
         columns = zip(*tensors, strict=True)
         return [[reference.mean_on_one_machine(list(each))[0] for each in columns]] * len(tensors)
 
-    @contextlib.contextmanager
-    def own_generator(self, number: int) -> Iterator[None]:
+    def criterion(self, model: nn.Module, batch: Mapping[str, Tensor]) -> Tensor:
+        """Each copy draws its dropout from a generator of its own, as at its site."""
+        number = self.copies.index(model)
         torch.default_generator.set_state(self._states[number])
-        yield
+        loss = models.loss(model, batch)
         self._states[number] = torch.default_generator.get_state()
+        return loss
 
     def digest(self) -> str:
         if not all(each.isfinite().all() for own in self.parameters for each in own):
@@ -149,7 +149,7 @@ class OnOneMachine(Loop):
 
 class ByHand(Loop):
     average = staticmethod(fp.average)
-    own_generator = staticmethod(contextlib.nullcontext)
+    criterion = staticmethod(models.loss)
 
     def __init__(
         self, job: Job, session: "fp.Session", checkpoint: Path | None, done: Callable[[int], None]
