@@ -21,7 +21,16 @@ from torch.utils.data import DataLoader, Dataset
 import farpoint as fp
 from benchmarks import harness
 from benchmarks.calls import MB, median_s
-from benchmarks.warm_training import SITE, WORKLOADS, on_rows, scans, shuffled, steps_s, trainer
+from benchmarks.warm_training import (
+    SITE,
+    WORKLOADS,
+    Step,
+    on_rows,
+    scans,
+    shuffled,
+    steps_s,
+    trainer,
+)
 from farpoint.site.policy.steward import Steward
 from farpoint.wire.layout import Layout
 
@@ -68,10 +77,21 @@ class _Records(Dataset):
         return batch
 
 
-def _load(path: Path, shape: Sequence[int], batches: list[list[int]], workers: int) -> float:
+def _reader(shape: Sequence[int], device: torch.device | str = "cpu") -> Step:
+    """A step that costs less than reading its batch from a disk."""
+    return torch.amax
+
+
+def _load(
+    work: Callable[..., Step],
+    path: Path,
+    shape: Sequence[int],
+    batches: list[list[int]],
+    workers: int,
+) -> float:
     """Steps a second of plain PyTorch, from when the loader's first batch has come."""
     torch.set_num_threads(1)
-    step = trainer(shape)
+    step = work(shape)
     for _ in range(3):
         step(scans(len(batches[0]), shape))
     loader = DataLoader(
@@ -89,12 +109,10 @@ def _load(path: Path, shape: Sequence[int], batches: list[list[int]], workers: i
     return (len(batches) - 1) / (time.perf_counter() - began)
 
 
-def _loader_steps_s(
-    path: Path, shape: Sequence[int], batches: list[list[int]], workers: int
-) -> float:
+def _loader_steps_s(*arguments: object) -> float:
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(1, context) as process:
-        return process.submit(_load, path, shape, batches, workers).result()
+        return process.submit(_load, *arguments).result()
 
 
 def _disk_steps_s(path: Path, record_bytes: int, batches: list[list[int]]) -> float:
@@ -145,19 +163,27 @@ def _neighbour(cluster: "fp.LocalCluster") -> Iterator[Callable[[], str]]:
 
 
 @app.command()
-def cold(gigabytes: float = 6, rounds: int = 3, executors: int = 2, only: str = "") -> None:
+def cold(
+    gigabytes: float = 6, rounds: int = 3, executors: int = 2, only: str = "", train: bool = True
+) -> None:
     """Steps a second on random batches, each record once, with the page cache emptied first.
 
     The site's cache is a quarter of the dataset. With one executor, the neighbour shares it.
+    Without training, a step only finds its batch's largest value, so the disk sets the rate.
     """
     for name in (each for each in ("slices", "volumes") if only in each):
         settings = {"cache_bytes": int(gigabytes * GB / 4), "executors_max": executors}
         with fp.LocalCluster(1, rtt_ms=0, **settings) as cluster, _neighbour(cluster) as trips:
-            _cold(cluster, name, int(gigabytes * GB), rounds, trips)
+            _cold(cluster, name, int(gigabytes * GB), rounds, trips, trainer if train else _reader)
 
 
 def _cold(
-    cluster: "fp.LocalCluster", name: str, size_bytes: int, rounds: int, trips: Callable[[], str]
+    cluster: "fp.LocalCluster",
+    name: str,
+    size_bytes: int,
+    rounds: int,
+    trips: Callable[[], str],
+    work: Callable[..., Step],
 ) -> None:
     shape, size = WORKLOADS[name]
     block = scans(_BLOCK_RECORDS, shape)
@@ -171,7 +197,7 @@ def _cold(
         rows = torch.randperm(count)[:size]
         harness.check_equal([large[rows].sum(0)], [block[rows % len(block)].sum(0)])
         small.max().item()
-        from_disk, warm = (on_rows(trainer(shape, site.device), each) for each in (large, small))
+        from_disk, warm = (on_rows(work(shape, site.device), each) for each in (large, small))
         for step in (from_disk, warm):
             steps_s(step, shuffled(few, size, 8))
         trips()
@@ -186,7 +212,9 @@ def _cold(
             rate, cold_trips = steps_s(from_disk, batches), trips()
             excess = (_read_bytes(cluster) - before_bytes) / (steps * size * record_bytes)
             disk = _disk_steps_s(path, record_bytes, lists)
-            loader = max(_loader_steps_s(_evict(cluster), shape, lists, each) for each in (2, 6))
+            loader = max(
+                _loader_steps_s(work, _evict(cluster), shape, lists, each) for each in (2, 6)
+            )
             print(
                 f"  cold {rate:.1f}, warm {warm_rate:.1f}, disk {disk:.1f}, loader {loader:.1f}: "
                 f"{rate / min(warm_rate, disk):.2f} of the slower, {rate / loader:.2f} of the "
