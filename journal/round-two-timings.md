@@ -1,0 +1,70 @@
+# Timing the new plans, labels and store against 0.1.0
+
+The new code had been timed only on a machine that other work kept full. We ran it alternately with 2cdebb6 on a separate
+32-core EPYC virtual machine, three times each, in two series. Runs are listed in order, and "-" is a run that met its time limit.
+"Steal" is how long the machine's CPUs waited for its host's.
+
+## First series: 24046f0
+
+Steal was 1, 3 and 75 s for the old version, and 18, 328 and 33 s for the new. The commands are in `docs/performance.md`.
+
+| | 2cdebb6 | 24046f0 |
+|---|---|---|
+| Reference load, median steps/s | 204.2, 197.9, 189.6 | 154.2, 66.7, 145.8 |
+| Its slowest researcher | 179.2, 172.9, 158.3 | 141.7, 29.2, 127.1 |
+| Its sites' CPU ms a step | 1.52, 1.55, 1.59 | 1.79, 2.61, 1.90 |
+| Its clients' | 0.44, 0.47, 0.49 | 0.63, 1.15, 0.69 |
+| Plain steps/s just before it | 105, 106, 97 | 102, 54, 97 |
+| Trainer, averaging every 50 steps | 797, 711, 644 | 924, 880, 802 |
+| Op by op at 2 ms | -, 43.8, - | 43.1, 48.1, - |
+| `replay --steps 10000` | -, -, - | 3,683, 3,989, - |
+| `trainer-start`, s | 13.64, 14.70, 13.48 | 8.04, 7.78, 7.96 |
+| Its client's CPU, s | 13.14, 14.07, 12.81 | 7.46, 7.20, 7.05 |
+| `sweep`, 1 thread, s | 0.70, 0.67, 0.76 | 0.41, 0.46, 0.39 |
+| `sweep`, 16 threads | -, -, - | -, 26.35, 23.90 |
+| U-Net to plain, median round | 1.04, 1.06, 1.02 | 1.45, 1.45, 1.47 |
+| `shapes`, planned, ms by epoch | 62.6 18.2 22.4 117.5; 62.5 18.2 22.5 122.1; 100.3 27.7 30.6 119.3 | 26.1 33.9 14.3 13.8; 22.6 31.3 12.8 11.9; 26.5 33.4 15.4 13.7 |
+| `shapes`, op by op | 23.1 18.9 10.6 12.4; 27.9 22.8 10.9 12.3; 41.4 27.4 18.0 14.2 | 24.0 17.9 11.4 11.6; 24.8 17.1 9.4 9.7; 27.8 17.8 8.9 9.2 |
+| `first-calls`, dearest call, skipped | 9.78, 8.97, 8.68 | 2.41, 1.90, 2.28 |
+| The same with AdamW | 16.91, 19.57, 15.70 | 2.62, 3.69, 3.41 |
+| Dearest call with a side effect (2cdebb6 refuses it) | 6.79, 6.61, 6.13 | 1.71, 1.56, 1.50 |
+| The same with AdamW | 7.73, 8.21, 7.51 | 1.97, 2.32, 2.64 |
+
+`replay --adamw`, `steps` and `library vit` met their limits in every run.
+
+## Second series: 7d35315, with `store cold --no-train` added
+
+Steal was 4, 0 and 58 s for the old version, and 58, 223 and 154 s for the new, whose runs were longer.
+
+| | 2cdebb6 | 7d35315 |
+|---|---|---|
+| `replay`, steps/s (plain's) | 2,989 (303), 3,849 (346), 2,563 (214) | 2,941 (222), 2,512 (214), 3,088 (208) |
+| `replay --adamw` | 2,221 (191), 3,001 (220), 2,088 (135) | 1,977 (141), 1,959 (122), 2,159 (133) |
+| Warm table, planned | 3,314, 4,177, 3,147 | 2,975, 2,913, 2,367 |
+| Warm table, op by op | 1,230, 1,307, 608 | 727, 416, 748 |
+| Warm slices | 7.9, 8.8, 6.7 | 7.0, 6.1, 7.1 |
+| Import of 60 compressed NIfTI scans, s | 8.16, 6.13, 12.69 | 11.26, 16.71, 10.87 |
+| `steps`, client CPU ms: op by op, matched, skipped | | 35.7 38.3 2.18; -; 37.1 35.4 1.97 |
+| `steps`, the sites' | | 44.1 8.2 5.6; -; 45.9 8.3 5.8 |
+| ViT to plain, by round | | 0.90 0.97 1.16; 1.03 1.18 1.06; 1.14 0.96 0.85 |
+| Private step at batch 32, small MLP, ms: site, Opacus, padded | | 5.8 5.5 21.3; 6.7 3.9 26.6; 5.5 4.4 22.2 |
+| The same, reference MLP | | 10.8 30.2 32.2; 15.0 26.5 38.7; 11.5 24.0 32.5 |
+| Cold slices without training, steps/s: cold, warm, disk, loader | | 83 140 161 114; 67 93 184 42; 41 100 158 60 |
+| The neighbour's median and 99th percentile, ms: idle / meanwhile | | 1.3 2.2 / 2.6 4.1; 2.1 5.1 / 3.0 5.9; 2.5 4.7 / 4.1 10.6 |
+
+`steps --work adamw`, and `store cold` with training on slices and on volumes, met their limits in every run.
+
+## What we got wrong
+
+- We sized the first series by the documented rates, which were the fast machine's. The plain run that checks each answer
+  takes most of a benchmark's time, and it is three times as long on the slow machine.
+- In the second series, five benchmarks that only the new version can run went beside the five that are compared. Plain
+  PyTorch itself then ran at 0.73 of its speed in the old version's runs, so that series cannot settle a difference of 5 or 10%.
+  Give both versions the same neighbours.
+
+## Why the reference load is slower
+
+One researcher of that load, on four sites of a busy machine, took 0.236 ms of the client's CPU a step and 1.04 ms of the sites'
+at 2cdebb6, and 0.296 and 1.165 ms with the new code. The client makes only 5% more calls. Its profile's new leaders ask PyTorch
+about tensors: `is_inference` four times a step, and `is_conj` twice where it was once. We guess that each hands the interpreter's
+lock to the sending thread, but did not test that. At the site, the labels of a batch's rows are new among the busiest lines.
