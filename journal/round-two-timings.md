@@ -54,6 +54,18 @@ Steal was 4, 0 and 58 s for the old version, and 58, 223 and 154 s for the new, 
 
 `steps --work adamw`, and `store cold` with training on slices and on volumes, met their limits in every run.
 
+## Afterwards, on the busy machine
+
+These filled the gaps, with the second series' source or a few commits more, at a load of about 55 on 32 cores.
+
+| | Result |
+|---|---|
+| Warm table, planned, alternately: 2cdebb6; new | 5,366, 6,115, 6,266; 5,511, 5,877, 5,980 |
+| The same op by op | 1,047, 1,034, 1,228; 1,011, 1,182, 1,311 |
+| `steps --work adamw`, CPU ms op by op, matched and skipped: client; site | 11.5 12.3 2.09; 13.7 2.53 1.80 |
+| Cold slices with training, 1.5 GB: cold, warm, disk, loader; the neighbour, idle / meanwhile | 11.8 11.8 84 7.5; 2.4 8.3 / 3.0 9.9 |
+| Cold volumes | 6.7 7.4 17.5 4.1; 2.6 9.1 / 3.0 8.5 |
+
 ## What we got wrong
 
 - We sized the first series by the documented rates, which were the fast machine's. The plain run that checks each answer
