@@ -250,8 +250,9 @@ class Checker:
     def _verdict(self, call):
         acts = self.acts.of(call.sites[0], "accept_loss")
         crashes = self._faults(("crash",), call.sites, 0, call.end)
-        losses = [fault.begin for fault in crashes if fault.state != "current"]
-        last = max(losses, default=None)
+        # The folders are swapped only once the site and its steward are dead.
+        losses = [each.begin + each.margin_s for each in crashes if each.state != "current"]
+        last = max((each for each in losses if each < call.end), default=None)
         acts = [each for each in acts if last and last < each.begin < call.begin]
         if call.value["problem"] and (not last or any(each.ok for each in acts)):
             yield f"the log fails verification with no loss: {call}"
