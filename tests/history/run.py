@@ -252,7 +252,11 @@ class Nemesis:
     def full_disk(self, seconds):
         """The executors can write to no file at all, on any disk."""
         site = self._site()
-        executors = self._cluster.executor_pids(site)
+        try:
+            executors = self._cluster.executor_pids(site)
+        except fp.SiteUnreachable:
+            # Another lane has killed it.
+            return
 
         def limit(size_bytes):
             for pid in executors:
