@@ -259,3 +259,95 @@ Neither finding was a wrong value. Both needed a signal.
 
 Not checked: a real suspend, or a reboot that resets a site's clock, since these power losses leave the kernel running. The pacer's
 limit was in force in only 2 of 542 samples of paced sockets on the real lines, so its holding back was barely tried under faults.
+
+## A fifth check
+
+It came after matched replay, store format 2, the catalogue, turns at a full site, the new Trainer and the private grant. The run knew
+of none of them: its plans could all be skipped, and no steward acted while it ran.
+
+- **The main run** now has plans that count their calls, read values, loop, raise inside another plan or use a thread.
+- **A second run, `tests/history/stewardship/`,** has a steward at each of two sites, who can be killed, and seven researchers.
+  I kept it apart because the first checker takes every refusal for a violation, and its reference has one fixed dataset.
+
+| Promise | What is recorded | Rule |
+|---|---|---|
+| Rows keep their meaning through appends and withdrawals | Sums by record id: direct, skipped, matched, moved, and from pointers, shares and saves | `right_sums` |
+| A resumed run has an unbroken one's bits, takes each step once, and keeps its checkpoint | Weights after each `fit`, for three ways of averaging and both kinds of checkpoint | `right_training` |
+| A private sum is the documented one, with fresh noise | Each result, and the site's kept keys | `right_private_sums` |
+| Acknowledged appends and withdrawals last | The ids that stewards and researchers are shown | `lasting_records` |
+| Nothing uses or holds a withdrawn record; a run never uses an appended one | Later results, a search of every file, and a model whose weights count each record's uses | `withdrawals` |
+| Revoking, blocking and stopping hold from their return, and last | Calls within each act's span, and the terms after each restart | `access` |
+| No budget is overspent or refunded, by a resumed Trainer either | The costs of the results received, and the ledger | `budgets` |
+| The log never shows less than what left, and shows its own loss | Its totals, against the bytes that clients had received | `audit` |
+| Sessions take turns at a full site | Four sessions whose steps of 48 MiB share 128 MiB | `room`, `justified_errors` |
+
+Old folders are here real ones, from the previous such crash, so they lack all the work done under load since.
+
+### What was run
+
+On one busy 32-core machine. The code is the product's commit.
+
+| Code | Run, seed | Seconds | Calls | Judged | Faults | Violations |
+|---|---|---|---|---|---|---|
+| BASE5 | stewardship `faults`, 5 | 240 | 12,359 | 855 sums, 826 private, 73 fits | 876 | None |
+| 2306385 | stewardship `leases`, 6 | 200 | 10,492 | 989 sums, 613 private, 103 fits | 162 | None |
+| 8ebfee2 | stewardship `faults`, 7 | 200 | 10,321 | 562 sums, 660 private, 48 fits | 766 | Wrong guess 2 |
+| 8ebfee2 | `storm` and `leases`, 71301 | 100 each | 57,559 | 5,608 values, 257 writes | 417 | None |
+| 69e595c | `disks` and `old-folders`, 71302 | 90 each | 97,452 | 9,198 values, 451 writes | 601 | None |
+| BASEG | stewardship `faults`, 11 | 150 | 9,533 | 917 sums, 519 private, 94 fits | 565 | Wrong guess 4 |
+| BASEG | `storm` and `harmless`, 71411 | 100 each | 56,981 | 5,315 values, 260 writes | 570 | None |
+LAST
+
+Most faults are resets and flipped bytes. The four stewardship runs above the last rows had 36 crashes, 71 killed clients, 28 killed
+executors and 12 killed stewards, and 22 audit logs came back old or empty.
+
+On real machines: two sites and a client, each on 4 AMD EPYC cores, with both runs side by side. One site's disk was capped at 2,000
+operations/s. Each power loss took a site and its steward, and dropped all that was not synced.
+
+| Code | Power losses | Calls | Saves and deletes | Appends, withdrawals, revocations | Private sums | Fits | Readings of the log and ledger | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 45258e1 | 25 | 147,818 | 7,733 | 300, 123, 304 | 1,218 | 6 | 310 | Wrong guesses 3 and 5; finding 17 |
+| 7d35315 | 14 | 86,431 | 5,420 | 109, 37, 97 | 620 | 3 | 104 | Wrong guess 5; finding 17 |
+| b672c8d | 12 | 46,740 | 2,249 | 77, 36, 89 | 409 | 152 | 105 | None |
+
+A fourth machine upgraded copies of a site that 0.1.0 had written, at 45258e1, on a disk capped at 300 operations/s
+(`tests/history/upgrade.py`). Of 22 power losses, 16 left the stores partly in each format. All 29 copies then had every import and save,
+no deleted save, their grants and revocations, and a log that verified.
+
+### Finding
+
+17. **With PyTorch on `PYTHONPATH`, the Trainer searched all of it at every checkpoint.** No rule broke. I noticed that only 9 of the real
+    machines' several hundred fits had finished before the next fault or steward's act: 12 tiny steps took 10 s on an idle machine. The search for the
+    researcher's code and generators took everything outside the interpreter's own folders for theirs, as it would after
+    `pip install --target` or with a cluster's modules. A file now also counts as a library's if an installer's `RECORD` lists it, or it lies under
+    any `site-packages` (b672c8d). Taking any folder with a `dist-info` for a library would be simpler, but would hide changes to the
+    researcher's own files beside it.
+
+### The checker can fail
+
+The suite forges 28 histories of the new run, and one more of the old. These bugs were also planted in the source, in two batches:
+
+| Planted | Caught by |
+|---|---|
+| Withdrawn values are not poisoned; one store gets no holes | 28 `withdrawals`, from results and from the search of files |
+| A pass is charged 90% | 121 `budgets` |
+| Releases past their allowance are not logged | 38 `audit` |
+| Repeated releases ignore the stop switch | 1 `access` |
+| A full site refuses at once | 185 `justified_errors`, which shows that sessions do wait in this run |
+| Noise keys repeat | 43 `right_private_sums` |
+| A run resumed in mid-epoch reshuffles | 5 `right_training` |
+| No `fsync`, on real machines, with two power losses at each site | 3,981 `durable_saves`, 12 `access`, 6 `budgets`, 6 `audit` |
+
+### My wrong guesses
+
+Each was a report of the checker's that the history itself explained. The same histories pass the corrected checker, except that the first needed other records.
+
+1. That a withdrawn record's bytes were its own. Another dataset had been drawn from the same seed, so the search found them there.
+2. That a session opened after an executor's death is safe. The door took 85 ms to notice, and put one there.
+3. That `fit` can always be called again after a withdrawal. If a block or a crash interrupts the recovery, the Trainer asks to be made anew.
+4. That a folder is gone when its crash begins. The steward read the log while the site was being killed.
+5. That the machines' clocks agreed. One site's lost 32 µs a second against the client's and ended 56 ms behind, so 6 samples of memory
+   and one reading of the ledger seemed to come before their causes. With the drift from two measurements taken out, none does.
+
+Not checked: the bits of a private Trainer or of `on_site_loss="continue"`, full and hung disks in the stewardship run, partitions on real
+machines, and a power loss at the client or one that tears a block.
