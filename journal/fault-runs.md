@@ -289,17 +289,20 @@ On one busy 32-core machine. The code is the product's commit.
 
 | Code | Run, seed | Seconds | Calls | Judged | Faults | Violations |
 |---|---|---|---|---|---|---|
-| BASE5 | stewardship `faults`, 5 | 240 | 12,359 | 855 sums, 826 private, 73 fits | 876 | None |
+| 24046f0 | stewardship `faults`, 5 | 240 | 12,359 | 855 sums, 826 private, 73 fits | 876 | None |
 | 2306385 | stewardship `leases`, 6 | 200 | 10,492 | 989 sums, 613 private, 103 fits | 162 | None |
 | 8ebfee2 | stewardship `faults`, 7 | 200 | 10,321 | 562 sums, 660 private, 48 fits | 766 | Wrong guess 2 |
 | 8ebfee2 | `storm` and `leases`, 71301 | 100 each | 57,559 | 5,608 values, 257 writes | 417 | None |
 | 69e595c | `disks` and `old-folders`, 71302 | 90 each | 97,452 | 9,198 values, 451 writes | 601 | None |
-| BASEG | stewardship `faults`, 11 | 150 | 9,533 | 917 sums, 519 private, 94 fits | 565 | Wrong guess 4 |
-| BASEG | `storm` and `harmless`, 71411 | 100 each | 56,981 | 5,315 values, 260 writes | 570 | None |
-LAST
+| 8cd99c0 | stewardship `faults`, 11 | 150 | 9,533 | 917 sums, 519 private, 94 fits | 565 | Wrong guess 4 |
+| 8cd99c0 | `storm` and `harmless`, 71411 | 100 each | 56,981 | 5,315 values, 260 writes | 570 | None |
+| b672c8d | stewardship `faults`, 13 | 150 | 7,369 | 403 sums, 457 private, 46 fits | 552 | None |
+| b672c8d | `storm`, 71521 | 75 | 17,040 | 1,759 values, 95 writes | 278 | None |
+| 38748ca | `disks`, 71521; `storm`, 71601 | 75; 70 | 63,035 | 6,134 values, 290 writes | 642 | None |
 
-Most faults are resets and flipped bytes. The four stewardship runs above the last rows had 36 crashes, 71 killed clients, 28 killed
-executors and 12 killed stewards, and 22 audit logs came back old or empty.
+Most faults are resets and flipped bytes. The five stewardship runs had 45 crashes, 88 killed clients, 33 killed executors and 15 killed
+stewards, and 27 audit logs came back old or empty. The last row judged 2,948 matched replays and 2,848 skipped ones. A first attempt at its
+`disks` was void: one lane of faults asked a site that another had killed.
 
 On real machines: two sites and a client, each on 4 AMD EPYC cores, with both runs side by side. One site's disk was capped at 2,000
 operations/s. Each power loss took a site and its steward, and dropped all that was not synced.
@@ -311,7 +314,7 @@ operations/s. Each power loss took a site and its steward, and dropped all that 
 | b672c8d | 12 | 46,740 | 2,249 | 77, 36, 89 | 409 | 152 | 105 | None |
 
 A fourth machine upgraded copies of a site that 0.1.0 had written, at 45258e1, on a disk capped at 300 operations/s
-(`tests/history/upgrade.py`). Of 22 power losses, 16 left the stores partly in each format. All 29 copies then had every import and save,
+(`tests/history/upgrade.py`). After 16 of its 22 power losses, the next start found the stores partly in each format. All 29 copies then had every import and save,
 no deleted save, their grants and revocations, and a log that verified.
 
 ### Finding
