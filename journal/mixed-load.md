@@ -52,7 +52,7 @@ The commands for real machines have run only with two sites on loopback. Nothing
 - `LocalCluster` takes one cap for all links, so the mix of link speeds needs real machines. There the shares trust that
   the links are as `prepare` printed them.
 - A step's cost is measured once, for about a second, after the run. On real machines that happens on the client
-  machines, so it needs sites as fast as they are. On the busy machine one job's cost differed by up to 1.9 times between runs.
+  machines, so it needs sites as fast as they are. On the busy machine one job's plain cost differed by up to 1.9 times.
 - That cost is the commit's own, so a commit with slower steps is owed fewer. Compare commits by steps a second and by
   the figure at plain PyTorch's cost as well.
 - A researcher whose round at an equal share is long is timed for few rounds, and can seem much faster or slower than
