@@ -80,3 +80,9 @@ The 1.92 was not explained. Its CPU shows that no regular collections ran, and o
 
 Two thirds of what the client still spends is the I/O thread, which wakes with cold caches for each of the four answers
 to a step's mark. Its profile is flat.
+
+## A process with many libraries
+
+With transformers, MONAI and a few others loaded, Python tracks 690,000 objects. The wide search then took 0.6 s and the collection 0.8 s, both after
+two rounds of a second. A cycle's memory was back after 4.0 s on a quiet machine, and the 5 s test failed twice at a load of 45 or more. The second round now
+follows within 0.3 s when a storage that was found last time has left its path. Storages that were never found still get a full second, so a step's intermediates bring no search.

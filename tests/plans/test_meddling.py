@@ -142,7 +142,7 @@ def test_a_loop_that_meddles_between_calls(device, seed):
 
         changes, seen = meddlers(model, optimizer, device), []
         for change in random.sample(changes, 10):
-            seen += [step(draw_rows(), seed % 2 or bool(n % 2)) for n in range(14)]
+            seen += [step(draw_rows(), seed % 2 or bool(n % 2)) for n in range(18)]
             seen.append(model[0].bias.grad)
             change()
         state = [value.cpu() for each in optimizer.state.values() for value in each.values()]

@@ -23,6 +23,9 @@ from farpoint.wire.limits import COLLECT_S
 
 _ROUND_S = COLLECT_S / 2
 """A storage that is not found in two rounds running brings a collection."""
+_SOON_S = 0.3
+"""The second comes this soon if a storage has left its path. In a process that has loaded many
+libraries, the search and the collection take 1.4 s, and promise 4 needs that time."""
 _OBJECTS_MAX = 2_000_000
 """A search off the known paths gives up here, which leaves time for the collection."""
 _SKIPS_MAX = 16
@@ -64,6 +67,8 @@ class Collector:
         self._has_just_collected = False
         self._paths = b""
         self._unproven: set[Key] = set()
+        self._proven: set[Key] = set()
+        self._has_lost_one = False
         self._skips = self._next_skips = 0
         """Wide searches are left out while they keep failing, as when C code holds a pointer."""
 
@@ -73,7 +78,8 @@ class Collector:
         return self
 
     def run_round(self) -> None:
-        streams = list(self._streams())
+        streams, proven = list(self._streams()), self._proven
+        self._proven, self._has_lost_one = set(), False
         count = sum(len(stream.live) for stream in streams)
         if count > (_MANY_STORAGES if self._own_threshold is None else _MANY_STORAGES // 2):
             self._collect_many()
@@ -83,7 +89,9 @@ class Collector:
         unproven: set[Key] = set()
         for stream in streams:
             unproven.update(zip(itertools.repeat(stream), list(stream.live)))
+        every = unproven.copy()
         self._strike_off_reachable(unproven, 0)
+        self._proven, self._has_lost_one = every - unproven, not unproven.isdisjoint(proven)
         overdue, self._unproven = unproven & self._unproven, unproven
         if overdue and not self._are_reachable(overdue):
             self._unproven = set()
@@ -136,6 +144,8 @@ class Collector:
         while True:
             # A round's own time adds nothing to the delay, unless the program would hardly run.
             due = max(due + _ROUND_S, time.monotonic() + _ROUND_S / 2)
+            if self._has_lost_one:
+                due = time.monotonic() + _SOON_S
             time.sleep(max(due - time.monotonic(), 0))
             self.run_round()
             after_round()
