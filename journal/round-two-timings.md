@@ -1,7 +1,7 @@
 # Timing the new plans, labels and store against 0.1.0
 
 The new code had been timed only on a machine that other work kept full. We ran it alternately with 2cdebb6 on a separate
-32-core EPYC virtual machine, three times each, in two series. Runs are listed in order, and "-" is a run that met its time limit.
+32-core EPYC virtual machine, three times each, in three series. Runs are listed in order, and "-" is a run that met its time limit.
 "Steal" is how long the machine's CPUs waited for its host's.
 
 ## First series: 24046f0
@@ -66,6 +66,23 @@ These filled the gaps, with the second series' source or a few commits more, at 
 | Cold slices with training, 1.5 GB: cold, warm, disk, loader; the neighbour, idle / meanwhile | 11.8 11.8 84 7.5; 2.4 8.3 / 3.0 9.9 |
 | Cold volumes | 6.7 7.4 17.5 4.1; 2.6 9.1 / 3.0 8.5 |
 
+## Third series: 4bd5cfe
+
+Since 138824f, an idle plan keeps its snapshot, and threads wait for a turn that is in use. We ran the reference load with a
+limit of 72 s and then, in the new version only, `plans sweep` with a limit of 22 s. Nothing ran beside them. Steal was 30, 37
+and 50 s for the old version, and 114, 40 and 33 s for the new.
+
+| | 2cdebb6 | 4bd5cfe |
+|---|---|---|
+| Reference load, steps/s and CPU | -, -, - | -, -, - |
+| Plain steps/s just before it | 71, 54, 81 | 79, 94, 89 |
+| `sweep`, 1 thread, s | | 0.43, 0.40, 0.44 |
+| `sweep`, 16 threads | | 5.87, 5.01, 4.81 |
+
+The load met its limit in all six runs, so this series does not say whether the new code is still slower on it. The manual keeps
+the first series' figures. Sixteen threads took 11 to 14 times as long as one, for 16 times the work. In the first series they took
+about 60 times as long, but beside other benchmarks, so the fix may not account for all of the gain.
+
 ## What we got wrong
 
 - We sized the first series by the documented rates, which were the fast machine's. The plain run that checks each answer
@@ -73,6 +90,8 @@ These filled the gaps, with the second series' source or a few commits more, at 
 - In the second series, five benchmarks that only the new version can run went beside the five that are compared. Plain
   PyTorch itself then ran at 0.73 of its speed in the old version's runs, so that series cannot settle a difference of 5 or 10%.
   Give both versions the same neighbours.
+- The third series' limit of 72 s was too short for the reference load in either version. Plain PyTorch ran at 54 to 94 steps/s,
+  against about 100 in most of the first series. Time one whole run before choosing a limit, and leave slack.
 
 ## Why the reference load is slower
 
