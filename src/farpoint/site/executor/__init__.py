@@ -2,7 +2,7 @@
 
 Process     `process` gives the `executor` its `host`, and the `run_queue` clock
 A session   `session` runs the stream, with `arrivals`, `requests` and `replies`
-Plans       `plans` fuses calls into blocks, which are compiled within the `compile_budget`;
+Plans       `plans` have a `program`, whose blocks `fusing` makes within the `compile_budget`;
             a `binding` keeps a block's cells, and `frugal` replays near the quota
 A call      `definitions`, then the `interpreter`, with the `generator` and a `workspace`
 A sum       `sums` takes a `record_function` through its `summation`, for the private grant

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from farpoint import errors
 from farpoint.site.executor.heap import Cell, Heap
-from farpoint.site.executor.plans import Intake
+from farpoint.site.executor.program import Intake
 from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.policy.labels import OPEN
 from farpoint.wire import tensors

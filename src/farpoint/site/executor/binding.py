@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from torch import Tensor
 
 from farpoint.site.executor.heap import NOTHING, Cell, Frame, Heap
-from farpoint.site.executor.plans import Compiled, Fused
+from farpoint.site.executor.program import Compiled, Fused
 from farpoint.site.policy.labels import Label
 from farpoint.wire.layout import Layout
 

@@ -5,7 +5,8 @@ but sixty batch shapes in turn would stall for an epoch. So a plan that comes ro
 until the session has saved the time. All amounts are in instructions run one by one.
 """
 
-from farpoint.site.executor.plans import Item, Plan
+from farpoint.site.executor.plans import Plan
+from farpoint.site.executor.program import Item
 
 _COST = 10.0
 _SAVED, _SPARED = 0.5, 0.05

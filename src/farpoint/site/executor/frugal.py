@@ -8,7 +8,8 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 
 from farpoint.site.executor.heap import Frame, Heap
-from farpoint.site.executor.plans import Intake, Item, Plan, Spread
+from farpoint.site.executor.plans import Plan
+from farpoint.site.executor.program import Intake, Item, Spread
 from farpoint.wire import instructions as ins
 
 _QUOTA_SHARE_MAX = 0.9

@@ -2,7 +2,8 @@
 
 import dataclasses
 
-from farpoint.site.executor.plans import Fused, Item, split
+from farpoint.site.executor.fusing import split
+from farpoint.site.executor.program import Fused, Item
 from farpoint.site.kernels.block import Block
 
 

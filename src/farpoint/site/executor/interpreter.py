@@ -15,12 +15,13 @@ from farpoint import errors
 from farpoint.site.compiler import StepFailed, compiling_bytes
 from farpoint.site.executor.binding import Binding
 from farpoint.site.executor.definitions import Defined, Refused, Runnable
+from farpoint.site.executor.fusing import apart_from, compile_for
 from farpoint.site.executor.generator import Generator
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.hoisting import hoist
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.opened_datasets import OpenedDatasets
-from farpoint.site.executor.plans import Fused, Item, apart_from, compile_for
+from farpoint.site.executor.program import Fused, Item
 from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.block import Block
 from farpoint.site.memory.reservations import NoRoomYet

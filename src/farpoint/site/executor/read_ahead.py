@@ -13,7 +13,8 @@ from farpoint.site.executor.definitions import Defined, Runnable
 from farpoint.site.executor.heap import Cell, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.opened_datasets import OpenedDatasets
-from farpoint.site.executor.plans import Fused, Plan
+from farpoint.site.executor.plans import Plan
+from farpoint.site.executor.program import Fused
 from farpoint.wire import frames, tensors
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout

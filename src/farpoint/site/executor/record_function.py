@@ -15,7 +15,7 @@ from farpoint import errors
 from farpoint.site.compiler import Runner
 from farpoint.site.compiler.memory import deaths
 from farpoint.site.executor.definitions import Defined, Refused
-from farpoint.site.executor.plans import compile_for
+from farpoint.site.executor.fusing import compile_for
 from farpoint.site.kernels.block import Block, Step
 from farpoint.site.kernels.internals import zeroed_allocations
 from farpoint.wire import instructions as ins

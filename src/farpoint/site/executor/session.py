@@ -22,7 +22,8 @@ from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Awaited, Interpreter, SessionEnded
 from farpoint.site.executor.opened_datasets import Reading
-from farpoint.site.executor.plans import Fused, Intake, Item, Landing, Plan, Spread, build_plan
+from farpoint.site.executor.plans import Landing, Plan, build_plan
+from farpoint.site.executor.program import Fused, Intake, Item, Spread
 from farpoint.site.executor.read_ahead import ReadAhead
 from farpoint.site.executor.replies import Replies
 from farpoint.site.executor.requests import Requests, ShapesUndecided, StoreRequest
