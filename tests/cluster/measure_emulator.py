@@ -88,7 +88,7 @@ def measure(network, probe, ends, small_per_s, large_per_s):
 def main():
     rng, lifeline = random.Random(0), Lifeline()
     with tempfile.TemporaryDirectory() as folder:
-        network = Network(SITES, 1000, lifeline, Path(folder) / "log")
+        network = Network(dict.fromkeys(SITES, 1000), lifeline, Path(folder) / "log")
         for site in SITES:
             network.site_up(site, os.getpid())
         probe, far = pair(network, "probe", SITES[0], PROBE_RTT_S)

@@ -27,7 +27,8 @@ class Bench:
     def __init__(self, log, rtt_s, mbit_s):
         self.rtt_s = rtt_s
         self.lifeline = Lifeline()
-        self.network = network.Network("abc", mbit_s, self.lifeline, log)
+        caps = mbit_s if isinstance(mbit_s, dict) else dict.fromkeys("abc", mbit_s)
+        self.network = network.Network(caps, self.lifeline, log)
         self.sockets = []
         self.listeners = {site: self.keep(socket.create_server((HOST, 0))) for site in "abc"}
         for site in "abc":
@@ -135,6 +136,21 @@ def test_all_of_a_sites_connections_share_its_cap(make_bench, pool, outbound):
     assert [len(read.result()) for read in reads] == [200_000] * 3
     # Racing bookings may forget a few milliseconds of the 0.6 s.
     assert time.monotonic() - started >= 0.55
+
+
+@pytest.mark.parametrize("outbound", [False, True])
+def test_each_site_has_a_cap_of_its_own(make_bench, pool, outbound):
+    bench = make_bench(mbit_s={"a": 0.08, "b": 80, "c": None})
+    pairs = [bench.pair("b", "a"), bench.pair("b", "c"), bench.pair("ada", "c")]
+    (slow, slow_far), *others = [pair[::-1] if outbound else pair for pair in pairs]
+    backlog = slow.send(bytes(1_000_000))
+    started = time.monotonic()
+    for sender, receiver in others:
+        pool.submit(write_all, sender, bytes(3_000_000))
+        assert len(read_all(receiver)) == 3_000_000
+    assert time.monotonic() - started >= 0.28
+    # At a's rate, those bytes would have taken longer than its whole backlog.
+    assert len(slow_far.recv(backlog)) < backlog / 2
 
 
 def test_a_small_flow_does_not_wait_for_a_bulk_one(make_bench):

@@ -181,6 +181,8 @@ def test_a_site_that_cannot_start_is_reported_with_its_log(tmp_path):
         ({"sites": 2, "rtt_ms": [20]}, "give one round trip"),
         ({"rtt_ms": -1}, "give one round trip"),
         ({"mbit_s": 0}, "give a positive rate"),
+        ({"sites": 2, "mbit_s": [100]}, "or 2 of those"),
+        ({"sites": 2, "mbit_s": [None, -1]}, "give a positive rate"),
         ({"memory": 1}, "no setting memory"),
         ({"sessions_max": -1}, "at `sessions_max`"),
     ],

@@ -51,21 +51,23 @@ class LocalCluster:
     """Real site processes, `site-00` onwards, on loopback behind emulated links.
 
     `rtt_ms` is one round trip, or one for each site; between two sites it is the mean of theirs.
-    `mbit_s` caps each site's link in each direction. Data under `root` is kept for the next cluster
-    there; with no `root` it is deleted. Other keywords are `SiteConfig` fields, for every site.
+    `mbit_s` caps the sites' links in each direction: one rate, or one for each site, with None for
+    no cap. Data under `root` is kept for the next cluster there; with no `root` it is deleted.
+    Other keywords are `SiteConfig` fields, for every site.
     """
 
     def __init__(
         self,
         sites: int = 4,
         rtt_ms: float | Sequence[float] = 40,
-        mbit_s: float | None = None,
+        mbit_s: float | Sequence[float | None] | None = None,
         root: str | os.PathLike[str] | None = None,
         **settings: Any,
     ) -> None:
-        _check_arguments(sites, mbit_s, settings)
+        _check_arguments(sites, settings)
         self.site_names = [f"site-{index:02}" for index in range(sites)]
         self._rtt_ms = dict(zip(self.site_names, _round_trips(rtt_ms, sites), strict=True))
+        self._mbit_s = dict(zip(self.site_names, _caps(mbit_s, sites), strict=True))
         self._groups: dict[str, ProcessGroup] = {}
         self._past_cpu_s = 0.0
         self._links: dict[tuple[str, str], Address] = {}
@@ -75,7 +77,7 @@ class LocalCluster:
         self._finalizer = weakref.finalize(self, _release, self._resources, os.getpid())
         settings.setdefault("sessions_per_executor", math.ceil(sites / SITES_PER_SHARED_SESSION))
         try:
-            self._set_up(root, mbit_s, settings)
+            self._set_up(root, settings)
             self._start(self.site_names)
         except BaseException:
             self.close()
@@ -212,9 +214,7 @@ class LocalCluster:
         """Reset the connections of `a` (with `b`), in mid-frame if busy, and count them."""
         return self._network.reset(*self._ends(a, b))
 
-    def _set_up(
-        self, root: str | os.PathLike[str] | None, mbit_s: float | None, settings: dict[str, Any]
-    ) -> None:
+    def _set_up(self, root: str | os.PathLike[str] | None, settings: dict[str, Any]) -> None:
         resources = self._resources
         if root is None:
             root = tempfile.mkdtemp(prefix="farpoint-")
@@ -227,7 +227,7 @@ class LocalCluster:
         }
         self._configs: dict[str, SiteConfig] = {}
         self._lifeline = resources.enter_context(contextlib.closing(Lifeline()))
-        network = Network(self.site_names, mbit_s, self._lifeline, self._folder.log("emulator"))
+        network = Network(self._mbit_s, self._lifeline, self._folder.log("emulator"))
         self._network = resources.enter_context(contextlib.closing(network))
         resources.callback(_stop_sites, self._groups, self._configs)
         self._open_links((a, b) for a in self.site_names for b in self.site_names if a != b)
@@ -284,11 +284,9 @@ class LocalCluster:
         return ends
 
 
-def _check_arguments(sites: int, mbit_s: float | None, settings: dict[str, Any]) -> None:
+def _check_arguments(sites: int, settings: dict[str, Any]) -> None:
     if not isinstance(sites, int) or not 0 < sites <= SITES_MAX:
         raise SetupError(f"cannot start {sites!r} sites: give a number from 1 to {SITES_MAX}")
-    if mbit_s is not None and not 0 < mbit_s < math.inf:
-        raise SetupError(f"mbit_s is {mbit_s}: give a positive rate, or None for no cap")
     allowed = [name for name in SiteConfig.__struct_fields__ if name not in _OWN_SETTINGS]
     for name in settings.keys() - allowed:
         raise SetupError(f"a local cluster has no setting {name}: it has {', '.join(allowed)}")
@@ -299,6 +297,15 @@ def _round_trips(rtt_ms: float | Sequence[float], sites: int) -> list[float]:
     if len(each) != sites or not all(0 <= value < math.inf for value in each):
         raise SetupError(f"rtt_ms is {rtt_ms}: give one round trip of 0 or more, or {sites}")
     return [float(value) for value in each]
+
+
+def _caps(mbit_s: float | Sequence[float | None] | None, sites: int) -> list[float | None]:
+    each = list(mbit_s) if isinstance(mbit_s, Iterable) else [mbit_s] * sites
+    if len(each) != sites or not all(rate is None or 0 < rate < math.inf for rate in each):
+        raise SetupError(
+            f"mbit_s is {mbit_s}: give a positive rate or None for no cap, or {sites} of those"
+        )
+    return [None if rate is None else float(rate) for rate in each]
 
 
 def _stop_sites(groups: dict[str, ProcessGroup], configs: dict[str, SiteConfig]) -> None:

@@ -22,7 +22,7 @@ class Switchboard:
 
     def __init__(self, loop: Loop, settings: commands.Settings) -> None:
         self._loop = loop
-        self._wires = Wires(settings, settings.bytes_per_s) if settings.bytes_per_s else None
+        self._wires = Wires(settings)
         self._links: list[Link] = []
         self._cuts: set[frozenset[str]] = set()
         self._door_fds: dict[str, int] = {}
@@ -49,7 +49,8 @@ class Switchboard:
         return []
 
     def _open(self, route: commands.Route) -> Link:
-        link = Link(self._loop, route, self._wires)
+        is_capped = self._wires.between(route.source, route.site)
+        link = Link(self._loop, route, self._wires if is_capped else None)
         self._links.append(link)
         self._update([link])
         return link

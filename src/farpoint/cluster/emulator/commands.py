@@ -53,7 +53,7 @@ Command = Open | SiteUp | SiteDown | Cut | Heal | Reset
 class Settings(msgspec.Struct, frozen=True):
     """The first message to an emulator process."""
 
-    sites: list[str]
-    bytes_per_s: float | None
+    bytes_per_s: dict[str, float]
+    """The caps of the sites that have one."""
     clocks_fd: int
     """Memory for the clocks of `Wires`, shared by all the processes."""

@@ -4,7 +4,7 @@ import math
 import os
 import sys
 import threading
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from multiprocessing.connection import Pipe
 from pathlib import Path
 
@@ -53,13 +53,14 @@ class _Shard:
 class Network:
     """Every method returns once its change is in force."""
 
-    def __init__(
-        self, sites: Sequence[str], mbit_s: float | None, lifeline: Lifeline, log: Path
-    ) -> None:
+    def __init__(self, mbit_s: Mapping[str, float | None], lifeline: Lifeline, log: Path) -> None:
+        """`mbit_s` has every site, with its cap or None."""
+        sites = list(mbit_s)
+        caps = {site: rate * 1e6 / 8 for site, rate in mbit_s.items() if rate}
         clocks_fd = linux.memfd_create("farpoint-wires")
         try:
             os.ftruncate(clocks_fd, CLOCK_BYTES_PER_SITE * len(sites))
-            settings = commands.Settings(list(sites), mbit_s and mbit_s * 1e6 / 8, clocks_fd)
+            settings = commands.Settings(caps, clocks_fd)
             count = math.ceil(len(sites) / SITES_PER_PROCESS)
             self._shards = [_Shard(settings, lifeline, log) for _ in range(count)]
         finally:

@@ -22,37 +22,36 @@ LOOKAHEAD_S = 0.005
 
 
 class Wires:
-    def __init__(self, settings: Settings, bytes_per_s: float) -> None:
-        self.bytes_per_s = bytes_per_s
-        self.chunk_bytes = min(max(int(bytes_per_s * CHUNK_S), CHUNK_BYTES_MIN), CHUNK_BYTES_MAX)
+    def __init__(self, settings: Settings) -> None:
         self.free_at = memoryview(mmap.mmap(settings.clocks_fd, 0)).cast("d")
-        self._outbound = {site: 2 * index for index, site in enumerate(settings.sites)}
+        self._bytes_per_s = settings.bytes_per_s
+        self._outbound = {site: 2 * index for index, site in enumerate(settings.bytes_per_s)}
 
-    def between(self, sender: str, receiver: str) -> list[int]:
-        """The wires that a flow crosses. Researchers have no cap of their own."""
-        ends = ((sender, 0), (receiver, 1))
-        return [self._outbound[end] + inbound for end, inbound in ends if end in self._outbound]
+    def between(self, sender: str, receiver: str) -> dict[int, float]:
+        """The capped wires that a flow crosses, with their rates. Researchers have none."""
+        ends = [end for end in ((sender, 0), (receiver, 1)) if end[0] in self._outbound]
+        return {self._outbound[end] + inbound: self._bytes_per_s[end] for end, inbound in ends}
 
 
 class Pacer:
-    """One flow's use of its wires."""
+    """One flow's use of its wires, of which it crosses at least one."""
 
     def __init__(self, wires: Wires, sender: str, receiver: str) -> None:
-        self.chunk_bytes = wires.chunk_bytes
-        self._sparse_bytes = min(wires.chunk_bytes - 1, SPARSE_BYTES_MAX)
-        self._bytes_per_s = wires.bytes_per_s
-        self._free_at = wires.free_at
         self._crossed = wires.between(sender, receiver)
+        self._bytes_per_s = min(self._crossed.values())
+        chunk_bytes = int(self._bytes_per_s * CHUNK_S)
+        self.chunk_bytes = min(max(chunk_bytes, CHUNK_BYTES_MIN), CHUNK_BYTES_MAX)
+        self._sparse_bytes = min(self.chunk_bytes - 1, SPARSE_BYTES_MAX)
+        self._free_at = wires.free_at
         self._turn_ends = 0.0
         self._turn_bytes = 0
 
     def book(self, size: int, now: float) -> float:
         """When the last of `size` bytes, offered now, has passed."""
-        duration_s = size / self._bytes_per_s
         free_at = self._free_at
-        slot_ends = unhindered = now + duration_s
-        for wire in self._crossed:
-            free_at[wire] = ends = max(free_at[wire] + duration_s, unhindered)
+        slot_ends = unhindered = now + size / self._bytes_per_s
+        for wire, bytes_per_s in self._crossed.items():
+            free_at[wire] = ends = max(free_at[wire], now) + size / bytes_per_s
             slot_ends = max(slot_ends, ends)
         if now >= self._turn_ends:
             self._turn_ends, self._turn_bytes = slot_ends, 0
