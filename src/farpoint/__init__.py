@@ -32,11 +32,13 @@ if TYPE_CHECKING:
         average,
         replicate,
     )
+    from farpoint.wire.activity import Activity
     from farpoint.wire.descriptions import FieldDescription
     from farpoint.wire.replies import Budget
 
 __all__ = [
     "AccessDenied",
+    "Activity",
     "Budget",
     "BuildWarning",
     "FarpointError",
@@ -72,6 +74,7 @@ __all__ = [
 
 # Imported on first use, so that a site's door and the command line start without PyTorch.
 _MODULES = {
+    "Activity": "farpoint.wire.activity",
     "Budget": "farpoint.wire.replies",
     "FieldDescription": "farpoint.wire.descriptions",
     "LocalCluster": "farpoint.cluster",

@@ -17,6 +17,7 @@ from farpoint.client.transport.storage import Place, Storage
 from farpoint.client.transport.stream import Note
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits
+from farpoint.wire.activity import Activity
 from farpoint.wire.builds import Build
 from farpoint.wire.replies import Answer, DatasetInfo, Usage
 from farpoint.wire.tensors import interned
@@ -116,6 +117,17 @@ class Site:
         assert answer.usage and answer.other_sessions
         build = self._courier.builds[self.name]
         return SiteStatus(round_trip_s, answer.datasets, answer.usage, answer.other_sessions, build)
+
+    def activity(self) -> Activity:
+        """What this researcher's sessions have used here, and what they have waited for.
+
+        The site sends it unasked, so it is up to 2 s old, and only a session's first call waits.
+        """
+        place = self.place()
+        if place.stream.caller.activity is None:
+            self._ask(ins.Mark)
+        assert place.stream.caller.activity
+        return place.stream.caller.activity
 
     def place(self) -> Place:
         """The current stream, dialled on first use."""

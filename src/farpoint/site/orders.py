@@ -2,6 +2,7 @@
 
 import msgspec
 
+from farpoint.wire.activity import Activity
 from farpoint.wire.frames import Decoder
 from farpoint.wire.limits import COMMAND_BYTES_MAX, MESSAGE_BYTES_MAX, MIB
 from farpoint.wire.replies import Failure, Usage
@@ -98,6 +99,8 @@ class Pulse(_Message, tag=30):
     """The executor is alive, whether or not it is in a kernel."""
 
     slot: int
+    activity: dict[str, Activity] = {}
+    """What each researcher has added since the last pulse."""
 
 
 Order = Begin | Deliver | Arrive | Drained | End | Stop

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from farpoint import errors
 from farpoint.wire import frames
+from farpoint.wire.activity import Activity
 from farpoint.wire.channel import Channel
 from farpoint.wire.limits import FRAME_BYTES_MAX, LEASE_S, MESSAGE_BYTES_MAX, VERSION
 from farpoint.wire.network import Connection, Network, Throttle
@@ -74,6 +75,7 @@ class Caller:
         self.clock_lead_s = -math.inf
         """How far the site's clock is ahead of ours, less the delay of the quickest recent beat."""
         self.link_sharers = 1
+        self.activity: Activity | None = None
         self.incarnation: str | None = None
         """The run of the site that accepted the stream."""
         self.predecessor: str | None = None
@@ -261,6 +263,7 @@ class Caller:
         drift_s = (now - self._beaten_at) * _CLOCK_DRIFT_MAX
         self.clock_lead_s = max(self.clock_lead_s - drift_s, beat.stamp - now)
         self._beaten_at, self.stamp, self.link_sharers = now, beat.stamp, beat.link_sharers
+        self.activity = beat.activity
         # While dials are pending, a cut may have held this beat for most of the lease.
         if not self._dials:
             self._renewed_at = now + beat.lease_left_s - LEASE_S

@@ -6,6 +6,7 @@ from typing import Annotated, Generic, TypeVar
 import msgspec
 
 from farpoint.errors import ProtocolError
+from farpoint.wire.activity import Activity
 from farpoint.wire.layout import Count
 from farpoint.wire.replies import Failure
 
@@ -63,6 +64,8 @@ class Beat(_Frame, tag=2):
     incarnation: str
     link_sharers: Annotated[int, msgspec.Meta(ge=1, le=1 << 32)] = 1
     """About how many sessions are sending to other sites at a time."""
+    activity: Activity | None = None
+    """The researcher's. A peer gets none."""
 
 
 class Renew(_Frame, tag=3):

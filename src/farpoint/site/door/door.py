@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from farpoint import errors
 from farpoint.config import SiteConfig
 from farpoint.site import orders
+from farpoint.site.door.accounts import Accounts
 from farpoint.site.door.lease import Lease, refuse
 from farpoint.site.door.parking import Parking
 from farpoint.site.door.peers import Delivery, Peers
@@ -75,6 +76,7 @@ class Door:
         spawn: Callable[[Worker], Pipe],
         ledger: Ledger,
     ) -> None:
+        self.accounts = Accounts(network.now)
         self.pool = Pool(config, spawn)
         self.sessions: dict[str, Tenancy] = {}
         self.parking = Parking(config, ledger)
@@ -143,6 +145,7 @@ class Door:
         for connection, visit in list(self._visits.items()):
             if visit.tenancy is None and now - visit.opened_at > _HELLO_TIMEOUT_S:
                 self._hang_up(connection)
+        self.accounts.tick(session.identity.name for session in self.sessions.values())
         self.peers.tick()
         self.parking.tick(now)
         if self._shutdown is None:
@@ -152,6 +155,8 @@ class Door:
         """Take a message from an executor."""
         if isinstance(report, orders.Pulse):
             self.pool.heard_from(report.slot)
+            for researcher, activity in report.activity.items():
+                self.accounts.of(researcher).add(activity)
             return
         if isinstance(report, orders.Ready) or not (session := self.sessions.get(report.stream)):
             return
@@ -274,6 +279,7 @@ class Door:
         session.lease = Lease(
             self._incarnation, now, limits.COMMAND_BYTES_MAX, lambda: self._reply_delivered(stream)
         )
+        session.lease.activity = self.accounts.of(identity.name).activity
         worker.pipe.send(orders.Begin(stream, identity.name, opening.threads, others))
         for parcel in self.parking.take(identity.name, stream):
             worker.pipe.send(orders.Arrive(stream, memoryview(parcel)))

@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from farpoint.errors import ProtocolError
 from farpoint.wire import frames
+from farpoint.wire.activity import Activity
 from farpoint.wire.channel import Channel
 from farpoint.wire.limits import BEAT_S, LEASE_S, TICK_S
 from farpoint.wire.network import Connection
@@ -22,6 +23,7 @@ class Lease:
         self.channel = Channel(message_bytes_max, delivered)
         self.connection: Connection | None = None
         self.attempt = 0
+        self.activity: Callable[[], Activity | None] = lambda: None
         self._link_sharers = 1
         self._incarnation = incarnation
         self._beaten_at = now
@@ -50,7 +52,9 @@ class Lease:
         if self.connection:
             self._beaten_at = now
             ack, left_s = self.channel.received, self.expires_at - now
-            beat = frames.Beat(now, ack, left_s, self._incarnation, self._link_sharers)
+            beat = frames.Beat(
+                now, ack, left_s, self._incarnation, self._link_sharers, self.activity()
+            )
             self.connection.write(frames.framed(beat))
 
 
