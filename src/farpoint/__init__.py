@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
     from farpoint.training import (
+        Averager,
         Privacy,
         SiteLost,
         SiteReturned,
@@ -39,6 +40,7 @@ if TYPE_CHECKING:
 __all__ = [
     "AccessDenied",
     "Activity",
+    "Averager",
     "Budget",
     "BuildWarning",
     "FarpointError",
@@ -75,6 +77,7 @@ __all__ = [
 # Imported on first use, so that a site's door and the command line start without PyTorch.
 _MODULES = {
     "Activity": "farpoint.wire.activity",
+    "Averager": "farpoint.training",
     "Budget": "farpoint.wire.replies",
     "FieldDescription": "farpoint.wire.descriptions",
     "LocalCluster": "farpoint.cluster",

@@ -2,6 +2,7 @@
 
 import copy
 import hashlib
+import math
 from collections import deque
 
 import torch
@@ -47,6 +48,75 @@ def seed_of(text):
     return int(hashlib.sha256(text.encode()).hexdigest()[:16], 16)
 
 
+def coded(values, bits):
+    """What a vector becomes in that many bits: each block has a scale of its own."""
+    blocks = values.view(math.ceil(len(values) / 512), -1)
+    if bits == 1:
+        scales = blocks.abs().mean(1, keepdim=True).bfloat16().to(values.dtype)
+        return torch.where(blocks > 0, scales, -scales).flatten()
+    scales = blocks.abs().amax(1, keepdim=True) / (2 ** (bits - 1) - 1)
+    scales = scales.clamp(min=2**-126).bfloat16().to(values.dtype)
+    return ((blocks / scales).round() * scales).flatten()
+
+
+class ChangesOnOneMachine:
+    """A round with `average_bits`, `overlap_rounds` or `outer_optimizer`."""
+
+    def __init__(self, parameters, mean, bits=None, overlap=False, outer_optimizer=None):
+        self.mean, self.bits, self.overlap = mean, bits, overlap
+        self.dtype = torch.promote_types(parameters[0].dtype, torch.float32)
+        self.common = [each.detach().to(self.dtype, copy=True).contiguous() for each in parameters]
+        self.outer = outer_optimizer and outer_optimizer(self.common)
+        self.first = self.vector(self.common)
+        self.starts, self.errors, self.sent = {}, {}, {}
+
+    def vector(self, tensors):
+        """Zeros fill it up to the fewest equal blocks of up to 512 values, a multiple of 8."""
+        values = torch.cat([each.detach().flatten().to(self.dtype) for each in tensors])
+        return F.pad(values, (0, -len(values) % (8 * math.ceil(len(values) / 512))))
+
+    def parts(self, vector):
+        sizes = [each.numel() for each in self.common]
+        parts = vector[: sum(sizes)].split(sizes)
+        return [part.view_as(each) for part, each in zip(parts, self.common, strict=True)]
+
+    def with_feedback(self, sender, values):
+        if not self.bits:
+            return values
+        values = values + self.errors.get(sender, 0)
+        result = coded(values, self.bits)
+        self.errors[sender] = values - result
+        return result
+
+    def end_round(self, parameters):
+        """`parameters` maps each site to its own."""
+        sent = {
+            site: self.with_feedback(site, self.vector(own) - self.starts.get(site, self.first))
+            for site, own in parameters.items()
+        }
+        if due := (self.sent if self.overlap else sent):
+            mean = self.with_feedback("mean", self.mean([due[site] for site in parameters]))
+            for weights, change in zip(self.common, self.parts(mean), strict=True):
+                if self.outer:
+                    weights.grad = -change
+                else:
+                    weights += change
+            if self.outer:
+                self.outer.step()
+        self.sent = sent
+        for site, own in parameters.items():
+            start = self.parts(self.vector(self.common) + (sent[site] if self.overlap else 0))
+            self.starts[site] = self.vector(start)
+            for parameter, values in zip(own, start, strict=True):
+                parameter.data.copy_(values)
+
+    def change_sites(self, newcomer=None, source=None):
+        self.errors.pop("mean", None)
+        for by_site in (self.starts, self.errors, self.sent):
+            if source in by_site:
+                by_site[newcomer] = by_site[source]
+
+
 class OneMachine:
     def __init__(self, model=None, *, optimizer=adamw, scheduler=None, loss=loss, **settings):
         self.settings = {"average_every": 1, "delay": 0, "seed": 0, "batch_size": BATCH} | settings
@@ -58,6 +128,17 @@ class OneMachine:
             self.sites[site] = own, opt, scheduler and scheduler(opt)
             self.seed(site)
         self.make = optimizer, scheduler
+        chosen = [
+            settings.get(key) for key in ("average_bits", "overlap_rounds", "outer_optimizer")
+        ]
+        self.changes = any(chosen) and ChangesOnOneMachine(self.averaged(own), self.mean, *chosen)
+
+    def is_kept(self, name):
+        return any(f"{name}.".startswith(f"{x}.") for x in self.settings.get("keep_local", ()))
+
+    def averaged(self, model):
+        named = model.named_parameters()
+        return [each for name, each in named if each.requires_grad and not self.is_kept(name)]
 
     def seed(self, site):
         seed = seed_of(f"{self.settings['seed']}/{site}/step/{self.step}")
@@ -65,9 +146,13 @@ class OneMachine:
 
     def drop(self, site):
         del self.sites[site]
+        if self.changes:
+            self.changes.change_sites()
 
     def take_back(self, site):
         model, optimizer, scheduler = next(iter(self.sites.values()))
+        if self.changes:
+            self.changes.change_sites(site, next(iter(self.sites)))
         own = copy.deepcopy(model)
         opt = self.make[0](own)
         schedule = scheduler and self.make[1](opt)
@@ -110,10 +195,11 @@ class OneMachine:
 
     def fit(self, steps):
         every, delay = self.settings["average_every"], self.settings["delay"]
+        averages_weights = every > 1 or self.changes or self.settings.get("keep_local")
         while self.step < steps:
             self.losses[self.step + 1] = {site: self.backward(site) for site in self.sites}
             self.step += 1
-            if every == 1:
+            if not averages_weights:
                 grads = [[each.grad for each in column] for column in self.columns()]
                 self.late.append([None if own[0] is None else self.mean(own) for own in grads])
                 if len(self.late) <= delay:
@@ -125,20 +211,26 @@ class OneMachine:
                 optimizer.step()
                 if scheduler:
                     scheduler.step()
-            if every > 1 and self.step % every == 0:
-                for column in self.columns():
-                    if column[0].requires_grad:
-                        mean = self.mean([each.data for each in column])
-                        for parameter in column:
-                            parameter.data.copy_(mean)
+            if averages_weights and self.step % every == 0:
+                self.end_round({site: self.averaged(own[0]) for site, own in self.sites.items()})
         return self
 
-    def model(self):
+    def end_round(self, parameters):
+        if self.changes:
+            return self.changes.end_round(parameters)
+        for column in zip(*parameters.values(), strict=True):
+            mean = self.mean([each.data for each in column])
+            for parameter in column:
+                parameter.data.copy_(mean)
+
+    def model(self, site=None):
         models = [own[0] for own in self.sites.values()]
-        result = copy.deepcopy(models[0]).eval()
-        is_mid_round = self.step % self.settings["average_every"]
+        result = copy.deepcopy(self.sites[site][0] if site else models[0]).eval()
+        differ = self.step % self.settings["average_every"] or self.settings.get("overlap_rounds")
         for name, tensor in result.state_dict(keep_vars=True).items():
-            if "running_" in name or (is_mid_round and tensor.requires_grad):
+            if site and self.is_kept(name):
+                continue
+            if "running_" in name or (tensor.requires_grad and (differ or self.is_kept(name))):
                 tensor.data.copy_(self.mean([model.state_dict()[name] for model in models]))
         return result
 

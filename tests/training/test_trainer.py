@@ -13,6 +13,13 @@ MODES = {
     "every step": {},
     "every third": {"average_every": 3},
     "delayed": {"delay": 3},
+    "in 1 bit": {"average_every": 3, "average_bits": 1},
+    "every choice": {
+        "average_every": 3,
+        "average_bits": 4,
+        "overlap_rounds": True,
+        "outer_optimizer": lambda parameters: optim.NAdam(parameters, lr=0.01),
+    },
 }
 modes = pytest.mark.parametrize("mode", MODES.values(), ids=MODES)
 

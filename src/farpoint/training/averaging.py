@@ -50,7 +50,7 @@ def average(values: Any, weights: Any = None) -> Any:
     by_key = dict(values) if isinstance(values, Mapping) else dict(enumerate(values))
     if not by_key:
         raise ValueError("values is empty: give a value for each site")
-    weights = _checked_weights(weights, list(by_key))
+    weights = checked_weights(weights, list(by_key))
     given = list(by_key.values())
     columns = nesting.columns(given, [f"values[{key!r}]" for key in by_key])
     means = _means(columns, weights)
@@ -100,7 +100,7 @@ def summers_of(homes: Sequence[torch.device], size_bytes: int) -> tuple[int, ...
     return tuple(sorted(quietest[:count])) if is_worth else ()
 
 
-def _checked_weights(weights: Any, keys: list[Any]) -> Weights:
+def checked_weights(weights: Any, keys: list[Any]) -> Weights:
     if weights is None:
         return None
     if isinstance(weights, Mapping):

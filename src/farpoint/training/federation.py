@@ -20,6 +20,7 @@ from farpoint.training.own_generators import OwnGenerators
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
+from farpoint.training.round_means import COMMON_PART, round_means
 from farpoint.training.state import Frozen, Snapshot
 
 _STATISTICS = ("running_mean", "running_var")
@@ -59,6 +60,15 @@ class Federation:
             (recipe.own_generators, OwnGenerators(model=each.learner.model))
             for each in self.members
         ]
+        self.round_means = round_means(
+            [member.averaged for member in self.members],
+            settings.average_every,
+            self._weights,
+            settings.average_bits,
+            settings.overlap_rounds,
+            settings.outer_optimizer,
+        )
+        self.round_means.steps = self.step
         if start:
             self._load(start)
         else:
@@ -68,12 +78,15 @@ class Federation:
         everyone = (learners, self._weights)
         self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
         self._delayed_step = fp.plan(functools.partial(steps.delayed_step, *everyone))
-        self._average_parameters = fp.plan(functools.partial(steps.average_parameters, *everyone))
 
     @property
     def is_between_rounds(self) -> bool:
-        """Whether the parameters are equal at every site."""
         return self.step % self._settings.average_every == 0
+
+    @property
+    def _has_equal_parameters(self) -> bool:
+        """Apart from those that are kept local."""
+        return self.is_between_rounds and not self._settings.overlap_rounds
 
     def set_noise(self, clip: float, noise: float) -> None:
         for member in self.members:
@@ -93,13 +106,13 @@ class Federation:
             losses, sent = self._delayed_step(rows, due)
             self._underway.append(sent)
         else:
-            losses = (self._local_step if settings.average_every > 1 else self._shared_step)(rows)
+            losses = (self._shared_step if settings.averages_gradients else self._local_step)(rows)
         for member in self.members:
             if member.scheduler and self.step >= settings.delay:
                 member.scheduler.step()
         self.step += 1
-        if settings.average_every > 1 and self.is_between_rounds:
-            self._average_parameters()
+        if not settings.averages_gradients:
+            self.round_means.step()
         return losses
 
     def find_own_generators(self) -> None:
@@ -109,28 +122,33 @@ class Federation:
     def snapshot(self) -> Snapshot:
         """A copy of each site's state, which stays at that site. Nothing waits."""
         underway = [(each.is_used, each.means(self._weights)) for each in self._underway]
-        parts = {}
+        parts, of_rounds = {}, self.round_means.states()
         for number, member in enumerate(self.members):
             state = member.state() | {"generator": self.generators.state(member.site)}
             state["underway"] = [(is_used, means[number]) for is_used, means in underway]
+            state |= of_rounds[number]
             state[_OWN_GENERATORS] = [each.states() for each in self._own_generators[number]]
             parts[member.site.name] = {name: Frozen.of(value) for name, value in state.items()}
-        common = ["scheduler", "underway"]
-        common += ["parameters"] * self.is_between_rounds
-        common += ["optimizer"] * (self._settings.average_every == 1)
+        common = ["scheduler", "underway", COMMON_PART]
+        common += ["parameters"] * (self._has_equal_parameters and not self._settings.keep_local)
+        common += ["optimizer"] * self._settings.averages_gradients
         return Snapshot(self.step, parts, tuple(common))
 
     @torch.no_grad()
-    def consensus(self, *, local_statistics: bool) -> list[nn.Module]:
-        """A copy at each site of the model that they stand for together. Training is untouched."""
+    def consensus(self, *, local_statistics: bool, kept_local: bool) -> list[nn.Module]:
+        """A copy at each site of the model that they stand for together. Training is untouched.
+
+        Without `kept_local`, even the tensors that training keeps at their site are averaged.
+        """
         models, averaged = [], []
+        kept = self._settings.keep_local if kept_local else ()
         for member in self.members:
             learner = member.learner
             models.append(model := copy_on(learner.model, learner.device))
-            trained = set() if self.is_between_rounds else set(map(id, learner.trained))
-            pairs = zip(model.parameters(), learner.model.parameters(), strict=True)
-            tensors: list[Tensor] = [copy for copy, original in pairs if id(original) in trained]
-            averaged.append(tensors if local_statistics else tensors + _statistics(model))
+            unequal = {id(each) for each in self._unequal(member, local_statistics)}
+            pairs = zip(_named(model), _named(learner.model), strict=True)
+            chosen = [named for named, (_, original) in pairs if id(original) in unequal]
+            averaged.append([tensor for name, tensor in chosen if name not in kept])
         for tensors, means in zip(averaged, average(averaged, self._weights), strict=True):
             for tensor, mean in zip(tensors, means, strict=True):
                 tensor.copy_(mean)
@@ -141,10 +159,10 @@ class Federation:
         """Whether all that training has computed is finite, in parts, each with its site."""
         answers = []
         for number, member in enumerate(self.members):
-            tensors = _statistics(member.learner.model)
+            tensors = self._unequal(member, local_statistics=False)
             # What is equal at every site is looked at once.
-            if number == 0 or not self.is_between_rounds:
-                tensors += member.learner.trained
+            if number == 0 and self._has_equal_parameters:
+                tensors += member.averaged
                 for each in self._underway:
                     tensors += [term for terms in each.terms[number] for term in terms]
             answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
@@ -161,6 +179,12 @@ class Federation:
                 answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
         return not_finite(answers)
 
+    def _unequal(self, member: Member, local_statistics: bool) -> list[Tensor]:
+        """What training may have made different from the other sites' by now."""
+        equal = set(map(id, member.averaged)) if self._has_equal_parameters else set()
+        tensors: list[Tensor] = [each for each in member.learner.trained if id(each) not in equal]
+        return tensors if local_statistics else tensors + _statistics(member.learner.model)
+
     def _drawing(self) -> AbstractContextManager[None]:
         """Local draws depend on the step alone, so a snapshot need not hold their state."""
         return self.generators.drawing(derived_seed(self._settings.seed, "local", self.step))
@@ -172,7 +196,7 @@ class Federation:
             raise fp.SetupError(
                 f"step {start.step} was taken at {list(start.parts)}: include one of those sites"
             )
-        underway = []
+        loaded = []
         for member, own_generators in zip(self.members, self._own_generators, strict=True):
             name, device = member.site.name, member.site.device
             parts = start.parts[name if name in holders else holders[0]]
@@ -183,8 +207,9 @@ class Federation:
                 each.load(states)
             if name in holders:
                 self.generators.load(member.site, state["generator"])
-            underway.append(state["underway"])
-        for entries in zip(*underway, strict=True):
+            loaded.append(state)
+        self.round_means.load(loaded)
+        for entries in zip(*[state["underway"] for state in loaded], strict=True):
             means = [own for _, own in entries]
             self._underway.append(steps.Underway.of_means(entries[0][0], means))
 
@@ -195,6 +220,10 @@ def not_finite(answers: list[tuple[str, Future[Tensor]]]) -> list[str]:
 
 def _finiteness(tensors: list[Tensor]) -> list[Future[Tensor]]:
     return [fp.fetch(segment.isfinite().all()) for segment in packing.pack(tensors)]
+
+
+def _named(model: nn.Module) -> list[tuple[str, Tensor]]:
+    return [*model.named_parameters(), *model.named_buffers()]
 
 
 def _statistics(model: nn.Module) -> list[Tensor]:

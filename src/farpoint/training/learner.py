@@ -40,13 +40,7 @@ class Learner:
         self.optimizer = recipe.optimizer(self.model)
         if not isinstance(self.optimizer, Optimizer):
             raise TypeError(f"optimizer gave a {type(self.optimizer).__name__}, not an Optimizer")
-        held = {id(each) for group in self.optimizer.param_groups for each in group["params"]}
-        if not held <= set(map(id, self.model.parameters())):
-            raise ValueError(
-                "the optimizer has parameters of another model: build it on the one that it is "
-                "given, as in `lambda model: torch.optim.AdamW(model.parameters())`"
-            )
-        self.trained = [p for p in self.model.parameters() if p.requires_grad and id(p) in held]
+        self.trained = trained_by(self.optimizer, self.model)
         self._loss = recipe.loss
         self._micro_batch_size = recipe.settings.micro_batch_size
         self._max_grad_norm = recipe.settings.max_grad_norm
@@ -76,6 +70,16 @@ class Learner:
         loss = checked_loss(self._loss(self.model, batch))
         (loss if share == 1 else loss * share).backward()
         return {"loss": loss.detach()}
+
+
+def trained_by(optimizer: Optimizer, model: nn.Module) -> list[nn.Parameter]:
+    held = {id(each) for group in optimizer.param_groups for each in group["params"]}
+    if not held <= set(map(id, model.parameters())):
+        raise ValueError(
+            "the optimizer has parameters of another model: build it on the one that it is "
+            "given, as in `lambda model: torch.optim.AdamW(model.parameters())`"
+        )
+    return [each for each in model.parameters() if each.requires_grad and id(each) in held]
 
 
 def in_passes(

@@ -4,17 +4,23 @@ from collections.abc import Mapping
 from typing import Any
 
 import torch
+from torch import Tensor
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
+from farpoint.training.kept_local import not_kept
 from farpoint.training.learner import Learner, Recipe
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
+from farpoint.training.state import load_optimizer
 
 
 class Member:
     def __init__(self, recipe: Recipe, records: Records) -> None:
         self.site = records.site
         self.learner = (PrivateLearner if recipe.settings.privacy else Learner)(recipe, records)
+        model, kept = self.learner.model, recipe.settings.keep_local
+        self.averaged: list[Tensor] = [*not_kept(model, self.learner.trained, kept)]
+        """The parameters that a round averages."""
         self.scheduler = recipe.scheduler(self.learner.optimizer) if recipe.scheduler else None
         if isinstance(self.scheduler, ReduceLROnPlateau):
             raise ValueError("ReduceLROnPlateau would wait for a metric: use a schedule by steps")
@@ -30,14 +36,10 @@ class Member:
 
     @torch.no_grad()
     def load(self, state: Mapping[str, Any]) -> None:
-        model, optimizer = self.learner.model, self.learner.optimizer
+        model = self.learner.model
         own = [*model.parameters(), *model.buffers()]
         for tensor, value in zip(own, state["parameters"] + state["buffers"], strict=True):
             tensor.copy_(value)
-        # `load_state_dict` would move and cast the state, NAdam's local `mu_product` included.
-        optimizer.load_state_dict({**state["optimizer"], "state": {}})
-        parameters = [each for group in optimizer.param_groups for each in group["params"]]
-        for number, entries in state["optimizer"]["state"].items():
-            optimizer.state[parameters[number]] = entries
+        load_optimizer(self.learner.optimizer, state["optimizer"])
         if self.scheduler:
             self.scheduler.load_state_dict(state["scheduler"])

@@ -8,10 +8,14 @@ from typing import Any
 
 from numpy.typing import NDArray
 from torch import Tensor
+from torch.optim import Optimizer
+
+from farpoint.training.quantising import BITS
 
 Batch = Mapping[str, Tensor]
 Loss = Callable[[Any, Batch], Tensor]
 Metric = Callable[[Any, Batch], Tensor | Mapping[str, Tensor]]
+OuterOptimizer = Callable[[Any], Optimizer]
 Rows = Sequence[int] | Tensor | NDArray[Any]
 
 DELAY_MAX = 64
@@ -52,6 +56,11 @@ class Settings:
     max_grad_norm: float | None
     seed: int
     privacy: Privacy | None
+    average_bits: int | None
+    overlap_rounds: bool
+    outer_optimizer: OuterOptimizer | None
+    keep_local: tuple[str, ...]
+    """The names of parameters and buffers."""
 
     def __post_init__(self) -> None:
         for name in ("batch_size", "micro_batch_size"):
@@ -65,10 +74,40 @@ class Settings:
             raise TypeError("privacy must be an fp.Privacy(epsilon=..., passes=..., clip=...)")
         if self.delay > DELAY_MAX:
             raise ValueError(f"delay is {self.delay}: give {DELAY_MAX} steps at most")
-        if self.delay and self.average_every > 1:
-            raise ValueError("delay is for averaging at every step: give it or average_every")
+        check_bits("average_bits", self.average_bits)
+        check_flag("overlap_rounds", self.overlap_rounds)
+        check_outer_optimizer(self.outer_optimizer)
+        if self.delay and not self.averages_gradients:
+            raise ValueError(
+                "delay is for averaging at every step, and of gradients. With average_every, "
+                "average_bits, outer_optimizer or keep_local, give overlap_rounds=True instead"
+            )
         if self.max_grad_norm is not None and not self.max_grad_norm > 0:
             raise ValueError(f"max_grad_norm is {self.max_grad_norm}: give a positive number")
+
+    @property
+    def averages_gradients(self) -> bool:
+        """Otherwise each site steps on its own gradients, and the weights are averaged."""
+        chosen = self.average_bits, self.overlap_rounds, self.outer_optimizer, self.keep_local
+        return self.average_every == 1 and not any(chosen)
+
+
+def check_bits(name: str, value: object) -> None:
+    if value is not None and (type(value) is not int or value not in BITS):
+        raise ValueError(f"{name} is {value!r}: give 8, 4 or 1, or None for exact means")
+
+
+def check_flag(name: str, value: object) -> None:
+    if type(value) is not bool:
+        raise ValueError(f"{name} is {value!r}: give True or False")
+
+
+def check_outer_optimizer(value: object) -> None:
+    if value is not None and (not callable(value) or isinstance(value, type)):
+        raise TypeError(
+            "outer_optimizer must be a function, such as "
+            "`lambda parameters: torch.optim.Adam(parameters, lr=0.01)`"
+        )
 
 
 def check_count(name: str, value: object, least: int) -> None:

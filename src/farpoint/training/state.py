@@ -7,6 +7,7 @@ from typing import Any, Self
 
 import torch
 from torch import Tensor
+from torch.optim import Optimizer
 
 from farpoint.training import packing
 
@@ -53,6 +54,14 @@ class Snapshot:
     """The parts that have equal bits at every site."""
     notes: dict[str, Any] = field(default_factory=dict)
     """What a checkpoint keeps about the run besides its tensors, in JSON's types."""
+
+
+def load_optimizer(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:
+    """`load_state_dict` would move and cast the state, NAdam's local `mu_product` included."""
+    optimizer.load_state_dict({**saved, "state": {}})
+    parameters = [each for group in optimizer.param_groups for each in group["params"]]
+    for number, entries in saved["state"].items():
+        optimizer.state[parameters[number]] = entries
 
 
 def _outline(value: Any, at_site: list[Tensor], local: list[Tensor]) -> Any:

@@ -41,14 +41,6 @@ def local_step(learners: Sequence[Learner], rows: Sequence[Tensor]) -> list[Tens
     return losses
 
 
-@torch.no_grad()
-def average_parameters(learners: Sequence[Learner], weights: Weights) -> None:
-    means = average([learner.trained for learner in learners], weights)
-    for learner, own in zip(learners, means, strict=True):
-        for parameter, mean in zip(learner.trained, own, strict=True):
-            parameter.copy_(mean)
-
-
 def shared_step(
     learners: Sequence[Learner], weights: Weights, rows: Sequence[Tensor]
 ) -> list[Tensor]:

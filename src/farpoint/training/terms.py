@@ -8,10 +8,13 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.optim import Optimizer
 
 import farpoint as fp
 from farpoint.training.batches import batch_size_for
-from farpoint.training.learner import Recipe
+from farpoint.training.changes import built_on
+from farpoint.training.kept_local import not_kept
+from farpoint.training.learner import Recipe, trained_by
 from farpoint.training.made_up import made_up_batch, tried
 from farpoint.training.own_generators import OwnGenerators
 from farpoint.training.records import Pin, Records, Selection
@@ -26,6 +29,14 @@ _TRIAL = "loss or forward"
 _TRIAL_ROUNDING = 1e-4
 """Another processor may resume the run."""
 _BY_COUNT = ("records", "batch sizes")
+_EARLIER_SETTINGS: Terms = {
+    "privacy": None,
+    "average_bits": None,
+    "overlap_rounds": False,
+    "outer_optimizer": None,
+    "keep_local": [],
+}
+"""What a run had whose release lacked these settings."""
 _SAMPLED_STEPS = (0, 1, 10, 100, 1000, 10_000)
 
 
@@ -33,7 +44,9 @@ def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> T
     """Sites that sit a part of the run out keep their terms from `saved`."""
     model = recipe.model
     tensors = (*model.named_parameters(), *model.named_buffers())
-    terms = dataclasses.asdict(recipe.settings)
+    # Copying a function's object could fail, and `_optimization` describes this one.
+    terms = dataclasses.asdict(dataclasses.replace(recipe.settings, outer_optimizer=None))
+    terms["keep_local"] = list(recipe.settings.keep_local)
     terms["model"] = [f"{name} {t.dtype} {list(t.shape)} {t.requires_grad}" for name, t in tensors]
     terms |= _optimization(recipe)
     asked = recipe.settings.batch_size
@@ -63,7 +76,7 @@ def pins_in(saved: Terms, selections: Mapping[str, Selection]) -> dict[str, Pin]
 
 def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], source: str) -> None:
     """A checkpoint of an earlier release lacks some terms, and gains them when it is replaced."""
-    saved = {"privacy": None} | saved
+    saved = _EARLIER_SETTINGS | saved
     smaller = {site for site, each in datasets.items() if each.has_withdrawals}
     for name in [name for name in terms if name in saved and name != _PINS]:
         old, new = saved[name], terms[name]
@@ -107,11 +120,22 @@ def _optimization(recipe: Recipe) -> Terms:
             with contextlib.suppress(Exception):
                 schedule[f"factor of group {number} at step {step}"] = _text(factor(step))
     return {
+        "outer_optimizer": _outer_terms(recipe, optimizer),
         "optimizer": type(optimizer).__name__,
         "scheduler": type(scheduler).__name__,
         "optimizer settings": groups | {"groups": len(optimizer.param_groups)},
         "scheduler settings": schedule,
     }
+
+
+def _outer_terms(recipe: Recipe, inner: Optimizer) -> list[str] | None:
+    model, settings = recipe.model, recipe.settings
+    averaged = not_kept(model, trained_by(inner, model), settings.keep_local)
+    if not settings.outer_optimizer or not averaged:
+        return None
+    optimizer = built_on(averaged, settings.outer_optimizer)
+    groups = [group | {"params": len(group["params"])} for group in optimizer.param_groups]
+    return [type(optimizer).__name__, *map(_text, groups)]
 
 
 def _text(value: Any) -> str:

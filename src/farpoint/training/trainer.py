@@ -17,6 +17,7 @@ from farpoint.training.evaluation import Evaluation
 from farpoint.training.events import Event, SiteLost, SiteReturned
 from farpoint.training.federation import Federation
 from farpoint.training.fingerprint import Fingerprint
+from farpoint.training.kept_local import Choice, names_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.own_generators import OwnGenerators
 from farpoint.training.privacy import Spending
@@ -28,6 +29,7 @@ from farpoint.training.settings import (
     Batch,
     Loss,
     Metric,
+    OuterOptimizer,
     Privacy,
     Rows,
     Settings,
@@ -68,6 +70,10 @@ class Trainer(Generic[M]):
         batch_size: int | None = None,
         micro_batch_size: int | None = None,
         average_every: int = 1,
+        average_bits: int | None = None,
+        overlap_rounds: bool = False,
+        outer_optimizer: OuterOptimizer | None = None,
+        keep_local: Choice | Collection[Choice] = (),
         delay: int = 0,
         weighting: Literal["records", "equal"] = "records",
         max_grad_norm: float | None = None,
@@ -78,6 +84,7 @@ class Trainer(Generic[M]):
         check_code: bool = True,
         on_site_loss: Literal["raise", "continue"] = "raise",
     ) -> None:
+        arguments.check_makers(model, loss=loss, optimizer=optimizer, scheduler=scheduler or loss)
         settings = Settings(
             batch_size,
             micro_batch_size,
@@ -87,11 +94,14 @@ class Trainer(Generic[M]):
             max_grad_norm,
             seed,
             privacy,
+            average_bits,
+            overlap_rounds,
+            outer_optimizer,
+            names_kept(model, keep_local),
         )
         check_choice("checkpoint_at", checkpoint_at, "researcher", "sites")
         check_choice("on_site_loss", on_site_loss, "raise", "continue")
         check_count("checkpoint_every", checkpoint_every, least=1)
-        arguments.check_makers(model, loss=loss, optimizer=optimizer, scheduler=scheduler or loss)
         self._sites = arguments.chosen_sites(session, dataset, sites)
         self._may_differ = [may_differ] if isinstance(may_differ, str) else list(may_differ)
         selections = arguments.selections(self._sites, dataset, rows, where)
@@ -192,7 +202,7 @@ class Trainer(Generic[M]):
 
         With a `summary`, the metric gives a value for each record, and the result is the summary of
         them all. The records are by default those of training. The model is that of `model()`, but
-        with `local_statistics` it has each site's own BatchNorm statistics.
+        with each site's own of what is kept local, and with `local_statistics` of BatchNorm's.
 
         With privacy, the result is the noised mean of each record's value, cut to ±`bound`.
         """
@@ -209,7 +219,7 @@ class Trainer(Generic[M]):
                 independence.check_metric(metric or recipe.loss, recipe.model, datasets[0])
         metric = metric or recipe.loss
         try:
-            models = federation.consensus(local_statistics=local_statistics)
+            models = federation.consensus(local_statistics=local_statistics, kept_local=True)
             if bound is None or not recipe.settings.privacy:
                 evaluation = Evaluation(metric, summary, recipe.model, recipe.settings, settle)
                 with untouched():
@@ -224,10 +234,17 @@ class Trainer(Generic[M]):
             settle((fp.FarpointError,))
             raise
 
-    def model(self) -> M:
-        """The sites' common model, on the CPU and in evaluation mode."""
-        first: Any = self._run.as_reported().consensus(local_statistics=False)[0]
-        model: M = copy_on(first, _CPU)
+    def model(self, site: "fp.Site | str | None" = None) -> M:
+        """The sites' common model, on the CPU and in evaluation mode.
+
+        What is kept local is that site's own if one is given, and otherwise the sites' mean.
+        """
+        federation = self._run.as_reported()
+        name = site.name if isinstance(site, fp.Site) else site
+        if name is not None and name not in federation.names:
+            raise ValueError(f"site is {name!r}: give one of {federation.names}")
+        models: Any = federation.consensus(local_statistics=False, kept_local=name is not None)
+        model: M = copy_on(models[federation.names.index(name) if name else 0], _CPU)
         return model
 
     @property

@@ -1,0 +1,109 @@
+"""Rounds of averaging for a hand-written loop."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+import farpoint as fp
+from farpoint.training import nesting
+from farpoint.training.averaging import checked_weights
+from farpoint.training.round_means import ChangeMeans, round_means
+from farpoint.training.settings import (
+    OuterOptimizer,
+    check_bits,
+    check_count,
+    check_flag,
+    check_outer_optimizer,
+)
+
+Copy = nn.Module | Iterable[Tensor]
+
+
+class Averager:
+    """Averages the sites' weights after every few steps, as the Trainer's settings do.
+
+    `models` has each site's model, or those of its parameters that are to be averaged. Call `step`
+    after each step of the optimizers. `docs/thin-links.md` describes the settings.
+    """
+
+    def __init__(
+        self,
+        models: Iterable[Copy] | Mapping[Any, Copy],
+        every: int = 1,
+        *,
+        weights: Sequence[float] | Mapping[Any, float] | None = None,
+        bits: int | None = None,
+        overlap: bool = False,
+        outer_optimizer: OuterOptimizer | None = None,
+    ) -> None:
+        check_count("every", every, least=1)
+        check_bits("bits", bits)
+        check_flag("overlap", overlap)
+        check_outer_optimizer(outer_optimizer)
+        is_one = isinstance(models, nn.Module) and not isinstance(models, nn.ModuleList)
+        if is_one or isinstance(models, Tensor):
+            raise TypeError("models is one site's: give a list or a mapping with each site's")
+        by_key = dict(models) if isinstance(models, Mapping) else dict(enumerate(models))
+        names = [f"models[{key!r}]" for key in by_key]
+        parameters = list(map(_parameters_of, by_key.values(), names))
+        if not parameters or not nesting.columns(parameters, names):
+            raise ValueError("there is nothing to average: give each site's model or parameters")
+        shares = checked_weights(weights, list(by_key))
+        self._means = round_means(parameters, every, shares, bits, overlap, outer_optimizer)
+        self._terms = {
+            "every": every,
+            "bits": bits,
+            "overlap": overlap,
+            "outer_optimizer": outer_optimizer is not None,
+            "sites": len(parameters),
+            "parameters": sum(each.numel() for each in parameters[0]),
+        }
+        self._is_checked = False
+
+    @property
+    def steps(self) -> int:
+        """How often `step` has been called."""
+        return self._means.steps
+
+    def step(self) -> None:
+        """Count a step, and average if it ends a round. Only the first call waits."""
+        if not self._is_checked:
+            self._check_equal_starts()
+        self._means.step()
+
+    def state_dict(self) -> dict[str, Any]:
+        """As a module's does, it holds the tensors themselves, at their sites."""
+        return {"terms": dict(self._terms), "steps": self.steps, "sites": self._means.states()}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Its tensors may be at the sites or on the CPU. Load the models' states too."""
+        for name, value in self._terms.items():
+            if state["terms"][name] != value:
+                raise ValueError(
+                    f"the state is of an Averager that differs in {name}: "
+                    f"{state['terms'][name]}, not {value}"
+                )
+        self._means.load(state["sites"])
+        self._means.steps, self._is_checked = state["steps"], True
+
+    def _check_equal_starts(self) -> None:
+        """Only changes travel, so a difference between the starts would stay for good."""
+        if isinstance(self._means, ChangeMeans):
+            sums = [fp.fetch(each.common.view(torch.int32).sum()) for each in self._means.replicas]
+            if len({each.result().item() for each in sums}) > 1:
+                raise ValueError(
+                    "the sites' weights differed when this Averager was made: copy one model with "
+                    "fp.replicate, or load this Averager's state_dict too"
+                )
+        self._is_checked = True
+
+
+def _parameters_of(given: Copy, name: str) -> list[Tensor]:
+    if isinstance(given, nn.Module):
+        return [each for each in given.parameters() if each.requires_grad]
+    tensors = list(given) if isinstance(given, Iterable) and not isinstance(given, Tensor) else None
+    if tensors is None or not all(isinstance(each, Tensor) for each in tensors):
+        raise TypeError(f"{name} is a {type(given).__name__}: give a module or a list of tensors")
+    return list({id(each): each for each in tensors}.values())
