@@ -7,7 +7,7 @@ import torch
 
 import farpoint as fp
 from farpoint.site.executor import opened_datasets
-from farpoint.site.store import _cache, reader
+from farpoint.site.store import _cache, _pager, reader
 from farpoint.wire.limits import KIB, MIB
 from tests.simulation.world import World
 from tests.store.helpers import data_files, flip_byte, store_on
@@ -111,9 +111,11 @@ def test_saves_and_shares_of_a_field_on_disk(world, site, x):
 
 
 def test_without_paging_a_view_must_fit_the_quota(x, monkeypatch):
-    monkeypatch.setattr(reader.StoredView, "can_page", staticmethod(lambda: False))
+    monkeypatch.setattr(_pager, "_refusal", lambda: "Operation not permitted")
     assert torch.equal(x[:50].mean().cpu(), X[:50].mean())
-    with pytest.raises(fp.QuotaExceeded):
+    with pytest.raises(
+        fp.QuotaExceeded, match=r"userfaultfd \(Operation not permitted\): .* allow"
+    ):
         x.mean().item()
 
 

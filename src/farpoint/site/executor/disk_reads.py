@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.kernels.results import ALIGNMENT_BYTES, copy_as
-from farpoint.site.store.reader import FieldReader
+from farpoint.site.store.reader import Reader
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import KIB, MIB
@@ -30,13 +30,13 @@ _MEMORY_TRIES, _MEMORY_PAUSE_S = 200, 0.05
 class Stretches(NamedTuple):
     """Equally long stretches of a field. Equal ones have equal bytes, whenever they are read."""
 
-    reader: FieldReader
+    reader: Reader
     starts: bytes
     """As 64-bit integers."""
     each_bytes: int
 
     @classmethod
-    def under(cls, reader: FieldReader, layout: Layout, offset: int) -> "Stretches":
+    def under(cls, reader: Reader, layout: Layout, offset: int) -> "Stretches":
         """A view's span, starting early so that it is aligned as in the whole field."""
         before = offset % ALIGNMENT_BYTES
         return cls(reader, np.int64(offset - before).tobytes(), before + layout.span_bytes)
@@ -85,7 +85,7 @@ class Read:
         return self._buffer
 
 
-def _read(reader: FieldReader, parts: Sequence[tuple[int, memoryview]]) -> None:
+def _read(reader: Reader, parts: Sequence[tuple[int, memoryview]]) -> None:
     for start, into in parts:
         for _ in range(_MEMORY_TRIES):
             try:
@@ -110,7 +110,7 @@ class Gather(NamedTuple):
     """Whether negative indices count from the end."""
 
     def stretches(
-        self, reader: FieldReader, base: Layout, offset: int, indices: Sequence[torch.Tensor]
+        self, reader: Reader, base: Layout, offset: int, indices: Sequence[torch.Tensor]
     ) -> Stretches:
         """Raises `IndexError` as the kernel would."""
         starts: Any = np.int64(offset)

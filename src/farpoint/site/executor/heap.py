@@ -1,6 +1,5 @@
 """A session's objects at a site, and the memory that they are charged."""
 
-import bisect
 from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -9,20 +8,22 @@ import msgspec
 import torch
 
 from farpoint import errors
+from farpoint.site.executor.failed_ids import FailedIds
 from farpoint.site.memory.reservations import Reservation, RoomQueue
 from farpoint.site.policy.labels import OPEN, Label
-from farpoint.site.store.reader import FieldReader
+from farpoint.site.store.reader import Reader
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import Failure
 
 _VIEWS_MAX = 8
 _CELLS_WITH_VIEWS_MAX = 16_384
-_OBJECT_BYTES = 600
-"""About what Python and PyTorch keep for a tensor, beside its elements."""
+_OBJECT_BYTES = 800
+"""What Python and PyTorch keep for a tensor beside its elements, with its place in the frame."""
+_MESSAGE_BYTES = 200
+"""What is left of that for a failed one's message."""
 _FREE_OBJECTS = 1024
 """So many count as the session's own overhead, and are charged only their elements."""
-_REFUSED_RUNS_MAX = 256
 NOTHING = torch.empty(0)
 
 
@@ -101,14 +102,13 @@ class Heap:
         """Told what will be left of the quota."""
         self.prepared: dict[object, Any] = {}
         """What replays have looked up. It is emptied whenever any of it could be out of date."""
-        self.on_disk: dict[Cell, FieldReader] = {}
+        self.on_disk: dict[Cell, Reader] = {}
         """Datasets' fields that are not in the cache. `OpenedDatasets` supplies their bytes."""
         self.relabellings = 0
         """How often a bound cell has got another label."""
         self.asked_bytes = 0
         """By the last call of `make_room`. A running kernel may be using it."""
-        self._refused: list[tuple[int, int, Failure]] = []
-        """Ascending runs of ids, first and last, whose poison the quota had no cells for."""
+        self.failed_ids = FailedIds(site_name)
         self._site_name = site_name
         self._site_limit_bytes = queue.ledger.limit_bytes
 
@@ -199,9 +199,9 @@ class Heap:
             self.prepared.clear()
         cell.tensor, cell.views = tensor, None
 
-    def put_field(self, key: int, reader: FieldReader, label: Label) -> Cell:
+    def put_field(self, key: int, reader: Reader, label: Label, frame: Frame | None = None) -> Cell:
         """A dataset's field, which all sessions share: read-only, and charged to none."""
-        cell = self.blank(self.cells, key)
+        cell = self.blank(self.cells if frame is None else frame, key)
         cell.layout = layout = tensors.interned(reader.layout)
         cell.label, cell.size_bytes, cell.writable = label, layout.span_bytes, False
         if layout.elements:
@@ -210,7 +210,7 @@ class Heap:
             cell.tensor = tensors.allocate(layout)
         return cell
 
-    def move_from_disk(self, cached: Mapping[FieldReader, torch.Tensor]) -> None:
+    def move_from_disk(self, cached: Mapping[Any, torch.Tensor]) -> None:
         for cell, reader in list(self.on_disk.items()):
             if reader in cached:
                 del self.on_disk[cell]
@@ -223,28 +223,28 @@ class Heap:
         self.empty(cell)
         cell.failure, cell.label = failure, label
 
-    def shed(self, frame: Frame, key: int) -> None:
-        """Keep only the id of a refused result, if the quota has no room even for its cell."""
-        cell, runs = frame[key], self._refused
-        failure = cell.failure
-        is_new = frame is self.cells and not cell.is_held and (not runs or key > runs[-1][1])
-        if not (is_new and failure and self.overhead_bytes and self.quota_left_bytes < 0):
-            return
-        if failure.kind == errors.QuotaExceeded.__name__:
-            del frame[key]
-            first = runs.pop()[0] if runs and runs[-1][2] is failure else key
-            runs.append((first, key, failure))
-            if len(runs) > _REFUSED_RUNS_MAX:
-                runs[:2] = [(runs[0][0], *runs[1][1:])]
+    def put_failure(self, frame: Frame, key: int, failure: Failure) -> None:
+        """A long message may be this cell's alone, so the cell pays for it."""
+        extra_bytes = len(failure.message) - _MESSAGE_BYTES if self.overhead_bytes else 0
+        self.blank(frame, key, max(extra_bytes, 0)).failure = failure
 
-    def refusal_of(self, key: int) -> Failure | None:
-        """The poison of an id that has no cell."""
-        runs = self._refused
-        at = bisect.bisect_right(runs, key, key=lambda run: run[0]) - 1
-        return runs[at][2] if at >= 0 and key <= runs[at][1] else None
+    def shed_failed(self) -> None:
+        """Keep only the ids of failed results that pass the quota. Call it between instructions.
+
+        Nothing else is made past the quota, so they are the newest cells.
+        """
+        excess_bytes, failed = min(-self.quota_left_bytes, self.overhead_bytes), {}
+        for key, cell in reversed(self.cells.items()):
+            if excess_bytes <= 0 or not cell.failure:
+                break
+            failed[key] = cell.failure
+            excess_bytes -= _OBJECT_BYTES + cell.charged_bytes
+        for key in sorted(failed):
+            self.failed_ids.add(key, failed[key])
+        self.free(self.cells, *failed)
 
     def new_cell(self, key: int) -> Cell:
-        cell = self.cells[key] = Cell(failure=self.refusal_of(key) if self._refused else None)
+        cell = self.cells[key] = Cell(failure=self.failed_ids.get(key))
         return cell
 
     def empty(self, cell: Cell) -> None:

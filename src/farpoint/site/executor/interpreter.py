@@ -14,6 +14,7 @@ import torch
 from farpoint import errors
 from farpoint.site.compiler import StepFailed, compiling_bytes
 from farpoint.site.executor.binding import Binding
+from farpoint.site.executor.conversions import Conversions
 from farpoint.site.executor.definitions import Defined, Refused, Runnable
 from farpoint.site.executor.fusing import apart_from, compile_for
 from farpoint.site.executor.generator import Generator
@@ -75,6 +76,7 @@ class Interpreter:
             )
         )
         self.datasets = OpenedDatasets(host, heap)
+        self._conversions = Conversions(heap, self.datasets)
         self._site_name = host.config.name
         self._lock, self._confine = host.lock, host.confine
         self._heap = heap
@@ -102,8 +104,8 @@ class Interpreter:
                 if cell is not None and cell.failure:
                     raise Poisoned(cell.failure)
                 if cell is None and frame is self._heap.cells:  # noqa: SIM102
-                    if refusal := self._heap.refusal_of(key):
-                        raise Poisoned(refusal)
+                    if failure := self._heap.failed_ids.get(key):
+                        raise Poisoned(failure)
                 if cell is None or cell.ticket is None:
                     raise errors.ObjectLost("an operand does not exist")
                 awaited.append(cell)
@@ -150,11 +152,17 @@ class Interpreter:
             cells = self.ready(frame, call.operands)
             if isinstance(defined, Refused):
                 raise errors.OperationFailed(defined.reason)
-            if (on_disk := self._heap.on_disk) and not on_disk.keys().isdisjoint(cells):
-                with self.datasets.lend(defined, call, cells) as (running, lent):
+            try:
+                if (on_disk := self._heap.on_disk) and not on_disk.keys().isdisjoint(cells):
+                    with self.datasets.lend(defined, call, cells) as (running, lent):
+                        self._run(frame, running, call, lent, release_shapes)
+                else:
+                    self._run(frame, defined, call, cells, release_shapes)
+            except errors.QuotaExceeded:
+                if not (lending := self._conversions.lend(frame, defined, call, cells)):
+                    raise
+                with lending as (running, lent):
                     self._run(frame, running, call, lent, release_shapes)
-            else:
-                self._run(frame, defined, call, cells, release_shapes)
         except Exception as error:
             return self._fail_call(frame, defined, call, cells, error)
         return None
@@ -370,7 +378,6 @@ class Interpreter:
 
     def _poison(self, frame: Frame, keys: Iterable[int], random: bool, failure: Failure) -> None:
         for key in keys:
-            self._heap.blank(frame, key).failure = failure
-            self._heap.shed(frame, key)
+            self._heap.put_failure(frame, key, failure)
         if random and not self.generator.failure:
             self.generator.failure = failure

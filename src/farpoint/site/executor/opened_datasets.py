@@ -10,7 +10,6 @@ ways. Only the last waits for the disk inside a turn.
 """
 
 import contextlib
-import copy
 import dataclasses
 import functools
 from collections.abc import Callable, Iterator, Sequence
@@ -24,10 +23,19 @@ from farpoint.site.executor.definitions import Runnable
 from farpoint.site.executor.disk_reads import Gather, Read, Stretches, gather_of
 from farpoint.site.executor.heap import Cell, Heap, fits
 from farpoint.site.executor.host import Host
+from farpoint.site.executor.lending import RULE_ELEMENTS_MAX, lent_cell, running_as, stand_in
 from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.kernels.results import ALIGNMENT_BYTES
-from farpoint.site.store.reader import PAGING_BYTES_MIN, FieldReader, Group, StoredView
+from farpoint.site.store.conversion import ConvertedReader
+from farpoint.site.store.reader import (
+    PAGING_BYTES_MIN,
+    FieldReader,
+    Group,
+    Reader,
+    StoredView,
+    can_page,
+)
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
@@ -39,8 +47,6 @@ _AHEAD_READS_MAX = 12
 _ADMITTED_SHARE = 0.5
 """A large field enters the cache once reading it piecemeal has cost this share of its size."""
 _RETRY_S = 1.0
-_RULE_ELEMENTS_MAX = 1 << 22
-"""A label rule may read the values of an operand with one element a record."""
 
 
 class Reading(BaseException):
@@ -51,13 +57,6 @@ class Reading(BaseException):
 
     def __init__(self, is_done: Callable[[], bool]) -> None:
         self.is_done = is_done
-
-
-class _Lent(Cell):
-    """Stands for a cell on disk during one call."""
-
-    def view(self, layout: Layout, offset: object) -> torch.Tensor:
-        return self.tensor
 
 
 @dataclasses.dataclass
@@ -75,7 +74,7 @@ class OpenedDatasets:
         self.on_read: Callable[[], None] = lambda: None
         """Called when a call has needed part of a large field, as the next ones then may."""
         self._host, self._heap = host, heap
-        self._admissions: dict[FieldReader, _Admission] = {}
+        self._admissions: dict[Reader, _Admission] = {}
         self._current: dict[Stretches, Read] = {}
         """For the instruction that is running. The session's quota pays for these."""
         self._charged_bytes = 0
@@ -85,7 +84,7 @@ class OpenedDatasets:
         self._copy: tuple[StoredView, Future[torch.Tensor]] | None = None
         self._span_bytes_max = min(_SPAN_BYTES_MAX, heap.quota_bytes // 8)
 
-    def add(self, groups: dict[FieldReader, Group]) -> None:
+    def add(self, groups: dict[Reader, Group]) -> None:
         admissions = {group: _Admission(group) for group in groups.values()}
         self._admissions.update({reader: admissions[group] for reader, group in groups.items()})
 
@@ -95,7 +94,8 @@ class OpenedDatasets:
         for cell in [cell for cell in on_disk if cell.layout is None]:
             del on_disk[cell]
         if self._admissions:
-            self._admissions = {each: self._admissions[each] for each in on_disk.values()}
+            kept = self._admissions.keys() & on_disk.values()
+            self._admissions = {each: self._admissions[each] for each in kept}
         if is_idle:
             self.finish()
 
@@ -130,8 +130,11 @@ class OpenedDatasets:
         kernel, on_disk = defined.kernel, self._heap.on_disk
         if not len(cells) == len(call.offsets) == len(kernel.operands):
             raise errors.OperationFailed("the call does not match its signature")
-        if any(not cells[at].writable for at in kernel.written):
-            raise errors.AccessDenied("a dataset is read-only: clone the tensor first")
+        for cell in (cells[at] for at in kernel.written):
+            if isinstance(on_disk.get(cell), ConvertedReader):
+                raise self._heap.over_quota(f"a copy of {cell.size_bytes} bytes to write to")
+            if not cell.writable:
+                raise errors.AccessDenied("a dataset is read-only: clone the tensor first")
         gather = self._gather_in(kernel, call.scalars)
         for at, cell in enumerate(cells):
             if cell in on_disk:
@@ -171,7 +174,7 @@ class OpenedDatasets:
         gather, offsets = self._gather_in(kernel, call.scalars), call.offsets
         for at, cell in enumerate(cells):
             reader = self._heap.on_disk.get(cell) if cell else None
-            if not cell or not reader or self._admissions[reader].group.is_small:
+            if not cell or not reader or self._is_small(reader):
                 continue
             layout = kernel.operands[at]
             if gather and at == 0:
@@ -203,6 +206,9 @@ class OpenedDatasets:
         self.finish()
         self._admissions, self.on_read = {}, lambda: None
 
+    def _is_small(self, reader: Reader) -> bool:
+        return reader in self._admissions and self._admissions[reader].group.is_small
+
     def _gather_in(self, kernel: Kernel, scalars: Sequence[object]) -> Gather | None:
         """Not one that would read far more than it keeps, as from a transposed field."""
         gather = gather_of(kernel, scalars)
@@ -212,7 +218,7 @@ class OpenedDatasets:
 
     def _rows_of(
         self,
-        reader: FieldReader,
+        reader: Reader,
         gather: Gather,
         kernel: Kernel,
         offsets: Sequence[Any],
@@ -230,8 +236,8 @@ class OpenedDatasets:
         (buffer,) = self._read([self._rows_of(reader, gather, defined.kernel, call.offsets, cells)])
         # The buffer becomes the result, which the interpreter charges for.
         self._discharge()
-        running = _running(defined, lambda *_: [gather.result_from(buffer)])
-        base = _lent(cells[0], _stand_in(defined.kernel.operands[0]))
+        running = running_as(defined, lambda *_: [gather.result_from(buffer)])
+        base = lent_cell(cells[0], stand_in(defined.kernel.operands[0]))
         return dataclasses.replace(running, workspace=None), [base, *cells[1:]]
 
     def _lend_views(
@@ -253,7 +259,7 @@ class OpenedDatasets:
         }
         for at, buffer in zip(spans, self._read(list(spans.values())), strict=True):
             view = views.pop(at)
-            lent[at] = _lent(
+            lent[at] = lent_cell(
                 cells[at], tensors.view(buffer, view.layout, view.offset % ALIGNMENT_BYTES)
             )
         paged: dict[int, torch.Tensor] = {}
@@ -261,15 +267,14 @@ class OpenedDatasets:
         for at, view in views.items():
             layout = view.layout
             if not layout.elements:
-                lent[at] = _lent(cells[at], tensors.view(tensors.allocate(layout), layout))
+                lent[at] = lent_cell(cells[at], tensors.view(tensors.allocate(layout), layout))
                 continue
-            pager, paged[at] = view.pager(self._paging_budget(view, len(views), stack))
-            stack.callback(pager.close)
-            checks.append(pager.check)
+            paged[at], check = self.page(view, len(views), stack)
+            checks.append(check)
             # A rule reads with Python's lock held, so it must never get paged memory.
-            is_read = at in defined.rule.indices or layout.elements <= _RULE_ELEMENTS_MAX
-            lent[at] = _lent(cells[at], paged[at].clone() if is_read else _stand_in(layout))
-            pager.check()
+            is_read = at in defined.rule.indices or layout.elements <= RULE_ELEMENTS_MAX
+            lent[at] = lent_cell(cells[at], paged[at].clone() if is_read else stand_in(layout))
+            check()
 
         def run(operands: Sequence[torch.Tensor], scalars: Sequence[int | float]) -> Results:
             try:
@@ -280,10 +285,22 @@ class OpenedDatasets:
                 for check in checks:
                     check()
 
-        return _running(defined, run) if paged else defined, lent
+        return running_as(defined, run) if paged else defined, lent
+
+    def page(
+        self, view: StoredView, count: int, stack: contextlib.ExitStack
+    ) -> tuple[torch.Tensor, Callable[[], None]]:
+        """One of `count` paged operands of a call, and what raises if it could not be read."""
+        pager, tensor = view.pager(self._paging_budget(view, count, stack))
+        stack.callback(pager.close)
+        return tensor, pager.check
 
     def _is_paged(self, view: StoredView) -> bool:
-        return view.layout.span_bytes > self._span_bytes_max and view.can_page()
+        """Where paging is refused, a span that fits is read. For any other, `page` says why not."""
+        most_bytes = self._span_bytes_max
+        if not can_page():
+            most_bytes = max(most_bytes, self._heap.quota_left_bytes + self._charged_bytes)
+        return view.layout.span_bytes > most_bytes
 
     def _paging_budget(self, view: StoredView, count: int, stack: contextlib.ExitStack) -> int:
         heap = self._heap
@@ -304,8 +321,9 @@ class OpenedDatasets:
             self._charge(sum(each.size_bytes for each in set(wanted)))
             for each in dict.fromkeys(wanted):
                 self._current[each] = self._take_ahead(each) or Read(each, self._host.offload)
-                self._admissions[each.reader].spent_bytes += each.cost_bytes
-            if not all(self._admissions[each.reader].group.is_small for each in wanted):
+                if admission := self._admissions.get(each.reader):
+                    admission.spent_bytes += each.cost_bytes
+            if not all(self._is_small(each.reader) for each in wanted):
                 self.on_read()
         for each in wanted:
             if not self._current[each].is_done():
@@ -330,9 +348,8 @@ class OpenedDatasets:
 
     def _admit(self, cell: Cell, size_bytes: int) -> None:
         """Move a field into the cache when that pays. A call that needs much of it waits."""
-        admission, now = self._admissions[self._heap.on_disk[cell]], self._host.now()
-        group = admission.group
-        if not group.fits:
+        admission, now = self._admissions.get(self._heap.on_disk[cell]), self._host.now()
+        if not admission or not (group := admission.group).fits:
             return
         worth_bytes = _ADMITTED_SHARE * group.size_bytes
         should_wait = group.is_small or size_bytes >= worth_bytes
@@ -363,18 +380,3 @@ def _checked(cell: Cell, layout: Layout, offset: object) -> int:
     if type(offset) is not int or not fits(layout, offset, cell.size_bytes):
         raise errors.OperationFailed("a view lies outside its storage")
     return offset if layout.elements else 0
-
-
-def _lent(cell: Cell, tensor: torch.Tensor) -> Cell:
-    return _Lent(tensor, None, cell.label, cell.size_bytes, writable=False)
-
-
-def _stand_in(layout: Layout) -> torch.Tensor:
-    """For the label rule, which takes no more than the shape from it."""
-    return torch.zeros((), dtype=tensors.DTYPES[layout.dtype], device="cpu").expand(layout.shape)
-
-
-def _running(defined: Runnable, run: Callable[..., Results]) -> Runnable:
-    kernel = copy.copy(defined.kernel)
-    kernel.run = run
-    return dataclasses.replace(defined, kernel=kernel)

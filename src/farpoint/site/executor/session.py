@@ -39,7 +39,6 @@ from farpoint.wire.replies import Answer, Failed, Failure, Welcome
 
 _decode_command: frames.Decoder[ins.Command] = frames.Decoder(ins.Command)
 _decode_instructions: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
-_FAILED_OBJECT_BYTES = 200
 _GENERATOR_LAYOUT = tensors.interned(Layout.contiguous("uint8", (limits.GENERATOR_STATE_BYTES,)))
 
 
@@ -228,16 +227,13 @@ class Session:
             self._running_batch = self.position, _decode_instructions(encoded)
             yield from self._execute(self._running_batch[1], self._scope)
             self._running_batch = self.position, ()
+            self.heap.shed_failed()
             self._consumed_bytes += size_bytes
             del encoded
 
     def _check_object_count(self) -> None:
-        """A failed result may still take a cell for its poison, so refusals alone bound nothing."""
-        count = self.objects + len(self.arrivals)
-        if count > limits.OBJECTS_MAX:
+        if self.objects + len(self.arrivals) > limits.OBJECTS_MAX:
             raise errors.QuotaExceeded(f"a session may hold {limits.OBJECTS_MAX} objects")
-        if count * _FAILED_OBJECT_BYTES > self.heap.quota_bytes + limits.BACKLOG_BYTES_MAX:
-            raise self.heap.over_quota(f"pointers to {count} objects, failed ones included,")
 
     def _execute(self, items: Iterable[Item], scope: _Scope) -> Waiting[None]:
         is_stream, now = scope is self._scope, self._host.now
@@ -403,10 +399,8 @@ class Session:
             cell = self._allot(frame, upload.result, layout, "an upload")
             if not cell.failure:
                 cell.tensor = tensors.allocate(layout)
-        cell = frame.get(upload.result) or Cell()
+        cell = frame.get(upload.result) or Cell(failure=self.heap.failed_ids.get(upload.result))
         if cell.failure:
-            if end == layout.span_bytes:
-                self.heap.shed(frame, upload.result)
             return
         is_next_piece = cell.layout is None and cell.size_bytes == upload.start
         if not is_next_piece or (upload.start and tensors.layout_of(cell.tensor) != layout):

@@ -29,9 +29,9 @@ _TRIM_ELEMENTS_MIN = 1 << 23
 """A kernel this large must not hide its workspace in memory that is kept for tensors to come."""
 _PARALLEL_ELEMENTS = 1 << 17
 _OUT_OF_MEMORY = re.compile(
-    r"tried to allocate (\d+) bytes|bad_alloc|llocate memory|ot enough memory"
-    r"|could not (?:create|execute) a primitive$"
+    r"bad_alloc|llocate memory|ot enough memory|could not (?:create|execute) a primitive$"
 )
+_WANTED = re.compile(r"tried to allocate (\d+) bytes")
 _NEVER_CONVERT = ("copy_", "fill_", "masked_fill_")
 _PRODUCTS = ("mm", "addmm", "bmm", "baddbmm")
 _MAY_USE_MKL = allow_list.LINEAR_ALGEBRA | allow_list.LAYERS | {"linalg_lstsq"}
@@ -47,7 +47,7 @@ class Workspace:
         self._can_repeat = not (kernel.written or operation.random)
         self._may_use_mkl = operation.packet in _MAY_USE_MKL
         self.size_bytes = _converted_bytes(kernel) if kernel.written else 0
-        self._least_bytes = 0
+        self.least_bytes = 0
         """Its largest allocation that has failed."""
         self.known_threads: set[int] = set()
         """The thread counts at which `size_bytes` has sufficed."""
@@ -81,12 +81,12 @@ class Workspace:
             heap.make_room(result_bytes + self.size_bytes)
             return work()
         free_bytes = _FREE_BYTES + _THREAD_BYTES * (threads - 1)
-        if self._least_bytes > result_bytes + most_bytes + free_bytes:
+        if self.least_bytes > result_bytes + most_bytes + free_bytes:
             raise self._refusal(heap)
         if sum(each.elements for each in self._kernel.operands) >= _TRIM_ELEMENTS_MIN:
             trim_tensor_memory()
         while True:
-            charged_bytes = min(max(self.size_bytes, self._least_bytes), most_bytes)
+            charged_bytes = min(max(self.size_bytes, self.least_bytes), most_bytes)
             heap.make_room(result_bytes + charged_bytes)
             limit_bytes = charged_bytes if self._can_repeat else most_bytes
             if self._may_use_mkl and not self._can_repeat:
@@ -97,7 +97,7 @@ class Workspace:
                 with confine(result_bytes + limit_bytes + free_bytes):
                     results = work()
             except (MemoryError, RuntimeError) as error:
-                self._least_bytes = max(self._least_bytes, _wanted_bytes(error))
+                self.least_bytes = max(self.least_bytes, _wanted_bytes(error))
                 if limit_bytes == most_bytes:
                     raise self._refusal(heap) from None
                 self.size_bytes = max(charged_bytes * 3 // 2, _FREE_BYTES)
@@ -106,7 +106,7 @@ class Workspace:
                 del results
                 results = work()
             break
-        self.size_bytes = max(self.size_bytes, self._least_bytes)
+        self.size_bytes = max(self.size_bytes, self.least_bytes)
         self.known_threads.add(threads)
         self._forget_if_values_decide()
         return results
@@ -117,7 +117,7 @@ class Workspace:
 
     def _forget_if_values_decide(self) -> None:
         if self._kernel.results is None:
-            self.size_bytes = self._least_bytes = 0
+            self.size_bytes = self.least_bytes = 0
             self.known_threads.clear()
 
 
@@ -136,9 +136,9 @@ def _wanted_bytes(error: Exception) -> int:
     """The size of the allocation that failed, or 0 if it is not known. Other errors are raised."""
     if isinstance(error, MemoryError):
         return 0
-    if isinstance(error, errors.FarpointError) or not (match := _OUT_OF_MEMORY.search(str(error))):
+    if isinstance(error, errors.FarpointError) or not _OUT_OF_MEMORY.search(str(error)):
         raise error
-    return int(match[1] or 0)
+    return int(match[1]) if (match := _WANTED.search(str(error))) else 0
 
 
 def _start_threads(threads: int) -> None:

@@ -21,6 +21,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import numpy as np
 
 from farpoint import linux
+from farpoint.errors import QuotaExceeded
 from farpoint.site.store._blocks import BLOCK_BYTES_MAX
 from farpoint.site.store._chunks import new_buffer
 from farpoint.wire.limits import MIB
@@ -39,14 +40,28 @@ _Load = tuple[range, Future[None]]
 
 
 @functools.cache
-def can_page() -> bool:
-    """Not before Linux 5.11, nor under a filter of system calls such as Docker's default."""
+def _refusal() -> str | None:
     memory = mmap.mmap(-1, mmap.PAGESIZE, mmap.MAP_PRIVATE)
     try:
         linux.PageFaults(_address_of(memory), mmap.PAGESIZE).close()
-    except OSError:
-        return False
-    return True
+    except OSError as error:
+        return str(error.strerror)
+    return None
+
+
+def can_page() -> bool:
+    return _refusal() is None
+
+
+def require_paging() -> None:
+    """For an operand that fits in no memory."""
+    if refusal := _refusal():
+        raise QuotaExceeded(
+            "the operand does not fit in the session's quota, and cannot be paged in because the "
+            f"site's machine refuses the system call userfaultfd ({refusal}): work on it in "
+            "slices, or ask the steward to allow that call. It needs Linux 5.11, and Docker's "
+            "default seccomp profile refuses it"
+        )
 
 
 def paging_bytes(rows: int) -> int:

@@ -1,5 +1,6 @@
 """An open dataset: readers that give its fields' checked bytes. All of them wait for the disk."""
 
+import abc
 import bisect
 import contextlib
 import functools
@@ -17,14 +18,29 @@ from farpoint.site.store._blocks import ALIGNMENT_BYTES
 from farpoint.site.store._cache import SMALL_IMAGE_BYTES_MAX, Cache
 from farpoint.site.store._chunks import new_buffer, write_all
 from farpoint.site.store._manifest import Description, Extent
-from farpoint.site.store._pager import PAGING_BYTES_MIN, Pager, can_page, paging_bytes
+from farpoint.site.store._pager import (
+    PAGING_BYTES_MIN,
+    Pager,
+    can_page,
+    paging_bytes,
+    require_paging,
+)
 from farpoint.site.store._segment import Segment
 from farpoint.site.store._tensors import mapped
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB
 
-__all__ = ["PAGING_BYTES_MIN", "FieldReader", "Group", "Stored", "StoredView", "can_page"]
+__all__ = [
+    "PAGING_BYTES_MIN",
+    "FieldReader",
+    "Group",
+    "Reader",
+    "Stored",
+    "StoredView",
+    "can_page",
+    "require_paging",
+]
 
 _READ_BYTES_MAX = 4 * MIB
 _FILLERS = 4
@@ -32,8 +48,18 @@ _PIECE_BYTES_MAX = 32 * MIB
 _PIECES_BUDGET_BYTES = 256 * MIB
 
 
-class FieldReader:
-    """One field of one revision. Safe for any number of threads."""
+class Reader(abc.ABC):
+    """The bytes of a storage that never changes. Safe for any number of threads."""
+
+    layout: Layout
+
+    @abc.abstractmethod
+    def read(self, start: int, into: memoryview) -> None:
+        """Fill `into` from that byte."""
+
+
+class FieldReader(Reader):
+    """One field of one revision."""
 
     def __init__(
         self, layout: Layout, extents: Sequence[Extent], segments: Mapping[str, Segment]
@@ -46,7 +72,6 @@ class FieldReader:
         self.extents, self._starts = extents[:count], starts[:count]
 
     def read(self, start: int, into: memoryview) -> None:
-        """Fill `into` from that byte of the field."""
         if not 0 <= start <= self.layout.span_bytes - len(into):
             raise OperationFailed("a view lies outside its storage")
         try:
@@ -76,7 +101,7 @@ class FieldReader:
 class StoredView:
     """A view of a field, none of which need be in memory."""
 
-    reader: FieldReader
+    reader: Reader
     layout: Layout
     offset: int = 0
 
@@ -103,15 +128,14 @@ class StoredView:
         row = msgspec.structs.replace(layout, shape=layout.shape[1:], stride=layout.stride[1:])
         step_bytes = layout.stride[0] * layout.item_bytes
         if layout.shape[0] > 1 and row.span_bytes > step_bytes:
-            yield from self._paged_pieces() if can_page() else [self._span()]
+            is_whole = layout.span_bytes <= _PIECES_BUDGET_BYTES and not can_page()
+            yield from [self._span()] if is_whole else self._paged_pieces()
             return
         rows = _PIECE_BYTES_MAX // max(step_bytes, row.span_bytes)
         for first in range(0, layout.shape[0], max(rows, 1)):
             shape = (min(rows, layout.shape[0] - first), *row.shape)
             part = msgspec.structs.replace(layout, shape=shape) if rows else row
             yield from StoredView(self.reader, part, self.offset + first * step_bytes).pieces()
-
-    can_page = staticmethod(can_page)
 
     @property
     def paging_bytes(self) -> int:
@@ -122,6 +146,7 @@ class StoredView:
 
     def pager(self, budget_bytes: int) -> tuple[Pager, torch.Tensor]:
         """The view over memory that is filled as it is read. See `Pager` before touching it."""
+        require_paging()
         before = self.offset % ALIGNMENT_BYTES
         start, size_bytes = self.offset - before, before + self.layout.span_bytes
         pager = Pager(
@@ -234,7 +259,7 @@ class Stored:
             for name, reader in self.readers.items()
         }
 
-    def groups(self) -> dict[FieldReader, Group]:
+    def groups(self) -> dict[Reader, Group]:
         """Small fields share an image, because a process may have only so many mappings."""
         batches: list[list[FieldReader]] = []
         room_bytes, most_bytes = 0, min(SMALL_IMAGE_BYTES_MAX, self._cache.limit_bytes // 8)
