@@ -8,6 +8,7 @@ from benchmarks.consortium import local, machines
 from benchmarks.consortium.load import draw
 from benchmarks.consortium.mixed import load as mixed_load
 from benchmarks.consortium.mixed import runs
+from benchmarks.consortium.mixed.models import ALL_KINDS
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -37,37 +38,44 @@ def mixed(
     sites: int = 40,
     researchers: int = 300,
     seconds: int = 60,
-    mbit_s: float = 1000,
     capped: bool = True,
-    checked: int = 8,
+    mbit_s: list[float] | None = None,
+    site_cores: int = 0,
+    heavy: int | None = None,
+    checked: int = len(ALL_KINDS),
+    costs: Path | None = None,
     seed: int = 0,
 ) -> None:
     """A realistic mix of jobs on this machine, each against its equal share.
 
-    Jobs. Ten kinds, five with the Trainer and five by hand, and one researcher in 150 with a step
-    of about 500 ms. The seed draws their sizes, sites, intervals and habits. Half the researchers
-    connect in the first 5 s, and a third of those leave early. A third arrive within 5 s, a fifth
-    of the way into the window, which opens after 25 s. The rest visit. Each is judged within the
-    window, from 10 to 15 s after arriving, on the steps that all their sites have finished.
+    Jobs. Ten kinds, five with the Trainer and five by hand, and `--heavy` researchers (one in 150)
+    with a step of about 500 ms. The seed draws their sizes, sites, intervals and habits, and the
+    links, unless `--mbit-s` is repeated to deal those out. Half the researchers connect in the
+    first 5 s, and a third of those leave early. A third arrive within 5 s, a fifth of the way into
+    the window, which opens after 25 s. The rest visit. Each is judged within the window, from 10 to
+    15 s after arriving, on the steps that all their sites have finished. A step or mean that spans
+    either end counts in part, if it is finished while the load lasts, 10 s past the window.
 
     Equal share. For every 5 s, it is the least of a researcher's rate alone and their rate on 1/n
     of the cores and of the link at each site, where n are due to be there. A step costs the
-    executors' processor time, measured after the run at a site with nobody else; all is also
-    reported at plain PyTorch's cost. A machine's cores are those that executors used or that were
-    idle. A mean of S bytes over m sites takes 2(m-1)/m x S of each link, each way. Alone, a round
-    takes its steps, those bytes on the slowest link, and one one-way delay between the two farthest
-    sites; a step whose loss is read takes a round trip too. Evaluations, checkpoints, the
-    arithmetic of means and the client's time come out of the share.
+    executors' processor time at sites with nobody else; all is also reported at plain PyTorch's
+    cost. `--costs` keeps those costs in a folder for the next run. A machine's cores are those that
+    executors used or that were idle, at the speed of a probe that runs every second. A mean of S
+    bytes over m sites takes 2(m-1)/m x S of each link, each way: these are the useful bytes. Alone,
+    a round takes its steps, those bytes on the slowest link, and one one-way delay between the two
+    farthest sites, or else the client's time; a step whose loss is read takes a round trip too.
+    Evaluations, checkpoints and the arithmetic of rare means come out of the share.
 
     Best possible. This is the highest rate that any schedule could give the slowest 1%, with 80%
     of every share guaranteed at all times. A stall's limit is 3 s, or three rounds at the share.
 
-    On this machine every link has `--mbit-s`, and every session is owed an equal part of the cores
-    that the command may use. For links of 100 Mbit/s, 1 and 10 Gbit/s, use real machines:
-    `prepare --mixed` prints what to give each, and `serve`, `work` and `summarize` follow it.
+    `--site-cores` gives each site that many cores of its own, and the researchers the rest. Without
+    it, every session is owed an equal part of all. For real machines, `prepare --mixed` prints the
+    link to give each, and `serve`, `work`, `measure` and `summarize` follow it.
     """
-    mix = mixed_load.draw(sites, researchers, seconds, seed)
-    runs.on_this_machine(mix, mbit_s if capped else None, checked)
+    options = {"checked": checked, "heavy": heavy, "mbit_s": mbit_s}
+    mix = mixed_load.draw(sites, researchers, seconds, seed, **options)
+    runs.on_this_machine(mix if capped else mix.uncapped(), site_cores, costs)
 
 
 @app.command()
@@ -102,6 +110,8 @@ def prepare(
     mixed: bool = False,
     seconds: int = 60,
     capped: bool = True,
+    mbit_s: list[float] | None = None,
+    heavy: int | None = None,
     rtt_ms: list[float] | None = None,
 ) -> None:
     """For real machines: write keys and settings for one site on each host.
@@ -112,9 +122,8 @@ def prepare(
     if not mixed:
         machines.prepare(root, draw(len(hosts), researchers, average_every, seed), hosts, port)
         return
-    mix = mixed_load.draw(len(hosts), researchers, seconds, seed)
-    if not capped:
-        mix = msgspec.structs.replace(mix, mbit_s=[None] * len(hosts))
+    mix = mixed_load.draw(len(hosts), researchers, seconds, seed, heavy=heavy, mbit_s=mbit_s)
+    mix = mix if capped else mix.uncapped()
     if rtt_ms:
         mix = msgspec.structs.replace(mix, rtt_ms=(rtt_ms * len(hosts))[: len(hosts)])
     machines.prepare(root, mix, hosts, port)
@@ -122,6 +131,9 @@ def prepare(
 
 app.command(help="For real machines: run the site with this number.")(machines.serve)
 app.command(help="For real machines: run one part of the researchers.")(machines.work)
+app.command(help="For real machines: time one part of the mix's jobs, on an idle machine.")(
+    machines.measure
+)
 app.command(help="For real machines: report on the gathered records.")(machines.summarize)
 
 if __name__ == "__main__":

@@ -18,10 +18,10 @@ from benchmarks import harness
 from benchmarks.consortium import crowd, report
 from benchmarks.consortium.load import Load, Researcher, site_name
 from farpoint import reference
-from farpoint.config import MIN_RECORDS_DEFAULT
 
 SETTLE_S = 25.0
 """From the first connection to the start of the measured window."""
+MIN_RECORDS = 10
 PROBE = "probe"
 PROBE_BYTES = 256 << 20
 
@@ -72,9 +72,9 @@ def scans(dataset: str, site_number: int) -> dict[str, torch.Tensor]:
 @contextlib.contextmanager
 def consortium(
     load: Load,
-    mbit_s: float | None = 1000,
+    mbit_s: float | list[float | None] | None = 1000,
     synthetic: Callable = scans,
-    min_records: int = MIN_RECORDS_DEFAULT,
+    min_records: int = MIN_RECORDS,
     **settings,
 ) -> Iterator[Run]:
     crowd.warm_up()

@@ -1,47 +1,63 @@
 """The consortium on real machines, one a site. Delay and link caps are the network's to give.
 
-Prepare a folder, copy it to the same path on every machine, start each site, start the researchers
-in parts with one start time, and report on their gathered records. Clocks must agree to 0.1 s.
-For the mix, gather what `serve` writes under its `--out` as well.
+Prepare a folder, copy it to every machine, start each site, start the researchers in parts with one
+start time, and report on their gathered records. Clocks must agree to 0.1 s. For the mix, also
+`measure` the jobs' costs, and gather what `serve` writes under its `--out`.
+
+Sites and researchers are set up with the commands of the steward's guide, so any release will do.
 """
 
+import contextlib
+import io
 import os
 import sys
 import time
+from importlib import metadata
 from pathlib import Path
 
 import msgspec
+import safetensors.torch
 
-from benchmarks.consortium import crowd, report
+from benchmarks.consortium import crowd, local, report
 from benchmarks.consortium.load import Load, site_name
-from benchmarks.consortium.local import SETTLE_S, scans
-from benchmarks.consortium.mixed import models, runs
-from benchmarks.consortium.mixed.load import MIN_RECORDS, PERIOD_S, Mix
-from farpoint import config
-from farpoint.cluster.folder import Folder
-from farpoint.trust.tls import Identity
+from benchmarks.consortium.local import SETTLE_S
+from benchmarks.consortium.mixed import costs, models, runs
+from benchmarks.consortium.mixed.load import MIN_RECORDS, Mix
 
-try:
-    from farpoint.site.policy.steward import Steward
-except ImportError:  # Release 0.1.0, which these commands also time.
-    from farpoint.site.steward import Steward
+(_COMMAND,) = metadata.entry_points(group="console_scripts", name="farpoint")
+
+
+def _farpoint(*arguments: object) -> None:
+    """The `farpoint` command, in this process, since there are a thousand of them to run."""
+    try:
+        with contextlib.redirect_stdout(io.StringIO()):
+            _COMMAND.load()([str(each) for each in arguments])
+    except SystemExit as ending:
+        if ending.code:
+            raise
 
 
 def prepare(root: Path, load: Load, hosts: list[str], port: int) -> None:
-    folder = Folder(root.resolve())
-    addresses = {site_name(number): config.Address(host, port) for number, host in enumerate(hosts)}
-    for name in addresses:
-        peers = {peer: address for peer, address in addresses.items() if peer != name}
-        folder.write_site(name, config.Address("0.0.0.0", port), peers, {})
+    addresses = {site_name(number): f"{host}:{port}" for number, host in enumerate(hosts)}
+    root.mkdir(parents=True)
+    _farpoint("authority", "create", root / "authority")
     for researcher in load.researchers:
-        credentials = folder.credentials(Identity("researcher", researcher.name))
-        folder.write_profile(config.Profile(credentials, addresses), restricted=False)
+        home = root / "researchers" / researcher.name
+        sites = [f"--site={name}={addresses[name]}" for name in map(site_name, researcher.sites)]
+        _farpoint("credentials", "request", home)
+        _certify(root, home, f"--researcher={researcher.name}")
+        _farpoint("credentials", "profile", home, *sites, "--out", home / "profile.toml")
     (root / "load.json").write_bytes(msgspec.json.encode(load))
+    (root / "addresses.json").write_bytes(msgspec.json.encode(addresses))
     print("sessions a site:", [load.sessions()[number] for number in range(len(hosts))])
     if isinstance(load, Mix):
         for host, rtt_ms, mbit_s in zip(hosts, load.rtt_ms, load.mbit_s, strict=True):
             link = f"{mbit_s:.0f} Mbit/s each way" if mbit_s else "no cap"
             print(f"give {host} a round trip of {rtt_ms:.0f} ms and {link}")
+
+
+def _certify(root: Path, home: Path, holder: str) -> None:
+    _farpoint("authority", "issue", root / "authority", home / "request.pem", holder, "--out", home)
 
 
 def _load(root: Path, seconds: float | None = None) -> Load:
@@ -53,29 +69,39 @@ def _load(root: Path, seconds: float | None = None) -> Load:
 
 
 def serve(root: Path, number: int, out: Path = Path()) -> None:
-    path = root / site_name(number) / "site.toml"
-    given = config.load_site_config(path)
-    # Made anew, so that the limits follow this machine's cores and memory, not the preparer's.
-    settings = config.SiteConfig(
-        given.name, given.listen, given.credentials, given.stores, given.state, given.peers
-    )
-    config.write_site_config(settings, path)
-    steward = Steward(settings)
-    load = _load(root)
+    name, load = site_name(number), _load(root)
+    addresses = msgspec.json.decode((root / "addresses.json").read_bytes())
+    host, _, port = addresses.pop(name).rpartition(":")
+    home, out = (root / name).absolute(), out.absolute()
+    config = f"--config={home / 'site.toml'}"
+    if not home.exists():
+        # Here, so that the limits follow this machine's cores and memory.
+        peers = [f"--peer={peer}={address}" for peer, address in addresses.items()]
+        _farpoint("site", "init", home, "--name", name, "--listen", f"0.0.0.0:{port}", *peers)
+        _certify(root, home / "credentials", f"--site={name}")
+        with contextlib.chdir(home):
+            _import_and_grant(load, number)
+    command = [sys.executable, "-m", _COMMAND.module, "site", "serve", config]
+    if isinstance(load, Mix):
+        runs.serve(command, number, host, out)
+    os.execv(sys.executable, command)
+
+
+def _import_and_grant(load: Load, number: int) -> None:
     is_mix = isinstance(load, Mix)
-    synthetic = models.synthetic if is_mix else scans
-    least = MIN_RECORDS if is_mix else config.MIN_RECORDS_DEFAULT
+    synthetic = models.synthetic if is_mix else local.scans
+    terms = "--release=aggregates", f"--min-records={MIN_RECORDS if is_mix else local.MIN_RECORDS}"
     for dataset in load.datasets():
-        steward.add_dataset(dataset, synthetic(dataset, number), overwrite=True)
+        safetensors.torch.save_file(synthetic(dataset, number), f"{dataset}.safetensors")
+        _farpoint("site", "import", dataset, f"{dataset}.safetensors")
     for researcher in load.researchers:
         if number in researcher.sites:
-            steward.grant(
-                researcher.dataset, researcher.name, release="aggregates", min_records=least
-            )
-    command = [sys.executable, "-m", "farpoint.site", str(path)]
-    if is_mix:
-        runs.serve(command, number, out)
-    os.execv(sys.executable, command)
+            _farpoint("site", "grant", researcher.dataset, researcher.name, *terms)
+
+
+def measure(root: Path, part: int, parts: int, out: Path) -> None:
+    out.mkdir(parents=True, exist_ok=True)
+    costs.measure(_load(root).researchers[part::parts], out)
 
 
 def work(root: Path, part: int, parts: int, start_at: float, seconds: float, out: Path) -> None:
@@ -85,8 +111,7 @@ def work(root: Path, part: int, parts: int, start_at: float, seconds: float, out
         raise SystemExit("the start time passed during the imports: choose a later one")
     load = _load(root, seconds)
     if isinstance(load, Mix):
-        end_at = start_at + PERIOD_S * load.periods
-        runs.work(load.researchers[part::parts], root / "researchers", start_at, end_at, out)
+        runs.work(load, load.researchers[part::parts], root / "researchers", start_at, out)
         return
     stop_at = start_at + SETTLE_S + seconds + 2
     processes = [

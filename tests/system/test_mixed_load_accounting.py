@@ -7,7 +7,16 @@ import msgspec
 import pytest
 import torch
 
-from benchmarks.consortium.mixed import cores, load, models, report, shares, training, worker
+from benchmarks.consortium.mixed import (
+    cores,
+    costs,
+    load,
+    models,
+    outcomes,
+    shares,
+    training,
+    worker,
+)
 from benchmarks.consortium.mixed.shares import Demand
 
 ONCE = range(1)
@@ -60,6 +69,11 @@ def test_researchers_come_and_go_and_all_are_judged(mix):
         assert each.leaves <= mix.periods
 
 
+def test_every_kind_is_checked(mix):
+    checked = sorted(each.model for each in mix.researchers if each.is_checked)
+    assert checked == sorted(models.ALL_KINDS)
+
+
 def test_the_seed_fixes_the_draw_and_the_sizes():
     first, again, other = (load.draw(4, 10, 20, seed) for seed in (1, 1, 2))
     assert msgspec.json.decode(msgspec.json.encode(first), type=load.Mix) == again
@@ -77,13 +91,14 @@ def test_the_rate_alone_counts_steps_delay_and_bytes():
     mix = load.Mix([20, 40, 80, 20], [], [100, 1000, None, 1000], 1, 9, 5)
     machines = ["a", "b", "c", "d"]
     drawn = job(sites=[0, 1, 2, 3], average_every=10, mean_bytes=1_000_000, reads_loss=False)
-    found = shares.demand(drawn, mix, 0.005, machines)
+    found = shares.demand(drawn, mix, machines, 0.005)
     # Ten steps take 50 ms, the delay 30, and 1.5 MB at 12.5 MB/s 120.
     assert found.alone == pytest.approx(10 / 0.2)
     links = {("link", site): 150_000 for site in range(4)}
     assert dict(found.uses) == dict.fromkeys(machines, 0.005) | links
-    reader = shares.demand(msgspec.structs.replace(drawn, reads_loss=True), mix, 0.005, machines)
+    reader = shares.demand(msgspec.structs.replace(drawn, reads_loss=True), mix, machines, 0.005)
     assert reader.alone == pytest.approx(1 / 0.085)
+    assert shares.demand(drawn, mix, machines, 0.005, client_s=0.1).alone == pytest.approx(10)
 
 
 def test_an_equal_share_is_the_least_of_alone_cores_and_link():
@@ -139,25 +154,65 @@ def test_the_best_for_the_slowest(demands, rank, best):
     assert found == pytest.approx(best, rel=1e-3)
 
 
-def test_a_researcher_is_judged_only_in_their_own_periods():
-    # Judged from 125 s to 135 s: steps 6 to 8 count, and the last 6 s are a stall.
-    times = [104, 105, 106, 107, 108, 126, 127, 129, 140]
+def outcome(times, cores_rate, link_rate, **changes):
+    """Of a researcher who connects at 101 s, and is judged from 125 s to 135 s."""
     completions = [(at, step, 0.0) for step, at in enumerate(times, 1)]
-    record = worker.Record(job(average_every=2), 101, completions)
-    own = demand(present=range(7), judged=range(5, 7))
-    found = report.outcome(record, own, dict.fromkeys(range(5), 2.5) | {5: 1, 6: 3}, 100)
-    assert (found.rate, found.share, found.stall_s) == (0.3, 2, 6)
+    record = worker.Record(job(**{"arrives": 0, "leaves": 7} | changes), 101, completions)
+    rates = {"cores": cores_rate, ("link", 0): link_rate}
+    return outcomes.Outcome(record, 100, 145, dict.fromkeys(range(7), rates))
+
+
+def test_a_researcher_is_judged_only_in_their_own_periods():
+    # Steps 6 to 8 count whole, and the last 6 s are a stall.
+    found = outcome([104, 105, 106, 107, 108, 126, 127, 129, 140], 2, math.inf, average_every=2)
+    assert (found.counted_rate, found.share, found.stall_s, found.bound) == (0.3, 2, 6, "cores")
+    assert found.rate == pytest.approx((1 / 18 + 2 + 6 / 11) / 10)
     assert found.stall_over_limit == 2
-    assert found.start_s == 7 - 2
-    silent = report.outcome(worker.Record(job(), 101), own, dict.fromkeys(range(7), 1), 100)
-    assert (silent.rate, silent.stall_s, silent.start_s) == (0, 10, math.inf)
+    assert found.start_s == 7 - 2.5
+    silent = outcome([], 1, math.inf)
+    assert (silent.rate, silent.stall_s, silent.start_s) == (0, 10, 145 - 101 - 5)
+
+
+@pytest.mark.parametrize("first_at", [101, 103, 106, 109])
+def test_a_steady_rate_does_not_depend_on_where_the_window_cuts_its_rounds(first_at):
+    # Four steps of 0.25 s, and then a mean of 8 s.
+    times = [first_at + step / 4 + step // 4 * 8 for step in range(1, 20)]
+    assert outcome(times, 4, 0.5, average_every=4).rate == pytest.approx(4 / 9)
+
+
+def test_a_step_that_ends_after_the_load_earns_nothing():
+    assert outcome([110, 146], 1, math.inf).rate == 0
+
+
+def test_the_start_allows_for_the_models_upload():
+    # At the link's share a mean, and so the model, takes 5 s. Five steps take 2.5 s.
+    found = outcome([115] * 5, 10, 2, average_every=10, sites=[0, 1])
+    assert found.start_s == pytest.approx(14 - 5 - 2.5)
+
+
+def test_a_slower_machine_owes_fewer_steps():
+    jobs = [job(name=name, sites=[0, 1], arrives=0, leaves=7) for name in "ab"]
+    mix = load.Mix([0.001, 0.001], jobs, [None, None], 1, 7, 5)
+    # The second cost was measured on a machine of half the speed.
+    measured = {"a": costs.Cost(1, 1, 0, 1), "b": costs.Cost(2, 2, 0, 2)}
+
+    def samples(probe_s):
+        return [cores.Sample(at, 2, at / 2, at / 2, at, 0, 0, probe_s) for at in range(100, 140)]
+
+    records = [worker.Record(each, 101) for each in jobs]
+    machines = {"fast": samples(1), "slow": samples(4)}
+    evidence = outcomes.Evidence(mix, 100, records, measured, list(machines), machines)
+    found, _ = evidence.judge(plain=False)
+    assert [(each.share, each.bound) for each in found] == [(pytest.approx(1 / 8), "slow")] * 2
 
 
 def test_cores_are_counted_within_the_window():
-    samples = [cores.Sample(0, 0, 0), cores.Sample(10, 80, 0), cores.Sample(20, 90, 50)]
-    assert cores.used_and_idle(samples, 10, 15) == (5, 1)
+    totals = [(0, 0, 0), (10, 80, 0), (20, 90, 50)]
+    samples = [cores.Sample(at, 8, idle_s, used_s, 0, 0, 0, 1) for at, idle_s, used_s in totals]
+    usage = cores.usage(samples, 10, 15)
+    assert (usage.executors, usage.idle) == (5, 1)
     with pytest.raises(SystemExit, match="do not cover"):
-        cores.used_and_idle(samples, 10, 25)
+        cores.usage(samples, 10, 25)
 
 
 def test_the_check_notices_a_missing_step():

@@ -2,8 +2,11 @@
 
 import math
 import random
+from collections import Counter
+from collections.abc import Sequence
 
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from benchmarks.consortium.load import Load, Researcher, popular_sites
@@ -13,10 +16,14 @@ PERIOD_S = 5
 """Researchers arrive during a period and leave at the end of one."""
 OPENING_PERIODS = 5
 """Before the measured window."""
+CLOSING_PERIODS = 2
+"""After it the load goes on, so that a step under way at its end is timed under load too."""
 STARTING_PERIODS = 3
 """A rate counts from this long after the start of the period of arrival: 10 s or more to start."""
 MEAN_BYTES = (1_000, 10_000_000)
 RESEARCHERS_PER_HEAVY = 150
+SLOW_MEANS_SHARE = 0.05
+"""Those whose means take longest stay throughout: a short visit would not hold one of them."""
 MIN_RECORDS = 4
 HELD_OUT = 32
 
@@ -36,9 +43,16 @@ class Job(Researcher, frozen=True, kw_only=True):
     """Waits for the loss of every step."""
     checkpoint_every: int | None
     """Steps between evaluations, each with a checkpoint. These researchers also log losses."""
-    arrives: int
-    leaves: int
+    arrives: int = 0
+    leaves: int = 0
     """Like `arrives`, a period's number. The job is present in `range(arrives, leaves)`."""
+    is_checked: bool = False
+    """Fetches its weights before it leaves, to be compared with one machine's."""
+
+    @property
+    def link_bytes(self) -> float:
+        """What a mean takes of each site's link, each way, if every site sums an equal part."""
+        return 2 * (len(self.sites) - 1) / len(self.sites) * self.mean_bytes
 
     @property
     def uses_trainer(self) -> bool:
@@ -68,8 +82,24 @@ class Mix(Load, frozen=True):
     def seconds(self) -> int:
         return (self.periods - OPENING_PERIODS) * PERIOD_S
 
+    def uncapped(self) -> "Mix":
+        return replace(self, mbit_s=[None] * len(self.mbit_s))
 
-def draw(sites: int, researchers: int, seconds: float, seed: int) -> Mix:
+    def leaving_period(self, job: Job) -> int:
+        return job.leaves + CLOSING_PERIODS * (job.leaves == self.periods)
+
+
+def draw(
+    sites: int,
+    researchers: int,
+    seconds: float,
+    seed: int,
+    *,
+    checked: int = len(ALL_KINDS),
+    heavy: int | None = None,
+    mbit_s: Sequence[float] | None = None,
+) -> Mix:
+    """`mbit_s`, if given, is dealt out to the sites in place of drawn links."""
     if sites < 2 or researchers < 1:
         raise SystemExit("the mix needs two sites and one researcher, or more")
     if seconds % PERIOD_S or seconds <= STARTING_PERIODS * PERIOD_S:
@@ -80,16 +110,45 @@ def draw(sites: int, researchers: int, seconds: float, seed: int) -> Mix:
     window = int(seconds) // PERIOD_S
     periods, stampede = OPENING_PERIODS + window, OPENING_PERIODS + window // 5
     models = [list(KINDS)[number % len(KINDS)] for number in range(researchers)]
-    for number in source.sample(range(researchers), researchers // RESEARCHERS_PER_HEAVY):
+    heavy = researchers // RESEARCHERS_PER_HEAVY if heavy is None else min(heavy, researchers)
+    for number in source.sample(range(researchers), heavy):
         models[number] = HEAVY
-    stays = [_stay(source, number, stampede, periods) for number in range(researchers)]
-    source.shuffle(stays)
     jobs = []
-    for number, (model, stay) in enumerate(zip(models, stays, strict=True)):
+    for number, model in enumerate(models):
         chosen = popular_sites(source, sites, source.randint(2, min(8, sites)), zipf)
-        jobs.append(_job(source, f"r{number:03}", chosen, model, stay))
-    rtt_ms = [source.uniform(20, 80) for _ in range(sites)]
-    return Mix(rtt_ms, jobs, _links(source, sites), zipf, periods, stampede)
+        jobs.append(_job(source, f"r{number:03}", chosen, model))
+    rtt_ms, links = [source.uniform(20, 80) for _ in range(sites)], _links(source, sites)
+    links = (list(mbit_s) * sites)[:sites] if mbit_s else links
+    jobs = _with_checks(source, _with_stays(source, jobs, links, stampede, periods), checked)
+    return Mix(rtt_ms, jobs, links, zipf, periods, stampede)
+
+
+def _with_stays(
+    source: random.Random, jobs: list[Job], links: list[float], stampede: int, periods: int
+) -> list[Job]:
+    sessions = Counter(site for job in jobs for site in job.sites)
+
+    def mean_time(job: Job) -> float:
+        return job.link_bytes * max(sessions[site] / links[site] for site in job.sites)
+
+    slowest = sorted(jobs, key=mean_time, reverse=True)[: round(SLOW_MEANS_SHARE * len(jobs))]
+    order = source.sample(jobs, len(jobs))
+    order.sort(key=lambda job: job.model != HEAVY and job not in slowest)
+    stays = [_stay(source, number, stampede, periods) for number in range(len(jobs))]
+    stays.sort(key=lambda stay: stay != (0, periods))
+    pairs = zip(order, stays, strict=True)
+    staying = [replace(job, arrives=arrives, leaves=leaves) for job, (arrives, leaves) in pairs]
+    return sorted(staying, key=lambda job: job.name)
+
+
+def _with_checks(source: random.Random, jobs: list[Job], count: int) -> list[Job]:
+    """One of each kind before a second of any."""
+    seen, turns = Counter(), {}
+    for job in source.sample(jobs, len(jobs)):
+        turns[job.name] = seen[job.model]
+        seen[job.model] += 1
+    chosen = sorted(turns, key=turns.get)[:count]
+    return [replace(job, is_checked=job.name in chosen) for job in jobs]
 
 
 def _stay(source: random.Random, number: int, stampede: int, periods: int) -> tuple[int, int]:
@@ -106,7 +165,7 @@ def _stay(source: random.Random, number: int, stampede: int, periods: int) -> tu
     return arrives, source.randint(max(arrives + least, OPENING_PERIODS) + 1, periods)
 
 
-def _links(source: random.Random, sites: int) -> list[float | None]:
+def _links(source: random.Random, sites: int) -> list[float]:
     slow = source.randint(math.ceil(sites / 5), max(sites // 3, math.ceil(sites / 5)))
     fast = round(sites / 10)
     links = [100.0] * slow + [10_000.0] * fast + [1000.0] * (sites - slow - fast)
@@ -117,9 +176,7 @@ def _log_uniform(source: random.Random, least: int, greatest: int) -> int:
     return min(int(math.exp(source.uniform(math.log(least), math.log(greatest + 1)))), greatest)
 
 
-def _job(
-    source: random.Random, name: str, sites: list[int], model: str, stay: tuple[int, int]
-) -> Job:
+def _job(source: random.Random, name: str, sites: list[int], model: str) -> Job:
     kind = ALL_KINDS[model]
     mean_bytes = 0
     while not MEAN_BYTES[0] <= mean_bytes <= MEAN_BYTES[1]:
@@ -148,6 +205,4 @@ def _job(
         max_grad_norm=source.choice([1.0, None]),
         reads_loss=reads_loss,
         checkpoint_every=max(500, 100 * every) + source.randrange(500) if checkpoints else None,
-        arrives=stay[0],
-        leaves=stay[1],
     )

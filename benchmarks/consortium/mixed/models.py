@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import torch
 from torch import Tensor, nn
 
-RECORDS, CLASSES, WORDS = 256, 4, 500
+RECORDS, CLASSES, WORDS = 256, 4, 4000
 RECORD_SHAPES = {
     "images": (1, 64, 64),
     "volumes": (1, 20, 20, 20),
@@ -48,10 +48,17 @@ class Crop(nn.Module):
 
 
 class Residual(nn.Module):
-    def __init__(self, width: int) -> None:
+    """A block that widens also halves the picture's sides."""
+
+    def __init__(self, channels: int, width: int) -> None:
         super().__init__()
+        stride = 1 if width == channels else 2
+        self.shortcut = nn.Sequential()
+        if stride > 1:
+            projection = nn.Conv2d(channels, width, 1, stride, bias=False)
+            self.shortcut.extend([projection, nn.BatchNorm2d(width)])
         self.body = nn.Sequential(
-            nn.Conv2d(width, width, 3, padding=1, bias=False),
+            nn.Conv2d(channels, width, 3, stride, 1, bias=False),
             nn.BatchNorm2d(width),
             nn.ReLU(inplace=True),
             nn.Conv2d(width, width, 3, padding=1, bias=False),
@@ -59,7 +66,7 @@ class Residual(nn.Module):
         )
 
     def forward(self, hidden: Tensor) -> Tensor:
-        return torch.relu(hidden + self.body(hidden))
+        return torch.relu(self.shortcut(hidden) + self.body(hidden))
 
 
 def _head(width: int) -> list[nn.Module]:
@@ -68,9 +75,9 @@ def _head(width: int) -> list[nn.Module]:
 
 def resnet(width: int, depth: int, extent: int) -> nn.Module:
     stem = [nn.Conv2d(1, width, 7, 2, 3, bias=False), nn.BatchNorm2d(width), nn.ReLU()]
-    blocks = [Residual(width) for _ in range(depth)]
-    pools = nn.MaxPool2d(3, 2, 1), nn.AdaptiveAvgPool2d(1)
-    return nn.Sequential(Crop(extent, 2, 3), *stem, pools[0], *blocks, pools[1], *_head(width))
+    widths = [width] + [width << level for level in range(depth)]
+    blocks = [nn.MaxPool2d(3, 2, 1), *map(Residual, widths, widths[1:]), nn.AdaptiveAvgPool2d(1)]
+    return nn.Sequential(Crop(extent, 2, 3), *stem, *blocks, *_head(widths[-1]))
 
 
 def group_norm_net(width: int, depth: int, extent: int) -> nn.Module:
@@ -179,7 +186,7 @@ def _lstm(*sizes: int) -> nn.Module:
 
 
 KINDS = {
-    "ResNet": Kind(resnet, "images", True, (8, 44), (1, 3), (28, 52), (10, 20)),
+    "ResNet": Kind(resnet, "images", True, (8, 48), (2, 3), (28, 52), (10, 20)),
     "risk score": Kind(risk_score, "table", False, (6, 32), (1, 4), (12, 64), (16, 64)),
     "perceptron": Kind(perceptron, "table", True, (200, 1100), (2, 3), (64, 512), (16, 64)),
     "LSTM": Kind(_lstm, "series", False, (16, 160), (1, 2), (12, 48), (16, 32)),
@@ -193,4 +200,4 @@ KINDS = {
     "4 MB layers": Kind(full_resolution_net, "images", False, (15, 17), (1, 2), (62, 64), (16, 17)),
 }
 HEAVY = "heavy ResNet"
-ALL_KINDS = KINDS | {HEAVY: Kind(resnet, "images", True, (88, 94), (4, 4), (61, 64), (38, 42))}
+ALL_KINDS = KINDS | {HEAVY: Kind(resnet, "images", True, (80, 86), (3, 3), (61, 64), (68, 74))}

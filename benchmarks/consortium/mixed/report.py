@@ -1,132 +1,166 @@
-"""The mix's figures: what each researcher got, against what they were owed."""
+"""The mix's report."""
 
 import math
 import statistics
-from collections.abc import Hashable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Sequence
+
+from rich import box
+from rich.console import Console
+from rich.table import Table
 
 from benchmarks.consortium import report
-from benchmarks.consortium.mixed import cores, shares
-from benchmarks.consortium.mixed.costs import Cost
-from benchmarks.consortium.mixed.load import OPENING_PERIODS, PERIOD_S, Mix
-from benchmarks.consortium.mixed.worker import Record
+from benchmarks.consortium.load import site_name
+from benchmarks.consortium.mixed.outcomes import Evidence, Outcome
 
-STALL_S, STALL_ROUNDS = 3.0, 3
-REPLAYING_STEP = 5
-"""A plan is replayed from its fourth call at the latest."""
+LISTED = 6
 
 
-@dataclass(frozen=True)
-class Outcome:
-    record: Record
-    rate: float
-    share: float
-    stall_s: float
-    client_s: float
-    """The researcher's own processor time for a step at all their sites."""
-    start_s: float
-    """From connecting to a replayed step, less what those steps need at an equal share."""
-
-    @property
-    def round_s(self) -> float:
-        return self.record.researcher.average_every / self.share
-
-    @property
-    def stall_over_limit(self) -> float:
-        return self.stall_s / max(STALL_S, STALL_ROUNDS * self.round_s)
-
-
-def outcome(
-    record: Record, demand: shares.Demand, rates: Mapping[int, float], start_at: float
-) -> Outcome:
-    begin, end = (start_at + PERIOD_S * n for n in (demand.judged.start, demand.judged.stop))
-    replayed = (at for at, step, _ in record.completions if step >= REPLAYING_STEP)
-    own_s = REPLAYING_STEP / rates[demand.present.start]
-    rate = report.rate(record, begin, end)
-    return Outcome(
-        record,
-        rate,
-        shares.judged_mean(demand, rates),
-        report.longest_stall_s(record, begin, end),
-        report.client_cpu_s(record, begin, end) / max(rate * (end - begin), 1),
-        max(min(replayed, default=math.inf) - record.connected_at - own_s, 0),
-    )
-
-
-def print_all(
-    mix: Mix,
-    records: Sequence[Record],
-    costs: Mapping[str, Cost],
-    machines: Sequence[Hashable],
-    samples: Mapping[Hashable, Sequence[cores.Sample]],
-    start_at: float,
-) -> None:
-    """`machines` has each site's machine, and `samples` each machine's processor times."""
-    jobs = [record.researcher for record in records]
-    if sorted(job.name for job in jobs) != sorted(job.name for job in mix.researchers):
-        raise SystemExit(f"{len(jobs)} records for {len(mix.researchers)} researchers")
-    window = start_at + OPENING_PERIODS * PERIOD_S, start_at + mix.periods * PERIOD_S
-    usage = {name: cores.used_and_idle(own, *window) for name, own in samples.items()}
-    capacities = shares.link_capacities(mix) | {name: sum(each) for name, each in usage.items()}
-    rank = report.slowest_rank(len(jobs))
-
-    def judge(steps_s: list[float]) -> tuple[list[Outcome], float]:
-        demands = [shares.demand(j, mix, s, machines) for j, s in zip(jobs, steps_s, strict=True)]
-        each = zip(records, demands, shares.equal_shares(demands, capacities), strict=True)
-        best = shares.best_for_slowest(demands, capacities, rank)
-        return [outcome(*one, start_at) for one in each], best
-
-    outcomes, best = judge([costs[job.name].site_s for job in jobs])
-    plain_outcomes, plain_best = judge([costs[job.name].plain_s for job in jobs])
-    _print_kinds(outcomes, costs)
-    used, idle = usage[machines[mix.sessions().most_common(1)[0][0]]]
-    print(
-        f"the busiest site's machine left executors {used + idle:.1f} cores; {used:.1f} were used"
-    )
-    print(f"{sum(record.checkpoints for record in records)} evaluations and checkpoints")
-    report.print_errors(list(records))
-    _print_waits(mix, outcomes)
-    slowest = sorted(each.rate for each in outcomes)[rank - 1]
+def print_all(evidence: Evidence) -> None:
+    outcomes, best = evidence.judge(plain=False)
+    plain_outcomes, plain_best = evidence.judge(plain=True)
+    _print_kinds(evidence, outcomes)
+    _print_sites(evidence, outcomes)
+    _print_lowest("slowest", evidence, outcomes, lambda each: each.rate)
+    _print_lowest("least of share", evidence, outcomes, lambda each: each.over_share)
+    _print_lowest("worst stalls", evidence, outcomes, lambda each: -each.stall_over_limit)
+    _print_processors(evidence, outcomes)
+    print(f"{sum(each.record.checkpoints for each in outcomes)} evaluations and checkpoints")
+    report.print_errors(list(evidence.records))
+    _print_waits(evidence, outcomes)
+    rank = report.slowest_rank(len(outcomes))
+    rates = sorted(each.rate for each in outcomes)
     for basis, own, most in (
         ("in plain PyTorch", plain_outcomes, plain_best),
         ("at a site", outcomes, best),
     ):
-        ratios = sorted(each.rate / each.share for each in own)
+        ratios = sorted(each.over_share for each in own)
         print(
             f"at the step's cost {basis}: rate over equal share is {ratios[:3][-1]:.2f} for the "
-            f"third lowest, {ratios[0]:.2f} lowest, {statistics.median(ratios):.2f} median; "
-            f"the slowest 1% get {slowest / most:.0%} of the best possible {most:.2f} steps/s"
+            f"third lowest, {ratios[0]:.2f} lowest, {statistics.median(ratios):.2f} median, and "
+            f"under 0.8 for {sum(ratio < 0.8 for ratio in ratios)}; the slowest 1% get "
+            f"{rates[rank - 1] / most:.0%} of the best possible {most:.2f} steps/s"
         )
-    print(f"slowest 1%: {slowest:.2f} steps/s")
+    counted = sorted(each.counted_rate for each in outcomes)[rank - 1]
+    print(f"median {statistics.median(rates):.1f} steps/s; slowest 1% by whole steps {counted:.2f}")
+    print(f"slowest 1%: {rates[rank - 1]:.2f} steps/s")
 
 
-def _print_kinds(outcomes: Sequence[Outcome], costs: Mapping[str, Cost]) -> None:
-    titles = "plain ms", "site ms", "client ms", "steps/s", "over share"
-    print(f"{'kind':20} jobs{''.join(title.rjust(16) for title in titles)}")
-    for kind in sorted({each.record.researcher.model for each in outcomes}):
-        own = [each for each in outcomes if each.record.researcher.model == kind]
+def _print_table(titles: str, rows: Iterable[Iterable[object]]) -> None:
+    table = Table(*titles.split(", "), box=box.SIMPLE_HEAD, show_edge=False, padding=0)
+    for row in rows:
+        table.add_row(*(f"{cell:.2f}" if isinstance(cell, float) else str(cell) for cell in row))
+    Console(width=160).print(table, "")
+
+
+def _print_kinds(evidence: Evidence, outcomes: Sequence[Outcome]) -> None:
+    def row(kind: str) -> list[object]:
+        own = [each for each in outcomes if each.job.model == kind]
+        costs = [evidence.costs[each.job.name] for each in own]
         columns = (
-            [1000 * costs[each.record.researcher.name].plain_s for each in own],
-            [1000 * costs[each.record.researcher.name].site_s for each in own],
-            [1000 * each.client_s for each in own],
+            [1000 * cost.plain_s for cost in costs],
+            [cost.site_s / cost.plain_s for cost in costs],
+            [cost.client_s / cost.plain_s for cost in costs],
             [each.rate for each in own],
-            [each.rate / each.share for each in own],
+            [each.over_share for each in own],
         )
-        ranges = (f"{min(values):.2f}-{max(values):.2f}".rjust(16) for values in columns)
-        print(f"{kind:20}{len(own):5}{''.join(ranges)}")
+        spreads = (f"{min(c):.2f} {statistics.median(c):.2f} {max(c):.2f}  " for c in columns)
+        return [kind, len(own), *spreads]
+
+    titles = "least/median/most, jobs, plain ms, site/plain, client/plain, steps/s, over share"
+    _print_table(titles, map(row, sorted({each.job.model for each in outcomes})))
 
 
-def _print_waits(mix: Mix, outcomes: Sequence[Outcome]) -> None:
-    spans = [(each.round_s, PERIOD_S * len(each.record.researcher.judged)) for each in outcomes]
-    coarse = sum(STALL_ROUNDS * round_s > span_s for round_s, span_s in spans)
-    print(f"{coarse} researchers were timed for under three rounds, so their rates are coarse")
-    if starts := [e.start_s for e in outcomes if e.record.researcher.arrives == mix.stampede]:
-        start_s = sorted(starts)[math.ceil(0.99 * len(starts)) - 1]
-        print(f"stampede of {len(starts)}: 99% replaying within {start_s:.1f} s beyond their steps")
-    worst = max(outcomes, key=lambda each: each.stall_over_limit)
+def _steps_s(evidence: Evidence, outcome: Outcome) -> float:
+    """Over the whole window, present or not."""
+    return outcome.steps_between(*evidence.window) / evidence.mix.seconds
+
+
+def _print_sites(evidence: Evidence, outcomes: Sequence[Outcome]) -> None:
+    """The busiest, and those whose links are most crowded."""
+    sessions, links = evidence.mix.sessions(), evidence.mix.mbit_s
+    crowded = sorted(sessions, key=lambda site: (links[site] or math.inf) / sessions[site])
+    listed = {*crowded[:LISTED], *(site for site, _ in sessions.most_common(LISTED))}
+
+    def row(site: int) -> list[object]:
+        machine = evidence.machines[site]
+        usage = evidence.usage[machine]
+        own = [each for each in outcomes if site in each.job.sites]
+        useful = sum(_steps_s(evidence, e) / e.job.average_every * e.job.link_bytes for e in own)
+        mbit_s = (useful * 8e-6, usage.received * 8e-6, usage.sent * 8e-6)
+        return [
+            site_name(site),
+            sessions[site],
+            f"{1 - usage.idle / usage.cores:.0%} of {usage.cores}",
+            *(usage.executors, usage.doors, evidence.speed(machine)),
+            f"{links[site] or math.inf:.0f}",
+            *(f"{each:.0f}" if each else "" for each in mbit_s),
+            statistics.median(each.over_share for each in own),
+        ]
+
+    titles = "site, sessions, cores busy, executors, door, speed, Mbit/s, useful, in, out"
+    _print_table(f"{titles}, median over share", map(row, sorted(listed)))
+
+
+def _print_lowest(
+    title: str, evidence: Evidence, outcomes: Sequence[Outcome], key: Callable[[Outcome], float]
+) -> None:
+    def row(each: Outcome) -> list[object]:
+        job, bound = each.job, each.bound
+        habit = "reads" if job.reads_loss else "saves" * bool(each.record.checkpoints)
+        return [
+            f"{job.name} {job.model}",
+            " ".join(map(str, job.sites)),
+            f"{job.arrives}-{job.leaves}",
+            f"{job.mean_bytes / 1000:.0f}/{job.average_every}",
+            1000 * evidence.costs[job.name].site_s,
+            habit,
+            *(each.rate, each.over_share),
+            f"link {bound[1]}" if isinstance(bound, tuple) else bound.replace("site-", "cores "),
+            *(each.stall_s, each.start_s, each.client_cores),
+        ]
+
+    titles = "sites, periods, KB/steps, ms, loss, steps/s, over share, share set by, stall s"
+    lowest = sorted(outcomes, key=key)[:LISTED]
+    _print_table(f"{title}, {titles}, start s, client cores", map(row, lowest))
+
+
+def _print_processors(evidence: Evidence, outcomes: Sequence[Outcome]) -> None:
+    sites = set(evidence.machines)
+    used = sum(evidence.usage[name].executors * evidence.speed(name) for name in sites)
+    work = [
+        (_steps_s(evidence, e) * len(e.job.sites), evidence.costs[e.job.name]) for e in outcomes
+    ]
+    plain = sum(steps_s * cost.plain_s for steps_s, cost in work)
+    alone = sum(steps_s * cost.site_s for steps_s, cost in work)
     print(
-        f"worst stall {max(each.stall_s for each in outcomes):.1f} s; against its limit, "
-        f"{worst.stall_over_limit:.2f} times ({worst.stall_s:.1f} s, "
-        f"{worst.record.researcher.model}); "
+        f"executors used {used:.1f} cores: {used / plain:.2f} times plain PyTorch's for those "
+        f"steps, and {used / alone:.2f} times their cost alone at a site"
+    )
+    if clients := [usage for name, usage in evidence.usage.items() if name not in sites]:
+        busiest = max(1 - usage.idle / usage.cores for usage in clients)
+        print(f"the researchers' busiest machine was {busiest:.0%} busy")
+    if sent := sum(evidence.usage[name].sent for name in sites):
+        steps_s = [(_steps_s(evidence, each), each.job) for each in outcomes]
+        useful = sum(s / j.average_every * j.link_bytes * len(j.sites) for s, j in steps_s)
+        print(f"sites sent {sent * 8e-6:.0f} Mbit/s, {sent / useful:.2f} times their means' bytes")
+
+
+def _print_waits(evidence: Evidence, outcomes: Sequence[Outcome]) -> None:
+    if coarse := sum(each.is_coarse for each in outcomes):
+        fine = sorted(each.over_share for each in outcomes if not each.is_coarse)[:3] or [math.nan]
+        print(
+            f"{coarse} researchers were timed for under three of their steps or means; "
+            f"without them the third lowest over share is {fine[-1]:.2f}"
+        )
+    for title, period in (("opening", 0), ("stampede", evidence.mix.stampede)):
+        if starts := sorted(each.start_s for each in outcomes if each.job.arrives == period):
+            print(
+                f"{title} of {len(starts)}: 99% replaying within "
+                f"{starts[math.ceil(0.99 * len(starts)) - 1]:.1f} s beyond their own needs, "
+                f"half within {statistics.median(starts):.1f} s"
+            )
+    print(
+        f"worst stall {max(each.stall_s for each in outcomes):.1f} s; the worst against its limit "
+        f"{max(each.stall_over_limit for each in outcomes):.2f} times; "
         f"{sum(each.stall_over_limit > 1 for each in outcomes)} researchers passed their limit"
     )

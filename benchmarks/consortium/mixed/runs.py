@@ -3,89 +3,130 @@
 import os
 import signal
 import subprocess
+import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
-import msgspec
-
+import farpoint as fp
 from benchmarks.consortium import crowd, local
 from benchmarks.consortium.load import site_name
-from benchmarks.consortium.mixed import cores, costs, models, report, worker
+from benchmarks.consortium.mixed import cores, costs, models, outcomes, report, worker
 from benchmarks.consortium.mixed.load import MIN_RECORDS, PERIOD_S, Job, Mix
 
+ONE_POOL = "all"
+"""The machine of sites that have no cores of their own."""
 
-def _start(job: Job, profile: Path, start_at: float, out: Path) -> BaseProcess:
-    arrive_at, leave_at = start_at + PERIOD_S * job.arrives, start_at + PERIOD_S * job.leaves
+
+def _start(mix: Mix, job: Job, profile: Path, start_at: float, out: Path) -> BaseProcess:
+    arrive_at, leave_at = (start_at + PERIOD_S * n for n in (job.arrives, mix.leaving_period(job)))
     return crowd.start(job, profile, arrive_at, leave_at, out, worker.run)
 
 
-def _check_and_measure(jobs: Sequence[Job], out: Path, checked: int) -> dict[str, costs.Cost]:
-    records = crowd.records_in(out, worker.Record)
-    crowd.check_sample(records, checked, jobs[0].seed, worker.equals_one_machine)
-    # Half the cores, since each job has a client beside its site.
-    count = min(max(len(os.sched_getaffinity(0)) // 2, 1), len(jobs))
-    parts = crowd.in_parallel(costs.measure, [jobs[part::count] for part in range(count)])
-    return {name: cost for part in parts for name, cost in part.items()}
+def _on(own_cores: Iterable[int], function: Callable, *arguments: object) -> None:
+    """Confines the calling thread, and whatever it starts."""
+    os.sched_setaffinity(0, own_cores)
+    function(*arguments)
 
 
-def on_this_machine(mix: Mix, mbit_s: float | None, checked: int) -> None:
-    mix = msgspec.structs.replace(mix, mbit_s=[mbit_s] * len(mix.rtt_ms))
-    with local.consortium(mix, mbit_s, models.synthetic, MIN_RECORDS) as run:
-        doors = [run.cluster.pids(name)[0] for name in run.cluster.site_names]
-        start_at = time.time() + 2 + 0.02 * len(mix.researchers)
-        for job in mix.researchers:
-            run.processes[job.name] = _start(job, run.profiles[job.name], start_at, run.folder)
-        samples = []
-        for period in range(mix.periods + 1):
-            time.sleep(max(start_at + PERIOD_S * period - time.time(), 0))
-            samples.append(cores.sample(doors))
-        for process in run.processes.values():
-            process.join()
-        run.cluster.close()
-        records = crowd.records_in(run.folder, worker.Record)
-        measured = _check_and_measure(mix.researchers, run.folder, checked)
-    machines = ["this machine"] * len(doors)
-    report.print_all(mix, records, measured, machines, {machines[0]: samples}, start_at)
+def on_this_machine(mix: Mix, site_cores: int, costs_folder: Path | None) -> None:
+    names, all_cores = list(map(site_name, range(len(mix.rtt_ms)))), sorted(os.sched_getaffinity(0))
+    own = {name: all_cores[n * site_cores :][:site_cores] for n, name in enumerate(names)}
+    other_cores = all_cores[len(names) * site_cores :]
+    if not other_cores:
+        raise SystemExit(f"{len(all_cores)} cores leave the researchers none: give sites fewer")
+    settings = {"executors_max": site_cores, "sessions_per_executor": 1} if site_cores else {}
+    # Release 0.1.0 takes only one cap for all.
+    links = mix.mbit_s if len(set(mix.mbit_s)) > 1 else mix.mbit_s[0]
+    with tempfile.TemporaryDirectory() as scratch:
+        costs_folder = costs_folder or Path(scratch)
+        costs_folder.mkdir(parents=True, exist_ok=True)
+        known = costs.costs_in(costs_folder, mix.researchers)
+        if unknown := [job for job in mix.researchers if job.name not in known]:
+            costs.measure(unknown, costs_folder)
+        os.sched_setaffinity(0, other_cores)
+        with local.consortium(mix, links, models.synthetic, MIN_RECORDS, **settings) as run:
+            if site_cores:
+                with ThreadPoolExecutor(len(names)) as pool:
+                    list(pool.map(lambda name: _on(own[name], run.cluster.restart, name), names))
+            machines = _machines(run.cluster, own, other_cores)
+            start_at = _run(mix, run, machines, other_cores)
+            run.cluster.close()
+            os.sched_setaffinity(0, all_cores)
+            summarize(mix, run.folder, start_at, costs_folder)
 
 
-def serve(command: list[str], number: int, out: Path) -> None:
-    """Runs a site, and notes its machine's processor times every second."""
+def _machines(
+    cluster: "fp.LocalCluster", own: Mapping[str, list[int]], other_cores: list[int]
+) -> dict[str, tuple[list[int], list[int]]]:
+    """Each one's cores and doors."""
+    doors = {name: cluster.pids(name)[0] for name in own}
+    if not any(own.values()):
+        return {ONE_POOL: (other_cores, list(doors.values()))}
+    return {name: (own[name], [doors[name]]) for name in own} | {"clients": (other_cores, [])}
+
+
+def _run(
+    mix: Mix,
+    run: local.Run,
+    machines: Mapping[str, tuple[list[int], list[int]]],
+    client_cores: list[int],
+) -> float:
+    start_at = time.time() + 2 + 0.02 * len(mix.researchers)
+    for job in mix.researchers:
+        run.processes[job.name] = _start(mix, job, run.profiles[job.name], start_at, run.folder)
+        os.sched_setaffinity(run.processes[job.name].pid, client_cores)
+    goes_on = _until_the_end(mix, start_at)
+    with ThreadPoolExecutor(len(machines)) as pool:
+        for watching in [
+            pool.submit(_on, own_cores, cores.watch, run.folder, name, goes_on, doors)
+            for name, (own_cores, doors) in machines.items()
+        ]:
+            watching.result()
+    for process in run.processes.values():
+        process.join()
+    return start_at
+
+
+def _until_the_end(mix: Mix, start_at: float) -> Callable[[], bool]:
+    return lambda: time.time() < start_at + PERIOD_S * (mix.periods + 1)
+
+
+def serve(command: list[str], number: int, host: str, out: Path) -> None:
+    """Runs a site, and watches its machine."""
     out.mkdir(parents=True, exist_ok=True)
-    with (
-        subprocess.Popen(command) as site,
-        (out / f"cores-{site_name(number)}.jsonl").open("wb", buffering=0) as log,
-    ):
+    with subprocess.Popen(command) as site:
         signal.signal(signal.SIGTERM, lambda *_: site.terminate())
+        interface = cores.interface_of(host)
         try:
-            while site.poll() is None:
-                log.write(msgspec.json.encode(cores.sample([site.pid])) + b"\n")
-                time.sleep(1)
+            cores.watch(out, site_name(number), lambda: site.poll() is None, [site.pid], interface)
         finally:
             site.terminate()
     raise SystemExit(site.returncode)
 
 
-def work(jobs: Sequence[Job], profiles: Path, start_at: float, end_at: float, out: Path) -> None:
-    for process in [_start(j, profiles / j.name / "profile.toml", start_at, out) for j in jobs]:
+def work(mix: Mix, jobs: Sequence[Job], profiles: Path, start_at: float, out: Path) -> None:
+    processes = [_start(mix, j, profiles / j.name / "profile.toml", start_at, out) for j in jobs]
+    cores.watch(out, f"clients-{jobs[0].name}", _until_the_end(mix, start_at))
+    for process in processes:
         process.join()
-    time.sleep(max(end_at - time.time(), 0))
-    measured = _check_and_measure(jobs, out, 1)
-    (out / f"costs-{jobs[0].name}.json").write_bytes(msgspec.json.encode(measured))
+    for checkpoint in out.glob("*.checkpoint"):
+        checkpoint.unlink()
 
 
-def summarize(mix: Mix, folder: Path, start_at: float) -> None:
-    measured = {}
-    for path in folder.rglob("costs-*.json"):
-        measured |= msgspec.json.decode(path.read_bytes(), type=dict[str, costs.Cost])
-    if missing := [job.name for job in mix.researchers if job.name not in measured]:
-        raise SystemExit(f"no costs for {missing[0]}: gather every part's output")
-    machines = [site_name(number) for number in range(len(mix.rtt_ms))]
-    decoder, samples = msgspec.json.Decoder(cores.Sample), {}
-    for name in machines:
-        if not (path := next(folder.rglob(f"cores-{name}.jsonl"), None)):
-            raise SystemExit(f"cores-{name}.jsonl is missing: gather every site's output")
-        samples[name] = decoder.decode_lines(path.read_bytes())
-    records = crowd.records_in(folder, worker.Record)
-    report.print_all(mix, records, measured, machines, samples, start_at)
+def summarize(mix: Mix, folder: Path, start_at: float, costs_folder: Path | None = None) -> None:
+    measured = costs.costs_in(costs_folder or folder, mix.researchers)
+    records, samples = crowd.records_in(folder, worker.Record), cores.samples_in(folder)
+    machines = [ONE_POOL if ONE_POOL in samples else site_name(n) for n in range(len(mix.rtt_ms))]
+    names = {job.name for job in mix.researchers}
+    for kind, missing in (
+        ("cost", names - measured.keys()),
+        ("record", names - {record.researcher.name for record in records}),
+        ("samples", set(machines) - samples.keys()),
+    ):
+        if missing:
+            raise SystemExit(f"no {kind} of {min(missing)}: gather every machine's output")
+    report.print_all(outcomes.Evidence(mix, start_at, records, measured, machines, samples))
+    crowd.check_sample(records, len(records), 0, worker.equals_one_machine)

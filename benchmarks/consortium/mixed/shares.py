@@ -17,6 +17,9 @@ from benchmarks.consortium.mixed.load import Job, Mix
 GUARANTEE = 0.8
 Capacities = Mapping[Hashable, float]
 """What each resource gives in a second: processor seconds, or bytes each way."""
+Rates = Mapping[Hashable, float]
+ALONE = "alone"
+"""Stands beside the resources, for the rate with nobody else there."""
 
 
 @dataclass(frozen=True)
@@ -29,31 +32,29 @@ class Demand:
     judged: range
 
 
-def link_bytes(job: Job) -> float:
-    """What a mean takes of each site's link, each way, if every site sums an equal part."""
-    return 2 * (len(job.sites) - 1) / len(job.sites) * job.mean_bytes
-
-
 def link_capacities(mix: Mix) -> dict[Hashable, float]:
     return {("link", n): mbit * 1e6 / 8 if mbit else math.inf for n, mbit in enumerate(mix.mbit_s)}
 
 
-def demand(job: Job, mix: Mix, step_s: float, machines: Sequence[Hashable]) -> Demand:
-    """`machines` has the resource that gives each site its cores."""
+def demand(
+    job: Job, mix: Mix, machines: Sequence[Hashable], step_s: float, client_s: float = 0.0
+) -> Demand:
+    """`machines` has the resource that gives each site its cores. The times are a step's."""
     links = link_capacities(mix)
     *_, second_s, farthest_s = sorted(mix.rtt_ms[site] / 1000 for site in job.sites)
     one_way_s = (second_s + farthest_s) / 4
-    sending_s = link_bytes(job) / min(links["link", site] for site in job.sites)
+    sending_s = job.link_bytes / min(links["link", site] for site in job.sites)
     round_s = job.average_every * step_s + one_way_s + sending_s
     if job.reads_loss:
         round_s = max(round_s, job.average_every * (step_s + farthest_s))
+    round_s = max(round_s, job.average_every * client_s)
     uses = [(machines[site], step_s) for site in job.sites]
-    uses += [(("link", site), link_bytes(job) / job.average_every) for site in job.sites]
+    uses += [(("link", site), job.link_bytes / job.average_every) for site in job.sites]
     return Demand(job.average_every / round_s, uses, range(job.arrives, job.leaves), job.judged)
 
 
-def equal_shares(demands: Sequence[Demand], capacities: Capacities) -> list[dict[int, float]]:
-    """Each researcher's equal-share rate, in each period of their stay."""
+def equal_parts(demands: Sequence[Demand], capacities: Capacities) -> list[dict[int, Rates]]:
+    """For each researcher and period of their stay, the rate that each resource's part allows."""
     sharers = Counter(
         (resource, period)
         for each in demands
@@ -61,11 +62,17 @@ def equal_shares(demands: Sequence[Demand], capacities: Capacities) -> list[dict
         for period in each.present
     )
 
-    def rate(each: Demand, period: int) -> float:
-        parts = (capacities[name] / sharers[name, period] / use for name, use in each.uses)
-        return min(each.alone, *parts)
+    def rates(each: Demand, period: int) -> Rates:
+        parts = {name: capacities[name] / sharers[name, period] / use for name, use in each.uses}
+        return {ALONE: each.alone} | parts
 
-    return [{period: rate(each, period) for period in each.present} for each in demands]
+    return [{period: rates(each, period) for period in each.present} for each in demands]
+
+
+def equal_shares(demands: Sequence[Demand], capacities: Capacities) -> list[dict[int, float]]:
+    """Each researcher's equal-share rate, in each period of their stay."""
+    parts = equal_parts(demands, capacities)
+    return [{period: min(rates.values()) for period, rates in own.items()} for own in parts]
 
 
 def judged_mean(each: Demand, rates: Mapping[int, float]) -> float:

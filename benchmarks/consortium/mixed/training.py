@@ -16,7 +16,6 @@ import farpoint as fp
 from benchmarks.consortium.load import site_name
 from benchmarks.consortium.mixed import models
 from benchmarks.consortium.mixed.load import HELD_OUT, Job
-from farpoint import reference
 
 LOG_EVERY_STEPS = 20
 
@@ -128,7 +127,7 @@ class OnOneMachine(Loop):
     @staticmethod
     def average(tensors: list[list[Tensor]]) -> list[list[Tensor]]:
         columns = zip(*tensors, strict=True)
-        return [[reference.mean_on_one_machine(list(each))[0] for each in columns]] * len(tensors)
+        return [[sum(rest, first) / len(tensors) for first, *rest in columns]] * len(tensors)
 
     def criterion(self, model: nn.Module, batch: Mapping[str, Tensor]) -> Tensor:
         """Each copy draws its dropout from a generator of its own, as at its site."""

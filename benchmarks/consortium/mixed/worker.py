@@ -2,8 +2,9 @@
 
 import contextlib
 import math
+import os
 import random
-import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -12,7 +13,7 @@ import msgspec
 import farpoint as fp
 from benchmarks.consortium import worker
 from benchmarks.consortium.mixed import training
-from benchmarks.consortium.mixed.load import Job
+from benchmarks.consortium.mixed.load import CLOSING_PERIODS, PERIOD_S, Job
 
 
 class Record(worker.Record):
@@ -22,28 +23,45 @@ class Record(worker.Record):
 
 def run(job: Job, profile: Path, start_at: float, stop_at: float, out: Path) -> None:
     time.sleep(max(start_at - time.time(), 0))
-    record = Record(job, time.time())
+    record, is_late, writing = Record(job, time.time()), threading.Event(), threading.Lock()
+    checkpoint = out.with_suffix(".checkpoint") if job.checkpoint_every else None
 
     def done(step: int) -> None:
-        record.completions.append((time.time(), step, time.process_time()))
+        record.completions.append((now := time.time(), step, time.process_time()))
+        if now >= stop_at:
+            is_late.set()
+
+    def leave(session: "fp.Session") -> None:
+        """Without the steps issued ahead, which would take the time of those who stay."""
+        is_late.wait(stop_at + CLOSING_PERIODS * PERIOD_S - time.time())
+        with writing:
+            out.write_bytes(msgspec.json.encode(record))
+            if not job.is_checked:
+                session.close()
+                os._exit(0)
 
     try:
-        with tempfile.TemporaryDirectory() as folder, fp.connect(profile) as session:
-            every = job.checkpoint_every
-            loop = training.at_sites(job, session, every and Path(folder, "checkpoint"), done)
-            # The first interval is cut short, as if the run had been going for some time.
-            steps = random.Random(job.seed).randint(1, every) if every else math.inf
+        with fp.connect(profile) as session:
+            threading.Thread(target=leave, args=[session], daemon=True).start()
+            loop = training.at_sites(job, session, checkpoint, done)
             with contextlib.suppress(training.TimeToLeave):
-                while True:
-                    loop.train_until(steps, stop_at)
-                    loop.evaluate()
-                    record.checkpoints += 1
-                    steps += every
+                _train(loop, record, stop_at if job.is_checked else math.inf)
             record.weights_digest, record.steps = loop.digest(), loop.step
     except fp.FarpointError as error:
         record.error, record.failed_at = f"{type(error).__name__}: {error}", time.time()
-    record.completions.sort()
+    writing.acquire()
     out.write_bytes(msgspec.json.encode(record))
+
+
+def _train(loop: training.ByHand | training.WithTrainer, record: Record, leave_at: float) -> None:
+    every = record.researcher.checkpoint_every
+    # The first interval is cut short, as if the run had been going for some time.
+    steps = random.Random(record.researcher.seed).randint(1, every) if every else math.inf
+    while True:
+        loop.train_until(steps, leave_at)
+        loop.evaluate()
+        record.checkpoints += 1
+        steps += every
 
 
 def equals_one_machine(record: Record) -> bool:
