@@ -7,7 +7,6 @@ from itertools import accumulate, chain, compress, pairwise
 from typing import Any
 
 import numpy as np
-import torch
 
 from farpoint import errors
 from farpoint.client.plans.matching.program import Program
@@ -17,9 +16,10 @@ from farpoint.client.plans.skipping.exact import NotClosed, frozen
 from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.observation import Effects, Origin, Sample, Table, sources_of
 from farpoint.client.plans.skipping.optimizers import Shadow, Undo
-from farpoint.client.plans.skipping.results import Materials, NewPointer
+from farpoint.client.plans.skipping.results import Materials, NewPointer, with_graphs
 from farpoint.client.plans.skipping.scalars import Rule, infer_rule
 from farpoint.client.plans.skipping.snapshot import Snapshot
+from farpoint.client.plans.skipping.spent_graphs import Rebuilder
 from farpoint.client.pointer import Pointer
 from farpoint.client.pytorch import increment_versions
 from farpoint.client.transport.courier import Courier, Entry
@@ -38,6 +38,7 @@ class _Lookups:
 
     shadows: list[Shadow]
     written: list[Pointer]
+    graphs: list[tuple[NewPointer, Rebuilder]]
     held: HeldIds | None = None
     """If the case leaves the gradients alone."""
 
@@ -52,7 +53,6 @@ class Scope:
     gradients: Gradients | None = None
     """Kept only after a replay that uses them, since it holds them."""
     lookups: dict[object, _Lookups] = field(default_factory=dict)
-    graphs: dict[tuple[int, ...], torch.Tensor] = field(default_factory=dict)
     used_at: float = 0.0
 
 
@@ -145,7 +145,8 @@ class Case:
         pointers: Any = None, gradients.pointers, arguments.pointers
         elsewhere = [pointers[table][number] for table, number in self._written_elsewhere]
         increment_versions(lookups.written + elsewhere)
-        materials = Materials(snapshot, arguments, new, scope.graphs)
+        attached = with_graphs(lookups.graphs, new) if lookups.graphs else {}
+        materials = Materials(snapshot, arguments, new, attached)
         result = effects.returned.build(materials)
         if reused is None:
             fresh = {leaf: node.build(materials) for leaf, node in effects.gradients}
@@ -174,6 +175,7 @@ class Case:
         lookups = scope.lookups[self._token] = _Lookups(
             [Shadow(snapshot.optimizers[step.optimizer], step.cohorts) for step in effects.steps],
             [snapshot.pointers[at] for table, at in effects.written if table is Table.SNAPSHOT],
+            [(new, Rebuilder(graph, snapshot)) for new, graph in effects.graphs],
         )
         return lookups
 

@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Hashable
+from dataclasses import dataclass, field
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -65,6 +66,17 @@ def frozen(value: Any) -> Hashable:
         raise NotClosed(f"it uses a {kind.__name__} that is no plain value")
     layout = tensors.layout_of(value)
     return layout, value.is_inference(), bytes(tensors.value_bytes(value, layout))
+
+
+@dataclass(frozen=True, slots=True)
+class Constant:
+    """A plain value that is compared by its exact form."""
+
+    form: Hashable
+    value: Any = field(compare=False)
+
+    def build(self, materials: object) -> Any:
+        return self.value
 
 
 class Identity:

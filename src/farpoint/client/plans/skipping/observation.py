@@ -22,7 +22,7 @@ from farpoint.client.plans.skipping.closed_set import Author
 from farpoint.client.plans.skipping.exact import PLAIN, Identity, NotClosed, frozen
 from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.passing import Passing
-from farpoint.client.plans.skipping.results import Describer, Node
+from farpoint.client.plans.skipping.results import Describer, Graphs, Node
 from farpoint.client.plans.skipping.snapshot import Snapshot, StorageKey, storage_key
 from farpoint.client.plans.skipping.tracer import Code, Tracer, line_of
 from farpoint.client.pointer import Pointer
@@ -63,6 +63,7 @@ class Effects(NamedTuple):
     uploads: tuple[tuple[int | bytes, ...], ...]
     """For each site: the position of a CPU argument, or a constant."""
     returned: Node
+    graphs: Graphs
     result_count: int
     """The first new storages are the results', and the rest the gradients'."""
     gradients: tuple[tuple[int, Node], ...]
@@ -195,7 +196,7 @@ class Observation(Tracing):
                 tuple(self._passing.uploads.get(each.result, each.data) for each in trace.uploads)
                 for trace in traces
             ),
-            *(returned, result_count, changed, tuple(describer.allocations)),
+            *(returned, describer.graphs, result_count, changed, tuple(describer.allocations)),
             self._written(written, gradients),
             *(tuple(self._steps), tuple(self.consultations)),
         )

@@ -13,7 +13,6 @@ from torch.nn.utils import parametrize
 from torch.utils.hooks import RemovableHandle
 
 from farpoint.client.device import autocast, node_hooks
-from farpoint.client.plans.skipping.exact import NotClosed
 from farpoint.client.pytorch import TENSOR_HOOKS, key_bits_of
 from farpoint.wire import switches
 
@@ -97,40 +96,15 @@ def has_hooks(tensor: torch.Tensor) -> bool:
     return any(getattr(tensor, name) for name in TENSOR_HOOKS)
 
 
-def name_nodes(function: Any, name: str) -> None:
-    """Give the nodes that a custom function adds to a graph this name."""
-    function._backward_cls.__name__ = function._backward_cls.__qualname__ = name
+@functools.cache
+def saved_names(kind: type) -> list[str]:
+    """The attributes in which a kind of node keeps what its derivative needs."""
+    return [name for name in dir(kind) if name.startswith("_saved_")]
 
 
-def spent_graph_of(tensor: torch.Tensor) -> tuple[str, list[torch.Tensor], set[Any]]:
-    """The error that a backward pass from it raises before it reaches any leaf, its leaves, and
-    the nodes that such a pass does reach.
-    """
-    error, leaves = "", []
-    seen: set[Any] = {(None, False), (None, True)}
-    pending = [(tensor.grad_fn, False)]
-    while pending:
-        if (entry := pending.pop()) in seen:
-            continue
-        seen.add(entry)
-        node: Any = entry[0]
-        own_error = "" if entry[1] else _error_of(node)
-        error, is_spent = error or own_error, entry[1] or bool(own_error)
-        if hasattr(node, "variable"):
-            if not is_spent:
-                raise NotClosed("it returns a tensor for a later backward pass")
-            leaves.append(node.variable)
-        pending += [(following, is_spent) for following, _ in node.next_functions]
-    return error, leaves, {node for node, is_behind in seen if not is_behind}
-
-
-def _error_of(node: Any) -> str:
-    try:
-        if isinstance(node, torch.autograd.function.FunctionCtx):
-            node.saved_tensors  # type: ignore[attr-defined]  # noqa: B018
-        for name in dir(node):
-            if name.startswith("_raw_saved_") and name != "_raw_saved_tensors":
-                getattr(node, name.removeprefix("_raw"))
-    except RuntimeError as error:
-        return str(error)
-    return ""
+def with_nodes_like(function: Any, kind: Any, behaviour: type) -> Any:
+    """A subclass of a custom function. Its nodes have this behaviour, and pass for a `kind`."""
+    subclass: Any = type(kind.__name__, (function,), {})
+    shown = {"__module__": kind.__module__, "__class__": kind}
+    subclass._backward_cls = type(kind.__name__, (behaviour, subclass._backward_cls), shown)
+    return subclass

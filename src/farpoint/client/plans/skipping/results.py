@@ -1,32 +1,21 @@
 """What a call returns and leaves in `.grad`, described so that a replay can build it afresh."""
 
 import functools
-from collections.abc import Hashable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import torch
 
-from farpoint.client.plans.skipping import pytorch
 from farpoint.client.plans.skipping.arguments import Arguments, items_of
-from farpoint.client.plans.skipping.exact import PLAIN, NotClosed, frozen
+from farpoint.client.plans.skipping.exact import PLAIN, Constant, NotClosed, frozen
 from farpoint.client.plans.skipping.snapshot import Snapshot, StorageKey, storage_key
+from farpoint.client.plans.skipping.spent_graphs import BuiltNodes, Graph, GraphReader, Rebuilder
 from farpoint.client.pointer import Pointer, point_at
 from farpoint.client.pytorch import inference_mode, is_known_zero
 from farpoint.client.transport.storage import Place, Storage
 from farpoint.wire.layout import Layout
 
 _DEPTH_MAX = 16
-
-
-class Graph(NamedTuple):
-    """One that a call has already run backward through."""
-
-    name: str
-    error: str
-    """What another backward pass raises."""
-    leaves: tuple[int, ...]
-    """Positions among the snapshot's pointers."""
 
 
 class Materials(NamedTuple):
@@ -36,17 +25,8 @@ class Materials(NamedTuple):
     arguments: Arguments
     storages: list[Storage]
     """The new ones."""
-    graphs: dict[tuple[int, ...], torch.Tensor]
-    """Kept with the snapshot: for some of its pointers, a tensor whose graph leads to them."""
-
-
-@dataclass(frozen=True, slots=True)
-class Constant:
-    form: Hashable
-    value: Any = field(compare=False)
-
-    def build(self, materials: Materials) -> Any:
-        return self.value
+    with_graphs: dict[int, Pointer]
+    """By the number of their storage."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,12 +47,11 @@ class NewPointer:
     layout: Layout
     offset: int
     is_inference: bool
-    spent_graph: Graph | None
 
     def build(self, materials: Materials) -> Any:
+        if self.number in materials.with_graphs:
+            return materials.with_graphs[self.number]
         location = materials.storages[self.number], self.layout, self.offset
-        if self.spent_graph:
-            return _with_spent_graph(location, self.spent_graph, materials)
         if self.is_inference == torch.is_inference_mode_enabled():
             return point_at(*location)
         with inference_mode(self.is_inference):
@@ -93,6 +72,22 @@ class Container:
 
 
 Node = Constant | OldPointer | NewPointer | Container
+Graphs = tuple[tuple[NewPointer, Graph], ...]
+"""A result comes after those that its graph leads to."""
+
+
+def with_graphs(
+    results: list[tuple[NewPointer, Rebuilder]], storages: list[Storage]
+) -> dict[int, Pointer]:
+    pointers: dict[int, Pointer] = {}
+    by_root: dict[int, Pointer] = {}
+    built = BuiltNodes()
+    for new, rebuilder in results:
+        make = functools.partial(point_at, storages[new.number], new.layout, new.offset)
+        inner = [pointer for root, pointer in by_root.items() if root in rebuilder.forms]
+        root = rebuilder.graph.root
+        pointers[new.number] = by_root[root] = rebuilder.attach(root, built, make, *inner)
+    return pointers
 
 
 class Describer:
@@ -101,8 +96,13 @@ class Describer:
         self.allocations: list[tuple[Place, int]] = []
         """For each new storage, its place and size."""
         self._snapshot, self._arguments = snapshot, arguments
-        self._graphs: list[tuple[Any, set[Any]]] = []
+        self._graphs: list[tuple[NewPointer, Graph]] = []
+        self._reader = GraphReader(snapshot)
         self._mutables = {*snapshot.visits, *map(id, arguments.mutables)}
+
+    @property
+    def graphs(self) -> Graphs:
+        return tuple(sorted(self._graphs, key=lambda pair: len(pair[1].nodes)))
 
     def describe(self, value: Any, depth: int = 0) -> Node:
         """Raises `NotClosed`."""
@@ -134,45 +134,7 @@ class Describer:
             raise NotClosed("it gives a view, a tensor with attributes, or a new parameter")
         number = self.new[storage_key(storage)] = len(self.new)
         self.allocations.append((storage.place, storage.size_bytes))
-        return NewPointer(number, layout, offset, pointer.is_inference(), self._graph_of(pointer))
-
-    def _graph_of(self, pointer: Pointer) -> Graph | None:
-        if not pointer.requires_grad:
-            return None
-        error, leaves, reached = pytorch.spent_graph_of(pointer)
-        if any(root in reached or pointer.grad_fn in nodes for root, nodes in self._graphs):
-            raise NotClosed("one of its results can still be differentiated by another")
-        self._graphs.append((pointer.grad_fn, reached))
-        numbers = {self._snapshot.pointer_numbers.get(id(leaf), -1) for leaf in leaves}
-        if not error or -1 in numbers:
-            raise NotClosed("it returns a tensor whose graph a replay cannot stand in for")
-        return Graph(type(pointer.grad_fn).__name__, error, tuple(sorted(numbers)))
-
-
-class SpentGraph(torch.autograd.Function):
-    """Stands for a graph that the call has already run backward through."""
-
-    @staticmethod
-    def forward(ctx: Any, error: str, location: Any, *sources: torch.Tensor) -> torch.Tensor:
-        ctx.error = error
-        return point_at(*location) if location else torch.zeros((), device="cpu")
-
-    @staticmethod
-    def backward(ctx: Any, *gradients: Any) -> Any:
-        raise RuntimeError(ctx.error)
-
-
-@functools.cache
-def _named(name: str) -> Any:
-    function: Any = type(name, (SpentGraph,), {})
-    pytorch.name_nodes(function, name)
-    return function.apply
-
-
-def _with_spent_graph(location: Any, graph: Graph, materials: Materials) -> Any:
-    apply = _named(graph.name)
-    with inference_mode(False):  # which also switches grad mode on
-        if (source := materials.graphs.get(graph.leaves)) is None:
-            pointers = map(materials.snapshot.pointers.__getitem__, graph.leaves)
-            source = materials.graphs[graph.leaves] = apply(graph.error, None, *pointers)
-        return apply(graph.error, location, source)
+        new = NewPointer(number, layout, offset, pointer.is_inference())
+        if pointer.requires_grad:
+            self._graphs.append((new, self._reader.read(pointer)))
+        return new
