@@ -1,7 +1,6 @@
 """NIfTI files, scaled by their headers. Colours and axes past the third become channels."""
 
 import functools
-import gzip
 import json
 import math
 from pathlib import Path
@@ -9,6 +8,7 @@ from typing import Any
 
 import nibabel
 import numpy as np
+from isal import igzip
 from nibabel.orientations import aff2axcodes
 from numpy.lib import recfunctions
 
@@ -41,7 +41,8 @@ def read_nifti(path: Path) -> Scan:
 def _read(path: Path, kind: type[nibabel.nifti1.Nifti1Image], spatial: tuple[int, ...]) -> Array:
     # Read to the end: nibabel stops short of the checksum that closes a gzip file.
     content = path.read_bytes()
-    content = gzip.decompress(content) if path.suffix.lower() == ".gz" else content
+    if path.suffix.lower() == ".gz":
+        content = igzip.decompress(content)  # type: ignore[no-untyped-call]
     values = np.asarray(kind.from_bytes(content).dataobj)
     if values.dtype.names:
         values = recfunctions.structured_to_unstructured(values)
