@@ -42,6 +42,14 @@ withdrawals that their source had seen. Ids in labels would have cost a tuple of
 Saves are erased field by field, so weights that were saved beside a batch stay. A save that commits during the purge checks
 itself afterwards, so one of the two sees the other with no lock between them.
 
+## Weights that outlive their import
+
+A grant covers one import, so at first an aggregate that was saved from a deleted or replaced one stayed on disk and could
+never be opened. Keeping a hidden grant for each old import would have let releases go on after `site delete`, which is
+documented to end them, and `site revoke` would have had to find them all. Instead a saved aggregate is relabelled, when it is
+opened, to the import that the name's grant covers now. It holds no rows, so nothing can be miscounted. A deleted name can be
+granted again for this alone. Live values of the old import still fail: they may have been computed after the steward's act.
+
 ## Migration
 
 A format 1 data file is already a segment that lacks its table of checksums, so the table is appended and the file is linked.
@@ -56,5 +64,4 @@ listings failing because a full disk could not take the repair of a manifest. Th
 
 ## What it does not do
 
-- An aggregate that was saved from a deleted import stays on disk, but no grant remains under which to open it.
 - A withdrawal needs room for a manifest and a few blocks. On a full disk it counts at once, and the dataset cannot be opened until it is finished.

@@ -139,6 +139,37 @@ def test_a_deletion_or_a_new_import_takes_the_records_from_saves_too(cluster, si
     site.delete(f"{name}/split")
 
 
+@pytest.mark.parametrize("act", ["delete", "overwrite"])
+def test_saved_aggregates_open_after_their_import_has_gone(cluster, site, chest, act):
+    name, values = chest
+    x, save = site.dataset(name)["x"], f"{name}/kept"
+    total = sum(x[start : start + 5].sum(0) for start in range(0, 60, 5))
+    site.save(save, {"mean": x.mean(0), "total": total, "centred": x - x.mean(0), "one": x[0]})
+    expected = {"mean": values.mean(0), "total": total.cpu()}
+    del x, total
+    if act == "delete":
+        assert steward(cluster, "delete", name, "--yes") == 0
+        with pytest.raises(fp.AccessDenied, match="no grant"):
+            site.dataset(save)
+        assert steward(cluster, "grant", name, "researcher") == 1
+        assert steward(cluster, "grant", name, "researcher", "--release", "aggregates") == 0
+        assert name not in site.datasets()
+    else:
+        Steward(cluster.config(SITE)).add_dataset(name, fields_of(values + 1), overwrite=True)
+    kept = site.dataset(save)
+    assert is_lost(kept["centred"]) and is_lost(kept["one"])
+    assert all(torch.equal(kept[field].cpu(), expected[field]) for field in expected)
+    if act == "overwrite":
+        new = site.dataset(name)["x"]
+        assert has_sum_of(new * kept["mean"], (values + 1) * expected["mean"])
+        with pytest.raises(fp.ReleaseRefused):
+            (new[0] + kept["total"]).cpu()
+    del kept
+    assert steward(cluster, "revoke", name, "researcher") == 0
+    with pytest.raises(fp.AccessDenied):
+        site.dataset(save)
+
+
 def test_the_command_withdraws_by_name_id_or_row(cluster, site, chest, tmp_path, capsys):
     name, _ = chest
     names, path = [f'p, "{number // 2}"' for number in range(60)], tmp_path / "map.csv"

@@ -15,8 +15,14 @@ from farpoint.errors import AccessDenied, FarpointError, OperationFailed, Releas
 from farpoint.site.policy.audit import Audit, EventKind
 from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.grants import Grant, Grants
-from farpoint.site.policy.labels import Kind, Label, Source, encoding
-from farpoint.site.policy.labels.label import FORMS_CACHED_MAX, Form, interned, of_field
+from farpoint.site.policy.labels import Kind, Label, Source, encoding, holds_any
+from farpoint.site.policy.labels.label import (
+    FORMS_CACHED_MAX,
+    Form,
+    interned,
+    of_aggregate,
+    of_field,
+)
 from farpoint.site.policy.withdrawals import Withdrawals, erase_taken, lost
 from farpoint.site.store import Description, Store, Timing
 from farpoint.site.store.reader import Stored, StoredView
@@ -224,7 +230,7 @@ class Gate:
             gone = {*dataset.erased, *Withdrawals(self._store).fields_taken(dataset)}
             if not (kept := [field for field in dataset.fields if field not in gone]):
                 raise lost(f"the save {dataset.name!r}")
-            return {field: self._on_own_terms(saved[field]) for field in kept}
+            return {field: self._on_own_terms(self._carried_over(saved[field])) for field in kept}
         grant = self._grant_on(dataset)
         if grant is None:
             raise Store.unavailable(dataset.name)
@@ -235,6 +241,19 @@ class Gate:
             field: of_field(source, field, item.shape[0], item.span_bytes // item.shape[0])
             for field, item in dataset.fields.items()
         }
+
+    def _carried_over(self, label: Label) -> Label:
+        """A saved aggregate outlives its import, under whatever grant its dataset's name has."""
+        current = {}
+        for source in label.sources:
+            grant = self._grants.find(source.dataset, self._researcher, fresh=True)
+            if grant and grant.version != source.version:
+                current[source] = replace(source, version=grant.version, withdrawals=0)
+        if not current or any(holds_any(label, each.dataset, None) for each in current):
+            return label
+        form = label.form.but(sources=frozenset(current.get(each, each) for each in label.sources))
+        # A running total's rows would be taken for those of the new import.
+        return of_aggregate(form.sources, form.records) if form.is_ripe else Label(form, label.rows)
 
     def _on_own_terms(self, label: Label) -> Label:
         if not label.form.sources:

@@ -150,7 +150,10 @@ class Steward:
     ) -> Grant:
         """Give a grant or change one. `expires` is a Unix time, or infinity for never."""
         check_name("researcher", researcher)
-        version = self.import_named(dataset).version
+        entry = self.store.entry(dataset)
+        # It then opens nothing but the aggregates that were saved from the deleted import.
+        is_for_saves = entry is not None and entry.version is None and release == "aggregates"
+        version = "" if is_for_saves else self.import_named(dataset).version
         earlier = grant_on_record(self.catalogue, dataset, researcher)
         grant = terms.revised(
             dataset,
