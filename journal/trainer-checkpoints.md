@@ -14,6 +14,4 @@ if the code mentions its name, which lets `args.steps` grow while `args.decay` m
 changed during the run, such as a list of losses, is left out of the checkpoint. Bytecode is compared only
 under the same version of Python. A harmless edit is still refused, and `check_code=False` is for that.
 
-The same search finds generator objects that the loss or the model owns. Seeding them anew at each step
-would have needed no state, but would have overridden the researcher's own seed. Their states are part of
-each snapshot instead, so going back to a step restores them too.
+The same search finds the state that the loss or the model keeps: see [trainer-own-state.md](trainer-own-state.md).

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 import torch
 
-import farpoint as fp
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same
 
@@ -116,20 +115,3 @@ def test_a_generator_that_the_loss_owns_is_part_of_the_run(make_trainer, tmp_pat
     resumed = make_trainer(loss=flipping(owned(2)), checkpoint=tmp_path / "run")
     resumed.fit(12)
     assert resumed.losses == {step: unbroken.losses[step] for step in range(6, 13)}
-
-
-def test_a_generator_that_cannot_be_restored_is_an_error(make_trainer, tmp_path):
-    def lazily():
-        made = {}
-        return flipping(lambda: made.setdefault(0, random.Random(1)).random())
-
-    def trainer():
-        def loss(model, batch):
-            return (one_machine.loss if batch["scans"].is_cpu else flips)(model, batch)
-
-        flips = lazily()
-        return make_trainer(loss=loss, checkpoint=tmp_path / "run")
-
-    trainer().fit(2)
-    with pytest.raises(fp.SetupError, match=r"generator loss\.flips\.draw\.made\[0\]"):
-        trainer()

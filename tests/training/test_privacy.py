@@ -140,6 +140,8 @@ def test_resuming_after_crashes_never_overspends(cluster, dataset, make_trainer,
     privacy = fp.Privacy(epsilon=4, passes=5, clip=1, evaluations=0)
     name = tmp_path / "run" if where == "researcher" else "run"
     settings = {"checkpoint": name, "checkpoint_at": where, "privacy": privacy, "batch_size": 48}
+    # The countdown to each crash is no part of the run, and a checkpoint cannot hold it.
+    settings["check_code"] = False
     starts = []
     for crash_at in (4, 10, 1000):
         calls_left = itertools.count(crash_at, -1)

@@ -16,7 +16,6 @@ from farpoint.training.batches import Batches
 from farpoint.training.generators import SiteGenerators, derived_seed
 from farpoint.training.learner import Recipe
 from farpoint.training.member import Member
-from farpoint.training.own_generators import OwnGenerators
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
@@ -24,7 +23,6 @@ from farpoint.training.round_means import COMMON_PART, round_means
 from farpoint.training.state import Frozen, Snapshot
 
 _STATISTICS = ("running_mean", "running_var")
-_OWN_GENERATORS = "own generators"
 
 
 class Federation:
@@ -38,7 +36,9 @@ class Federation:
         """`steps_per_pass` is for a private run, whose passes use every record."""
         settings = self._settings = recipe.settings
         self.step = start.step if start else 0
-        self.members = [Member(recipe, each) for each in datasets]
+        self._own_state = recipe.own_state
+        with self._own_state.shared.edited_by_script():
+            self.members = [Member(recipe, each) for each in datasets]
         self.names = [each.site.name for each in datasets]
         self._batches = [
             Batches(each, settings.seed, steps_per_pass, each.count)
@@ -56,10 +56,6 @@ class Federation:
         self.generators = SiteGenerators(
             {site: derived_seed(settings.seed, site.name, "step", self.step) for site in sites}
         )
-        self._own_generators = [
-            (recipe.own_generators, OwnGenerators(model=each.learner.model))
-            for each in self.members
-        ]
         self.round_means = round_means(
             [member.averaged for member in self.members],
             settings.average_every,
@@ -71,9 +67,8 @@ class Federation:
         self.round_means.steps = self.step
         if start:
             self._load(start)
-        else:
-            recipe.own_generators.load(recipe.first_draws)
         learners = [member.learner for member in self.members]
+        self._own_state.go_on_from(start, dict(zip(self.names, learners, strict=True)))
         self._local_step = fp.plan(functools.partial(steps.local_step, learners))
         everyone = (learners, self._weights)
         self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
@@ -115,10 +110,6 @@ class Federation:
             self.round_means.step()
         return losses
 
-    def find_own_generators(self) -> None:
-        for each in {each for both in self._own_generators for each in both}:
-            each.find()
-
     def snapshot(self) -> Snapshot:
         """A copy of each site's state, which stays at that site. Nothing waits."""
         underway = [(each.is_used, each.means(self._weights)) for each in self._underway]
@@ -127,12 +118,11 @@ class Federation:
             state = member.state() | {"generator": self.generators.state(member.site)}
             state["underway"] = [(is_used, means[number]) for is_used, means in underway]
             state |= of_rounds[number]
-            state[_OWN_GENERATORS] = [each.states() for each in self._own_generators[number]]
             parts[member.site.name] = {name: Frozen.of(value) for name, value in state.items()}
         common = ["scheduler", "underway", COMMON_PART]
         common += ["parameters"] * (self._has_equal_parameters and not self._settings.keep_local)
         common += ["optimizer"] * self._settings.averages_gradients
-        return Snapshot(self.step, parts, tuple(common))
+        return Snapshot(self.step, parts, tuple(common), own=self._own_state.capture())
 
     @torch.no_grad()
     def consensus(self, *, local_statistics: bool, kept_local: bool) -> list[nn.Module]:
@@ -197,14 +187,11 @@ class Federation:
                 f"step {start.step} was taken at {list(start.parts)}: include one of those sites"
             )
         loaded = []
-        for member, own_generators in zip(self.members, self._own_generators, strict=True):
+        for member in self.members:
             name, device = member.site.name, member.site.device
             parts = start.parts[name if name in holders else holders[0]]
             state = {part: frozen.thawed(device) for part, frozen in parts.items()}
             member.load(state)
-            # A checkpoint of release 0.1.0 has none.
-            for each, states in zip(own_generators, state.get(_OWN_GENERATORS, ()), strict=False):
-                each.load(states)
             if name in holders:
                 self.generators.load(member.site, state["generator"])
             loaded.append(state)

@@ -17,7 +17,7 @@ import xxhash
 from torch import Tensor, nn
 
 import farpoint as fp
-from farpoint.training.reachable import is_own, is_plain, names_in, reachable
+from farpoint.training.reachable import is_own_function, is_plain, mentioned_by, reachable
 
 _FETCHED_ELEMENTS_MAX = 4096
 """Enough for class weights that are kept at a site."""
@@ -43,11 +43,7 @@ class Fingerprint:
 
     def _relevant(self) -> dict[str, Any]:
         found = reachable(self._roots)
-        functions = [each for each in found if _is_own_function(each.value)]
-        mentioned: set[str] = set()
-        while used := [each for each in functions if each.keys <= mentioned]:
-            functions = [each for each in functions if not each.keys <= mentioned]
-            mentioned.update(name for each in used for name in names_in(each.value.__code__))
+        mentioned = mentioned_by(found)
         return {
             path: value
             for path, value, keys in found
@@ -55,14 +51,10 @@ class Fingerprint:
         }
 
 
-def _is_own_function(value: Any) -> bool:
-    return isinstance(value, types.FunctionType) and is_own(value)
-
-
 def _described(found: Mapping[str, Any]) -> dict[str, str]:
     described = {}
     for path, value in found.items():
-        if _is_own_function(value):
+        if is_own_function(value):
             # Another Python compiles the same source otherwise, so it uses another key.
             path = f"{path} (its code, in {sys.implementation.cache_tag})"
             described[path] = _digest(_text(value.__code__).encode())

@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from farpoint.training.own_generators import OwnGenerators
+from farpoint.training.own_state.of_run import RunState
 from farpoint.training.records import Reader, Records
 from farpoint.training.replication import copy_on
 from farpoint.training.settings import Loss, Settings
@@ -24,10 +24,7 @@ class Recipe:
     optimizer: Callable[[Any], Optimizer]
     scheduler: Callable[[Optimizer], LRScheduler] | None
     settings: Settings
-    own_generators: OwnGenerators
-    """Those of the loss."""
-    first_draws: Mapping[str, str]
-    """Their states before the first step."""
+    own_state: RunState
 
 
 class Learner:

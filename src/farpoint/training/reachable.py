@@ -14,7 +14,7 @@ import sys
 import sysconfig
 import types
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,7 +23,7 @@ from torch import Tensor, nn
 
 _OBJECTS_MAX = 200_000
 """The search goes breadth first, and ends after this many."""
-_PLAIN = (bool, int, float, complex, str, bytes, type(None), range, np.generic)
+PLAIN = (bool, int, float, complex, str, bytes, type(None), range, np.generic)
 _LIBRARIES = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
 _LIBRARY_FOLDERS = frozenset(("site-packages", "dist-packages"))
 
@@ -35,16 +35,18 @@ class Found(NamedTuple):
     """Names on the way to it that matter only if code mentions them, as a setting's does."""
 
 
-_Edge = tuple[str, Any, str | None]
+Edge = tuple[str, Any, str | None]
 
 
-def reachable(roots: Mapping[str, Any]) -> list[Found]:
+def reachable(
+    roots: Mapping[str, Any], edges_of: Callable[[Any], Iterable[Edge]] | None = None
+) -> list[Found]:
     """Paths are the same in every process that runs the same program."""
     found = [Found(name, root, frozenset()) for name, root in roots.items()]
     waiting, seen = deque(found), {id(root) for root in roots.values()}
     while waiting and len(found) < _OBJECTS_MAX:
         path, value, keys = waiting.popleft()
-        for step, child, key in _edges(value):
+        for step, child, key in (edges_of or edges)(value):
             is_leaf = is_plain(child)
             if is_leaf or id(child) not in seen:
                 found.append(Found(path + step, child, keys | {key} if key else keys))
@@ -54,10 +56,20 @@ def reachable(roots: Mapping[str, Any]) -> list[Found]:
     return found
 
 
+def mentioned_by(found: list[Found]) -> set[str]:
+    """The names in those of the researcher's functions that are themselves named."""
+    functions = [each for each in found if is_own_function(each.value)]
+    mentioned: set[str] = set()
+    while used := [each for each in functions if each.keys <= mentioned]:
+        functions = [each for each in functions if not each.keys <= mentioned]
+        mentioned.update(name for each in used for name in _names_in(each.value.__code__))
+    return mentioned
+
+
 def is_plain(value: Any) -> bool:
     if type(value) in (list, tuple, set, frozenset):
         return all(map(is_plain, value))
-    return isinstance(value, _PLAIN)
+    return isinstance(value, PLAIN)
 
 
 def is_own(value: Any) -> bool:
@@ -69,11 +81,21 @@ def is_own(value: Any) -> bool:
     return bool(file) and not _is_installed(str(file)) and not _is_farpoint(name)
 
 
-def names_in(code: types.CodeType) -> Iterator[str]:
+def is_own_function(value: Any) -> bool:
+    return isinstance(value, types.FunctionType) and is_own(value)
+
+
+def is_opaque(value: Any) -> bool:
+    """Whether the search leaves this object's attributes alone."""
+    is_ours = _is_farpoint(type(value).__module__)
+    return is_ours or isinstance(value, Tensor | types.ModuleType | logging.Logger)
+
+
+def _names_in(code: types.CodeType) -> Iterator[str]:
     yield from code.co_names
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
-            yield from names_in(constant)
+            yield from _names_in(constant)
         elif isinstance(constant, str):
             yield constant
 
@@ -100,7 +122,7 @@ def _is_farpoint(module: str) -> bool:
     return module.partition(".")[0] == "farpoint"
 
 
-def _edges(value: Any) -> Iterable[_Edge]:
+def edges(value: Any) -> Iterable[Edge]:
     if isinstance(value, types.FunctionType):
         return _of_function(value)
     if isinstance(value, types.MethodType):
@@ -121,12 +143,10 @@ def _edges(value: Any) -> Iterable[_Edge]:
         return [(f"[{key!r}]", each, key if isinstance(key, str) else None) for key, each in items]
     if isinstance(value, type):
         return _of_class(value)
-    if isinstance(value, Tensor | types.ModuleType | logging.Logger):
-        return []
-    return [] if _is_farpoint(type(value).__module__) else _of_object(value)
+    return [] if is_opaque(value) else _of_object(value)
 
 
-def _of_function(function: types.FunctionType) -> Iterator[_Edge]:
+def _of_function(function: types.FunctionType) -> Iterator[Edge]:
     code = function.__code__
     named = dict(function.__kwdefaults__ or {})
     named |= zip(
@@ -139,7 +159,7 @@ def _of_function(function: types.FunctionType) -> Iterator[_Edge]:
             named[name] = cell.cell_contents
         except ValueError:
             continue
-    names = list(names_in(code)) if is_own(function) else []
+    names = list(_names_in(code)) if is_own(function) else []
     named = {key: function.__globals__[key] for key in names if key in function.__globals__} | named
     for name, value in named.items():
         yield f".{name}", value, None
@@ -148,7 +168,7 @@ def _of_function(function: types.FunctionType) -> Iterator[_Edge]:
             yield from ((f".{name}.{key}", members[key], None) for key in names if key in members)
 
 
-def _of_class(kind: type) -> Iterator[_Edge]:
+def _of_class(kind: type) -> Iterator[Edge]:
     for base in kind.__mro__:
         own = is_own(base)
         for name, member in vars(base).items():
@@ -160,7 +180,7 @@ def _of_class(kind: type) -> Iterator[_Edge]:
                 yield f".{name}", member, name
 
 
-def _of_object(value: Any) -> Iterator[_Edge]:
+def _of_object(value: Any) -> Iterator[Edge]:
     kind = type(value)
     yield ".__class__", kind, None
     slots = [name for name, slot in vars(kind).items() if inspect.ismemberdescriptor(slot)]

@@ -40,9 +40,9 @@ class Reporter:
         finally:
             self.step = None
 
-    def note_look(self) -> None:
+    def note_look(self, step: int) -> None:
         """A report that looks at the model after 50 steps will probably do so after 100."""
-        self._look_every = math.gcd(self._look_every, self.step or 0)
+        self._look_every = math.gcd(self._look_every, step)
 
     def steps_ahead(self, step: int, recent_steps: int) -> int:
         """How many steps may stay unreported, now that this one is issued.

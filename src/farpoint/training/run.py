@@ -5,7 +5,7 @@ import dataclasses
 import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import farpoint as fp
 from farpoint.training.checkpoints import AtSites, Saving
@@ -53,7 +53,13 @@ class Run:
         self._reporter = Reporter()
         self._show: Callable[[Event], None] | None = None
         self._is_torn = False
+        self._own_state = recipe.own_state
+        self._target = 0
+        """The step that the newest `fit` was to reach."""
         self.federation = self._federation_from(start, datasets)
+        if start:
+            start = dataclasses.replace(start, own=self._own_state.capture())
+            self._own_state.note_resumption(start.step, start.notes.get("target", start.step))
         self._restore_point = RestorePoint(start)
         self._saved_step = self._finite_step = self.step
         if start is None and saving and isinstance(saving.keeper, AtSites):
@@ -73,9 +79,10 @@ class Run:
             raise fp.OperationFailed("fit was called from its own report: raise to stop it first")
         self._check_whole()
         self._reporter.start(report)
-        self._show, reason = show, None
+        self._show, self._target, reason = show, steps, None
         with self._tidied():
             try:
+                self._outliving(self._take_in_edits_of_script)
                 self._outliving(lambda: self._reach(steps))
             except Stopped as stopped:
                 last, reason = stopped.step, stopped.reason
@@ -89,9 +96,14 @@ class Run:
     def as_reported(self) -> Federation:
         """The federation to look at. Inside a report, it is at the step that is being reported."""
         self._check_whole()
-        if self._reporter.step is not None:
-            self._reporter.note_look()
+        if self._reporter.step is None:
+            self._take_in_edits_of_script()
+        else:
+            self._take_in_edits_of_report(self._reporter.step)
+            self._reporter.note_look(self._reporter.step)
             self._go_back_to(self._reporter.step)
+            # The steps that were taken again changed this, and not the report.
+            self._own_state.shared.note_changes()
             self.federation.generators.put_away()
         return self.federation
 
@@ -121,6 +133,28 @@ class Run:
         finally:
             self.federation.generators.put_away()
             self.roster.hang_up()
+            self._own_state.note_end_of_fit()
+
+    def _take_in_edits_of_script(self) -> None:
+        if self._own_state.accept_edits(self._target):
+            self._start_afresh_here()
+
+    def _take_in_edits_of_report(self, step: int) -> None:
+        """They hold from the next step on, however far the sites had run ahead."""
+        own = self._own_state.shared
+        if edits := own.note_changes():
+            self._reporter.note_look(step)
+            self._go_back_to(step)
+            own.note_changes()
+            own.write(edits.values())
+            self._start_afresh_here()
+
+    def _start_afresh_here(self) -> None:
+        """The steps so far cannot be taken again, since what `loss` reads has changed."""
+        if self._outlives_sites:
+            self._confirm_now()
+        if not self.spending:
+            self._restore_point.renew(self.federation)
 
     def _outliving(self, work: Callable[[], None]) -> None:
         """Do the work again whenever sites were lost on the way, and the others are set back."""
@@ -176,8 +210,8 @@ class Run:
             if self._outlives_sites and self.federation.is_between_rounds:
                 self._rounds.waiting.append(Unconfirmed.of(self.federation))
             self._rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
-            # A private step cannot be taken again for free, so none is issued ahead of a report.
-            is_in_step = self.spending and self._reporter.report
+            # If steps cannot be taken again, none is issued ahead of a report.
+            is_in_step = self._reporter.report and not self._own_state.can_go_back
             ahead = self._reporter.steps_ahead(self.step, self._pace.recent_steps)
             self._report_losses(0 if is_in_step else ahead)
         self._take_back_returned()
@@ -245,7 +279,7 @@ class Run:
 
     def _fail_not_finite(self, last: int) -> NoReturn:
         """Find the first step that left a value which is not finite, and go back to before it."""
-        if self.spending:
+        if not self._own_state.can_go_back:
             raise fp.OperationFailed(
                 f"by step {last}, updates had made weights NaN or infinite. Lower the learning "
                 "rate. No checkpoint was written from the bad values"
@@ -272,7 +306,7 @@ class Run:
 
     def _go_back_to(self, step: int) -> None:
         """As nearly as can be: steps from before a site left or came back cannot be taken again."""
-        if self.step > max(step, self._restore_point.step) and not self.spending:
+        if self.step > max(step, self._restore_point.step) and self._own_state.can_go_back:
             self._restart_from_restore_point()
             self._advance_to(step)
 
@@ -314,11 +348,15 @@ class Run:
 
     def _save(self, spending: Spending | None = None) -> None:
         assert self._saving
-        self.federation.find_own_generators()
         snapshot, spending = self._confirm_now(), spending or self.spending
         terms = self._saving.terms()
-        notes = {"terms": terms, "spending": spending and dataclasses.asdict(spending)}
-        self._saving.keeper.write(dataclasses.replace(snapshot, notes=notes))
+        notes: dict[str, Any] = {
+            "terms": terms,
+            "spending": spending and dataclasses.asdict(spending),
+        }
+        notes["target"] = self._target
+        saved = self._own_state.for_checkpoint(snapshot)
+        self._saving.keeper.write(dataclasses.replace(saved, notes=notes))
         self._saved_step = self.step
         self._restore_point = RestorePoint(snapshot)
 
@@ -418,7 +456,13 @@ class Run:
             self._show(event)
         if self._reporter.report:
             self.federation.generators.put_away()
-            self._reporter.tell(event)
+            self._own_state.shared.note_changes()
+            try:
+                self._reporter.tell(event)
+            except Stopped:
+                self._take_in_edits_of_report(event.step)
+                raise
+            self._take_in_edits_of_report(event.step)
 
     def _check_whole(self) -> None:
         if self._is_torn and self.spending:

@@ -54,6 +54,8 @@ class Snapshot:
     """The parts that have equal bits at every site."""
     notes: dict[str, Any] = field(default_factory=dict)
     """What a checkpoint keeps about the run besides its tensors, in JSON's types."""
+    own: dict[str, Any] = field(default_factory=dict)
+    """What the researcher's code has changed in Python. A checkpoint has that among its parts."""
 
 
 def load_optimizer(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:

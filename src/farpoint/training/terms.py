@@ -16,7 +16,7 @@ from farpoint.training.changes import built_on
 from farpoint.training.kept_local import not_kept
 from farpoint.training.learner import Recipe, trained_by
 from farpoint.training.made_up import made_up_batch, tried
-from farpoint.training.own_generators import OwnGenerators
+from farpoint.training.own_state.holders import GENERATORS
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
 
@@ -156,6 +156,11 @@ def _trial(recipe: Recipe, records: Records) -> dict[str, float]:
 
     The given weights would not do, since a script that is run again may draw others.
     """
+    own = recipe.own_state.shared
+    # A loss with a state of its own, such as a generator, says nothing about the run.
+    if not own.can_go_back or any(isinstance(each, GENERATORS) for each in own.objects):
+        return {}
+    own.note_changes()
     model = copy_on(recipe.model, torch.device("cpu"))
     source = torch.Generator().manual_seed(0)
     for tensor in (*model.parameters(), *model.buffers()):
@@ -167,10 +172,8 @@ def _trial(recipe: Recipe, records: Records) -> dict[str, float]:
         elif tensor.dim() == 0:
             tensor.zero_()
     batch = made_up_batch(records.info.fields, (0, 1))
-    drawn = recipe.own_generators.states()
     one, two = (tried(recipe.loss, copy_on(model, torch.device("cpu")), batch) for _ in range(2))
-    # A loss with a state of its own, such as a generator, says nothing about the run.
-    if drawn != recipe.own_generators.states() or OwnGenerators(model=model).states():
+    if own.note_changes():
         return {}
     if one is None or two is None or len(one) != 1 or not torch.equal(one, two):
         return {}

@@ -19,7 +19,7 @@ from farpoint.training.federation import Federation
 from farpoint.training.fingerprint import Fingerprint
 from farpoint.training.kept_local import Choice, names_kept
 from farpoint.training.learner import Recipe
-from farpoint.training.own_generators import OwnGenerators
+from farpoint.training.own_state.of_run import RunState
 from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.records import Pin, Records, Selection
@@ -107,8 +107,8 @@ class Trainer(Generic[M]):
         selections = arguments.selections(self._sites, dataset, rows, where)
         template = copy_on(model, _CPU)
         template = template if template.training else template.train()
-        own = OwnGenerators(loss=loss)
-        self._recipe = Recipe(template, loss, optimizer, scheduler, settings, own, own.states())
+        own = RunState(loss, template, self._sites, is_strict=check_code, repeats_steps=not privacy)
+        self._recipe = Recipe(template, loss, optimizer, scheduler, settings, own)
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
         start = keeper.read() if keeper else None
         spent = start.notes.get("spending") if start else None
@@ -122,10 +122,11 @@ class Trainer(Generic[M]):
         saved = start.notes["terms"] if start else {}
         datasets = self._open(selections, terms.pins_in(saved, selections))
         check_agreement(datasets.values(), self._may_differ)
+        own.shared.accept_edits()
         saving = None
         if keeper:
             code = Fingerprint(template, loss=loss, scheduler=scheduler, where=where)
-            with own.untouched():
+            with own.shared.untouched():
                 run_terms = terms.terms_of(self._recipe, datasets, saved)
             saving = checkpoints.Saving(
                 keeper, checkpoint_every, lambda: run_terms | {terms.CODE: code.lasting()}
@@ -208,7 +209,7 @@ class Trainer(Generic[M]):
         """
         federation = self._run.as_reported()
         datasets = self._to_evaluate(dataset, rows, where)
-        untouched = self._recipe.own_generators.untouched
+        untouched = self._recipe.own_state.shared.untouched
         recipe, settle = self._recipe, self._run.roster.settle
         if recipe.settings.privacy:
             bound = (_METRIC_BOUND if metric else _LOSS_BOUND) if bound is None else bound
@@ -254,7 +255,8 @@ class Trainer(Generic[M]):
     def _spending(self, privacy: Privacy, spent: Any, datasets: list[Records]) -> Spending:
         recipe = self._recipe
         independence.check_layers(recipe.model)
-        independence.check_loss(recipe.loss, recipe.model, datasets[0])
+        with recipe.own_state.shared.untouched():
+            independence.check_loss(recipe.loss, recipe.model, datasets[0])
         if spent:
             return Spending.from_notes(privacy, spent)
         spending = private_steps.planned_spending(recipe.settings, datasets)

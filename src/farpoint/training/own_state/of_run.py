@@ -1,0 +1,120 @@
+"""A run's own state: one part that all sites' steps share, and one for each site's model."""
+
+import dataclasses
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import torch
+from torch import nn
+
+import farpoint as fp
+from farpoint.training.own_state import portable
+from farpoint.training.own_state.tracking import Captured, OwnState
+from farpoint.training.state import Frozen, Snapshot
+
+_SHARED, _OF_MODEL = "state of loss", "state of model"
+"""The names of a checkpoint's parts."""
+_CPU = torch.device("cpu")
+
+
+class _Resumption(NamedTuple):
+    step: int
+    was_fit_over: bool
+    state: Captured
+
+
+class RunState:
+    def __init__(
+        self,
+        loss: Any,
+        model: nn.Module,
+        sites: "Mapping[str, fp.Site]",
+        *,
+        is_strict: bool,
+        repeats_steps: bool,
+    ) -> None:
+        """The model leads to the globals and classes that its copies share.
+
+        A private run repeats no step: a pass that it begins again is another, with new noise.
+        """
+        names = {site.device: name for name, site in sites.items()}
+        self.shared = OwnState({"loss": loss, "model": model}, list(model.parameters()), names)
+        self._of_models: dict[str, OwnState] = {}
+        self._is_strict, self._repeats_steps = is_strict, repeats_steps
+        self._resumed: _Resumption | None = None
+
+    @property
+    def can_go_back(self) -> bool:
+        states = (self.shared, *self._of_models.values())
+        return self._repeats_steps and all(each.can_go_back for each in states)
+
+    def capture(self) -> dict[str, Captured]:
+        states = {_SHARED: self.shared, **self._of_models}
+        return {name: each.capture() for name, each in states.items()}
+
+    def note_resumption(self, step: int, target: int) -> None:
+        """`target` is what the `fit` that wrote the checkpoint was to reach."""
+        self._resumed = _Resumption(step, step == target, self.shared.capture())
+
+    def accept_edits(self, target: int) -> bool:
+        """Whether the script has changed anything since the last `fit`.
+
+        A script that resumes makes the edits of its earlier fits again. Once it gets to the fit
+        that wrote the checkpoint, what the run itself had changed is put back.
+        """
+        is_edited = self.shared.accept_edits()
+        if (resumed := self._resumed) and target >= resumed.step:
+            self._resumed = None
+            if not (resumed.was_fit_over and target > resumed.step) and resumed.state.changes:
+                self.shared.go_back(resumed.state)
+                return True
+        return is_edited
+
+    def note_end_of_fit(self) -> None:
+        self.shared.note_changes()
+        portable.left_by_runs.update(self.shared.numbers())
+
+    def go_on_from(self, start: Snapshot | None, learners: Mapping[str, Any]) -> None:
+        """The learners are new. A site that `start` lacks copies the first that it has."""
+        self._of_models = {name: self._of_model(each) for name, each in learners.items()}
+        if self._repeats_steps and (start is None or start.own):
+            self.shared.go_back(start.own[_SHARED] if start else None)
+        if start is None:
+            return
+        first = next(name for name in learners if name in start.parts)
+        if not start.own:
+            self._restore(self.shared, start.parts[first].get(_SHARED), None)
+        for name, state in self._of_models.items():
+            device = learners[name].device
+            if name in start.own:
+                state.go_back(start.own[name])
+            elif start.own:
+                entries = portable.encoded(start.own[first], state.sites)
+                portable.restore(state, entries, device, is_strict=False)
+            else:
+                parts = start.parts.get(name, start.parts[first])
+                self._restore(state, parts.get(_OF_MODEL), device)
+
+    def for_checkpoint(self, snapshot: Snapshot) -> Snapshot:
+        """With the state as further parts. The snapshot must be of the present step."""
+        frozen = {
+            name: Frozen.of(entries)
+            for name, captured in snapshot.own.items()
+            if (entries := portable.encoded(captured, self.shared.sites))
+        }
+        parts = {}
+        for site, own in snapshot.parts.items():
+            names = {_SHARED: _SHARED, _OF_MODEL: site}
+            parts[site] = own | {part: frozen[x] for part, x in names.items() if x in frozen}
+        return dataclasses.replace(snapshot, parts=parts, common=(*snapshot.common, _SHARED))
+
+    def _of_model(self, learner: Any) -> OwnState:
+        model = learner.model
+        kept_by_member = [*learner.trained, *model.buffers()]
+        kept_by_member += [module._buffers for module in model.modules()]
+        skipped = [*kept_by_member, *self.shared.objects]
+        return OwnState({"model": model}, skipped, self.shared.sites, goes_back=False)
+
+    def _restore(self, state: OwnState, part: Frozen | None, home: torch.device | None) -> None:
+        if part:
+            portable.restore(state, part.thawed(_CPU), home, is_strict=self._is_strict)

@@ -1,0 +1,301 @@
+"""What `loss` and `forward` change in Python goes back, and resumes, with the weights."""
+
+import collections
+import dataclasses
+import itertools
+import random
+import types
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import farpoint as fp
+from tests.training import one_machine
+
+STEPS = 12
+CALLS = 0
+
+
+def scaled(factor):
+    return lambda model, batch: one_machine.loss(model, batch) * factor(batch["scans"])
+
+
+def closure():
+    calls = 0
+
+    def warm_up(_):
+        nonlocal calls
+        calls += 1
+        return min(1, calls / 40)
+
+    return scaled(warm_up)
+
+
+def module_global():
+    global CALLS
+    CALLS = 0
+
+    def warm_up(_):
+        global CALLS
+        CALLS += 1
+        return CALLS / 40
+
+    return scaled(warm_up)
+
+
+def attribute_made_late():
+    def decay(_):
+        box.scale = getattr(box, "scale", np.float64(1)) * 0.97
+        return float(box.scale)
+
+    box = types.SimpleNamespace()
+    return scaled(decay)
+
+
+def slots_and_class():
+    @dataclasses.dataclass(slots=True)
+    class Schedule:
+        calls: int = 0
+        rounds = 0
+
+        def __call__(self, _):
+            self.calls += 1
+            Schedule.rounds += self.calls % 3 == 0
+            return 1 / self.calls + Schedule.rounds / 10
+
+    return scaled(Schedule())
+
+
+def containers():
+    kept = {"recent": collections.deque(maxlen=4), "counts": collections.Counter()}
+    table = np.zeros(3)
+
+    def factor(_):
+        kept["recent"].append(random.random())
+        kept["counts"][len(kept["recent"])] += 1
+        kept.setdefault("late", collections.defaultdict(list))[0].append(1)
+        table[len(kept["late"][0]) % 3] += 0.01
+        return sum(kept["recent"]) / max(kept["counts"].values()) + float(table[0])
+
+    return scaled(factor)
+
+
+def running_mean_at_each_site(update):
+    def make():
+        means = {}
+
+        def factor(scans):
+            mean = scans.abs().mean()
+            means[scans.device] = update(means.setdefault(scans.device, mean * 0 + 1), mean)
+            return means[scans.device].clone()
+
+        return scaled(factor)
+
+    return make
+
+
+def through_data(mean, new):
+    mean.data.lerp_(new, 0.3)
+    return mean
+
+
+def library_schedule():
+    optimizer = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0)
+    schedule = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 50)
+
+    def factor(_):
+        optimizer.step()
+        schedule.step()
+        return schedule.get_last_lr()[0]
+
+    return scaled(factor)
+
+
+def generator_made_late():
+    made = {}
+    return scaled(lambda _: made.setdefault(0, np.random.default_rng(1)).random())
+
+
+def stores_what_cannot_be_saved():
+    last, counted = types.SimpleNamespace(), closure()
+
+    def loss(model, batch):
+        last.scans, last.object = batch["scans"] * 2, object()
+        return counted(model, batch)
+
+    return loss
+
+
+LOSSES = {
+    "closure": closure,
+    "global": module_global,
+    "late attribute": attribute_made_late,
+    "slots and class": slots_and_class,
+    "containers": containers,
+    "rebound pointer": running_mean_at_each_site(lambda mean, new: mean.lerp(new, 0.3)),
+    "written pointer": running_mean_at_each_site(lambda mean, new: mean.lerp_(new, 0.3)),
+    "through data": running_mean_at_each_site(through_data),
+    "library schedule": library_schedule,
+    "late generator": generator_made_late,
+    "unsaveable": stores_what_cannot_be_saved,
+}
+
+
+class Annealed(nn.Module):
+    """Its counter, cache and frozen average differ from site to site, or start late."""
+
+    def __init__(self):
+        super().__init__()
+        self.net, self.calls, self.scale = one_machine.network(), 0, None
+        self.average = nn.Parameter(torch.ones(()), requires_grad=False)
+
+    def forward(self, scans):
+        self.calls += 1
+        if self.scale is None:
+            self.scale = scans.std()
+        self.average.data.lerp_(scans.abs().mean(), 0.2)
+        return self.net(scans / self.scale) * self.average.clone() * min(1, self.calls / 20)
+
+
+def interrupted(make, **settings):
+    """A run that evaluates, stops in a report, and goes on in what could be a new process."""
+
+    def report(event):
+        if event.step % 2 == 0:
+            first.evaluate()
+        if event.step == 5:
+            raise StopIteration
+
+    first = make(**settings)
+    with pytest.raises(StopIteration):
+        first.fit(STEPS, report)
+    second = make(**settings)
+    second.fit(STEPS)
+    return first.losses | second.losses
+
+
+@pytest.mark.parametrize("make_loss", LOSSES.values(), ids=LOSSES)
+def test_a_loss_with_state_resumes_to_the_same_bits(make_trainer, tmp_path, make_loss):
+    unbroken = make_trainer(loss=make_loss())
+    unbroken.fit(STEPS)
+    losses = interrupted(
+        lambda **more: make_trainer(loss=make_loss(), **more), checkpoint=tmp_path / "run"
+    )
+    assert losses == unbroken.losses
+
+
+@pytest.mark.parametrize("where", ["researcher", "sites"])
+def test_so_does_a_model_with_state(make_trainer, tmp_path, where):
+    def make(**more):
+        return make_trainer(Annealed(), average_every=3, **more)
+
+    unbroken = make()
+    unbroken.fit(STEPS)
+    name = tmp_path / "run" if where == "researcher" else "annealed"
+    assert interrupted(make, checkpoint=name, checkpoint_at=where) == unbroken.losses
+
+
+def test_what_a_report_sets_holds_from_the_next_step_and_is_saved(make_trainer, tmp_path):
+    def make(**more):
+        settings = types.SimpleNamespace(factor=1.0)
+        return settings, make_trainer(loss=scaled(lambda _: settings.factor), **more)
+
+    def anneal(event):
+        if event.step in (3, 7):
+            settings.factor /= 2
+        if event.step == 8:
+            trainer.model()
+
+    settings, by_fits = make()
+    for steps in (3, 7, STEPS):
+        by_fits.fit(steps)
+        settings.factor /= 2
+    settings, trainer = make(checkpoint=tmp_path / "run")
+    trainer.fit(9, anneal)
+    settings, resumed = make(checkpoint=tmp_path / "run")
+    resumed.fit(STEPS)
+    assert trainer.losses | resumed.losses == by_fits.losses
+
+
+def test_what_the_script_sets_between_fits_is_the_script_s(make_trainer, tmp_path):
+    def script(until, **more):
+        def factor(_):
+            state["calls"] += 1
+            return state["factor"] * state["calls"]
+
+        def stop(event):
+            if event.step == until:
+                raise StopIteration
+
+        state = {"factor": 0.1, "calls": 0}
+        trainer = make_trainer(loss=scaled(factor), **more)
+        try:
+            for epoch in range(1, 4):
+                state["calls"] = 0
+                trainer.fit(4 * epoch, stop)
+                state["factor"] *= 0.5
+        except StopIteration:
+            assert trainer.step == until
+        return trainer.losses
+
+    parts = [script(until, checkpoint=tmp_path / "run") for until in (4, 6, None)]
+    assert parts[0] | parts[1] | parts[2] == script(None)
+
+
+def test_a_log_has_each_step_once(make_trainer):
+    def loss(model, batch):
+        log.append((value := one_machine.loss(model, batch)).detach())
+        return value
+
+    log = []
+    trainer = make_trainer(loss=loss)
+    trainer.fit(STEPS, lambda event: event.step == 4 and trainer.evaluate())
+    expected = [each for losses in trainer.losses.values() for each in losses.values()]
+    assert [each.item() for each in log] == expected
+
+
+def test_a_sweep_over_a_first_value_does_not_get_the_first_run(make_trainer, tmp_path):
+    def make(first):
+        def decay(_):
+            state["factor"] *= 0.99
+            return state["factor"]
+
+        state["factor"] = first or state["factor"]
+        return make_trainer(loss=scaled(decay), checkpoint=tmp_path / "run")
+
+    state = {}
+    make(1.0).fit(2)
+    assert make(None).step == make(1.0).step == 2
+    with pytest.raises(fp.SetupError, match=r"state\.factor started at 1\.0, not 0\.5"):
+        make(0.5)
+
+
+def test_reading_what_could_not_be_saved_is_an_error(make_trainer, tmp_path):
+    def make(**more):
+        def factor(scans):
+            previous = last.get(scans.device, scans)
+            last[scans.device] = scans * 1
+            return (previous * scans).mean()
+
+        last = {}
+        return make_trainer(loss=scaled(factor), checkpoint=tmp_path / "run", **more)
+
+    make().fit(2)
+    with pytest.raises(fp.SetupError, match=r"last.*could not hold"):
+        make().fit(4)
+    make(check_code=False).fit(4)
+
+
+def test_an_iterator_is_never_taken_back_and_refuses_to_resume(make_trainer, tmp_path):
+    def make(**more):
+        counter = itertools.count(1)
+        return make_trainer(loss=scaled(lambda _: 1 / next(counter)), **more)
+
+    unbroken, watched = make(), make(checkpoint=tmp_path / "run")
+    unbroken.fit(STEPS)
+    watched.fit(STEPS, lambda event: event.step == 5 and watched.model())
+    assert watched.losses == unbroken.losses
+    with pytest.raises(fp.SetupError, match=r"counter, which could not be saved"):
+        make(checkpoint=tmp_path / "run")
