@@ -70,21 +70,21 @@ def test_with_no_checkpoint_the_same_trainer_goes_on(cluster, wards, make_traine
     assert list(trainer.losses) == list(range(1, last + 1))
 
 
-def test_another_import_resumes_only_with_as_many_records(cluster, wards, make_trainer, tmp_path):
+def test_another_import_resumes_only_with_as_many_records(cluster, wards, make_trainer, kept):
     def import_again(records):
         Steward(cluster.config("site-01")).delete_dataset(wards)
         cluster.add_dataset("site-01", wards, scans_of("site-01", records))
         cluster.grant("site-01", wards, release="aggregates")
 
-    trainer = make_trainer(checkpoint=tmp_path / "run")
+    trainer = make_trainer(**kept)
     trainer.fit(3)
     import_again(60)
     with pytest.raises((fp.ObjectLost, fp.AccessDenied)):
         trainer.fit(1000)
     with pytest.raises(fp.SetupError, match="differs in records"):
-        make_trainer(checkpoint=tmp_path / "run")
+        make_trainer(**kept)
     import_again(50)
-    resumed = make_trainer(checkpoint=tmp_path / "run")
+    resumed = make_trainer(**kept)
     resumed.fit(6)
     assert_same(resumed, OneMachine().fit(6))
 
