@@ -322,3 +322,20 @@ def test_an_idle_snapshot_stays_while_it_is_current_and_goes_with_a_dropped_poin
     while storage() is not None:
         assert time.monotonic() < deadline
         time.sleep(0.05)
+
+
+def test_idle_gradients_are_refilled_until_they_are_dropped(device):
+    model = network(device)
+    step = fp.plan(trainer(model, optim.SGD(model.parameters(), 0.1), *dataset(device)))
+    for _ in range(WARM_CALLS):
+        step(draw_rows())
+    storage = weakref.ref(model[0].weight.grad._location[0])
+    time.sleep(3 * HOLD_S)
+    step(draw_rows())
+    assert model[0].weight.grad._location[0] is storage()
+    time.sleep(2 * HOLD_S)
+    model.zero_grad()
+    deadline = time.monotonic() + RECLAIM_S
+    while storage() is not None:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)

@@ -10,6 +10,7 @@ from itertools import chain
 import torch
 
 from farpoint.client.plans.skipping import pytorch, tripwires
+from farpoint.client.plans.skipping.exact import READING_ERRORS
 from farpoint.client.plans.skipping.snapshot import Snapshot, StorageKey, storage_key
 from farpoint.client.plans.skipping.tripwires import Shortcut
 from farpoint.client.pointer import Location, Pointer
@@ -70,6 +71,15 @@ class Gradients:
             and self._same_attributes.holds(lambda: all(self._compare_attributes()))
             and self._same_flags.holds(self._are_bare)
         )
+
+    def is_all_reachable(self) -> bool:
+        """Whether all that it holds is still where it was found. Any thread may ask."""
+        # Reading the gradient of a tensor that is no longer a leaf would warn.
+        are_leaves = map(operator.attrgetter("is_leaf"), self._leaves)
+        try:
+            return all(chain(are_leaves, self._compare_gradients(), self._compare_attributes()))
+        except READING_ERRORS:
+            return False
 
     def let_go(self) -> None:
         """Drop every reference to a gradient. It is of no more use."""

@@ -257,5 +257,8 @@ def _expire(
         if holds_arguments or idle_s > _IDLE_S_MAX or not scope.snapshot.guards.is_all_reachable():
             skipper._scopes.pop(key, None)
             return
-        scope.gradients, wait_s = None, HOLD_S
+        # New gradients would have the sites bind afresh, and hide the old ones from the collector.
+        if (gradients := scope.gradients) and not gradients.is_all_reachable():
+            scope.gradients = None
+        wait_s = HOLD_S
     courier.loop.later(wait_s, functools.partial(_expire, own, target, key, courier))
