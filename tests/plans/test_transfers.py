@@ -8,6 +8,7 @@ import torch
 import farpoint as fp
 from farpoint.client.transport.stream import Stream
 from farpoint.site.policy.steward import Steward
+from farpoint.wire import frames
 from farpoint.wire import instructions as ins
 from farpoint.wire.limits import VALUE_PIECE_BYTES
 from tests.plans.twins import WARM_CALLS, compare
@@ -20,7 +21,7 @@ def registered(monkeypatch):
 
     def watch(stream, instruction, note):
         if isinstance(instruction, ins.Register):
-            plans[stream.site] = instruction.instructions
+            plans[stream.site] = frames.Decoder(list[ins.PlanInstruction])(instruction.instructions)
         add(stream, instruction, note)
 
     monkeypatch.setattr(Stream, "add", watch)

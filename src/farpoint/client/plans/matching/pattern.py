@@ -17,6 +17,7 @@ class Pattern:
         self._firsts = list({index: at for at, index in inputs.items()}.values())
         self._values = list(map(self._numbers.__getitem__, self._firsts))
         self.input_count = len(self._firsts)
+        self.key = encoded, *inputs, *inputs.values()
 
     def numbers(self) -> list[Any]:
         """As a program has them."""

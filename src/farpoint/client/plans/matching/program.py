@@ -1,12 +1,24 @@
 """A recording as its site keeps it."""
 
+import itertools
+from collections.abc import Callable, Iterator
+from typing import Any
+
 import numpy as np
 import torch
+from msgspec import Raw
 from msgspec.structs import replace
 
 from farpoint.client.plans.matching.pattern import Pattern
 from farpoint.client.plans.matching.schedule import Placement
-from farpoint.client.plans.matching.trace import NO_DEFINITION, Integers, Mask, Outline, Trace
+from farpoint.client.plans.matching.trace import (
+    NO_DEFINITION,
+    Integers,
+    Mask,
+    Other,
+    Outline,
+    Trace,
+)
 from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.storage import Place, Storage
 from farpoint.client.transport.stream import Note
@@ -35,9 +47,9 @@ class Program:
         is_held: Mask,
         is_spent: Mask,
         placement: Placement,
-        order: list[int],
+        order: Callable[[], list[int]],
     ) -> None:
-        """`order` is empty if the instructions keep theirs."""
+        """`order` gives nothing if the instructions keep theirs."""
         outline = trace.outline
         self.stream, self.pattern = trace.stream, pattern
         self.is_held = is_held = is_held & ~is_spent
@@ -47,18 +59,18 @@ class Program:
         self.uploads: list[int] = []
         """Indices among a trace's."""
         slots = self._renumbered(trace, is_bound)
-        body = _body(outline, slots[outline.slots].tolist(), pattern, placement)
-        body = [body[index] for index in order] if order else body
+        key = slots.tobytes(), pattern.key, placement
+        if outline.last_body[0] != key:
+            outline.last_body = key, _body(outline, slots, pattern, placement, order())
+        instructions: Any = outline.last_body[1]
         layouts = [trace.uploads[index].layout for index in self.uploads]
-        instructions: list[ins.PlanInstruction]
-        instructions = [item for item in body if not isinstance(item, ins.Upload)]
         counts, spent = (len(self.held), len(self.passed)), slots[is_spent].tolist()
         self._register = ins.Register(0, *counts, layouts, instructions, spent)
         self.note = self._replay_note(outline)
         self._definitions = list(outline.definitions.values())
         self._size_bytes = len(frames.encode(self._register))
         if (
-            len(instructions) > limits.PLAN_INSTRUCTIONS_MAX
+            len(outline.rows) > limits.PLAN_INSTRUCTIONS_MAX
             or len(self._definitions) > limits.DEFINITIONS_MAX // 2
             or self._size_bytes > _COMMAND_BYTES_MAX
         ):
@@ -108,20 +120,31 @@ class Program:
 
 
 def _body(
-    outline: Outline, slots: list[int], pattern: Pattern, placement: Placement
-) -> list[ins.PlanInstruction]:
+    outline: Outline, slots: Integers, pattern: Pattern, placement: Placement, order: list[int]
+) -> Raw:
+    """The instructions, encoded one by one."""
+    calls = itertools.starmap(
+        ins.Call, outline.walk(slots[outline.slots].tolist(), pattern.numbers())
+    )
     others, tickets = iter(outline.others), iter(placement.tickets)
-    body: list[ins.PlanInstruction] = []
-    for key, operands, offsets, scalars, results in outline.walk(slots, pattern.numbers()):
-        if key != NO_DEFINITION:
-            body.append(ins.Call(key, operands, offsets, scalars, results))
-        elif isinstance(blank := next(others), ins.Send):
-            where = {"operand": operands[0], "offset": offsets[0]}
-            body.append(replace(blank, **where, ticket=next(tickets)))
-        elif isinstance(blank, ins.Receive):
-            body.append(replace(blank, result=results[0], ticket=next(tickets)))
-        elif isinstance(blank, ins.LoadGenerator):
-            body.append(replace(blank, operand=operands[0]))
-        else:
-            body.append(replace(blank, result=results[0]))
-    return body
+    body = [
+        frames.encode(call)
+        if call.definition != NO_DEFINITION
+        else _filled(next(others), call, tickets)
+        for call in calls
+    ]
+    body = list(filter(None, map(body.__getitem__, order) if order else body))
+    return Raw(frames.array_of(len(body), b"".join(body)))
+
+
+def _filled(blank: Other, call: ins.Call, tickets: Iterator[int]) -> bytes:
+    """Empty for an upload, which comes with the replay."""
+    if isinstance(blank, ins.Send):
+        blank = replace(blank, operand=call.operands[0], offset=call.offsets[0])
+    elif isinstance(blank, ins.LoadGenerator):
+        blank = replace(blank, operand=call.operands[0])
+    else:
+        blank = replace(blank, result=call.results[0])
+    if isinstance(blank, ins.Send | ins.Receive):
+        blank.ticket = next(tickets)
+    return b"" if isinstance(blank, ins.Upload) else frames.encode(blank)

@@ -79,7 +79,7 @@ class Recording:
                 del self.programs[next(iter(self.programs))]
             self._variations += any(other[0] == placement for other in self.programs)
             masks = self._is_held, is_spent
-            self.programs[key] = Program(trace, self._pattern, *masks, placement, order())
+            self.programs[key] = Program(trace, self._pattern, *masks, placement, order)
         return self.programs[key]
 
     def _free_positions(self, trace: Trace) -> list[int]:

@@ -70,7 +70,7 @@ class Dependencies:
         effects = {number: effects_of(each) for number, each in outline.definitions.items()}
         others = iter(outline.others)
         for index, (key, read, _, _, written) in enumerate(
-            outline.walk(outline.slots.tolist(), ())
+            outline.walk(outline.slots.tolist(), [])
         ):
             if key != NO_DEFINITION:
                 changed, is_random = effects[key]

@@ -2,11 +2,12 @@
 
 import functools
 from array import array
-from collections.abc import Callable, Hashable, Iterator, MutableMapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, MutableMapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import Raw
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -64,28 +65,29 @@ class Outline:
         self.is_created: Mask = _second_of_each_pair(self.rows[:, [1, 3]])[self.firsts]
         self.is_scalar = _second_of_each_pair(self.rows[:, [1, 2]])
         """For each number. The others are offsets."""
+        self.last_body: tuple[Hashable, Raw] = None, Raw()
+        """The latest program's instructions, which the next site is likely to get too."""
 
     def walk(
-        self, slots: list[int], numbers: Sequence[Any]
-    ) -> Iterator[tuple[int, list[int], Any, Any, list[int]]]:
+        self, slots: list[int], numbers: list[Any]
+    ) -> Iterator[tuple[int, list[int], list[Any], list[Any], list[int]]]:
         """Each instruction's definition, operands, offsets, scalars and results."""
-        at = number = 0
-        for definition, operands, scalars, results in self.rows.tolist():
-            made, given = at + operands, number + operands
-            yield (
-                definition,
-                slots[at:made],
-                numbers[number:given],
-                numbers[given : (number := given + scalars)],
-                slots[made : (at := made + results)],
-            )
+        operands, results = _cut_in_pairs(slots, self.rows[:, [1, 3]])
+        offsets, scalars = _cut_in_pairs(numbers, self.rows[:, [1, 2]])
+        return zip(self.rows[:, 0].tolist(), operands, offsets, scalars, results, strict=True)
 
     @functools.cached_property
     def written(self) -> set[int]:
         """The slots that some call changes in place."""
         effects = {number: effects_of(each)[0] for number, each in self.definitions.items()}
-        calls = self.walk(self.slots.tolist(), ())
+        calls = self.walk(self.slots.tolist(), [])
         return {operands[at] for key, operands, *_ in calls for at in effects.get(key, ())}
+
+
+def _cut_in_pairs(values: list[Any], counts: Integers) -> list[Iterator[list[Any]]]:
+    """Lazily, since many lists that are alive together bring on Python's full collections."""
+    ends = [0, *np.cumsum(counts).tolist()]
+    return [map(values.__getitem__, map(slice, ends[at::2], ends[at + 1 :: 2])) for at in (0, 1)]
 
 
 def _second_of_each_pair(counts: Integers) -> Mask:

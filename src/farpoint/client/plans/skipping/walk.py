@@ -100,11 +100,13 @@ class _Walk:
         guards = self._guards
         guards.attribute(*pytorch.HOOK_COUNTER)
         self._tokens += guards.elements(guards.entry(vars(warnings), "filters"))
-        self._push(roots, True, "its arguments")
         self._push([Pointer], False, "Tensor")
-        for ran in self._ran.values():
-            if ran.author is not Author.HELPER:
-                self._add_globals(ran)
+        # The last are visited first, and the user's values are the likeliest not to be closed.
+        for author in (Author.LISTED, Author.USER):
+            for ran in self._ran.values():
+                if ran.author is author:
+                    self._add_globals(ran)
+        self._push(roots, True, "its arguments")
         while self._pending:
             self._visit(*self._pending.pop())
             if len(self._tokens) > VALUES_MAX:
