@@ -13,7 +13,7 @@ from pathlib import Path
 
 import torch
 
-from farpoint.site.kernels.trials import guard_allocator
+from farpoint.site.kernels.trial_launcher import guard_allocator
 from tests.operations.calls import load_calls, save_calls
 
 HERE = Path(__file__).parent

@@ -16,7 +16,7 @@ import time
 import numpy as np
 import torch
 
-from farpoint.site.kernels import trials as kernel_trials
+from farpoint.site.kernels import trial_launcher
 from tests.operations.calls import Call
 
 CHANNELS = (1, 1, 2, 3, 4, 8, 15, 16, 17, 32, 33, 64, 96, 256)
@@ -103,7 +103,7 @@ def main():
     parser.add_argument("--risky", action="store_true", help="also those that would need a trial")
     options = parser.parse_args()
     if "LD_PRELOAD" not in os.environ:
-        preload = {"LD_PRELOAD": str(kernel_trials.guard_allocator())}
+        preload = {"LD_PRELOAD": str(trial_launcher.guard_allocator())}
         os.execve(sys.executable, sys.orig_argv, os.environ | preload)
     torch.set_num_threads(1)
     progress, end = np.frombuffer(mmap.mmap(-1, 16), np.int64), time.monotonic() + options.seconds

@@ -4,11 +4,12 @@ import subprocess
 import sys
 
 import msgspec
+import psutil
 import pytest
 import torch
 
 from farpoint.errors import OperationFailed
-from farpoint.site.kernels import kernels
+from farpoint.site.kernels import kernels, trial_launcher
 from farpoint.site.kernels import trials as kernel_trials
 from farpoint.wire.signature import Switches
 from tests.operations.calls import raw_bytes
@@ -64,16 +65,21 @@ def test_an_ordinary_convolution_gets_a_trial_if_it_may_run_in_low_precision(pre
     assert lowered.run(tensors, ())[0].equal(*call.run_in_pytorch())
 
 
+def trial_servers():
+    return [each for each in psutil.Process().children() if "trial_server" in str(each.cmdline())]
+
+
 def test_a_trial_passes_a_sound_convolution_after_its_process_was_lost():
     for size in (9, 10):
         (result,) = dilated(size).run()
         assert result.equal(*dilated(size).run_in_pytorch())
-        kernel_trials._process._process.kill()
+        (server, *_) = sorted(trial_servers(), key=psutil.Process.create_time, reverse=True)
+        server.kill()
 
 
 def test_a_trial_that_cannot_be_made_is_an_error_but_no_verdict(monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(kernel_trials, "_process", kernel_trials._TrialProcess())
+        patch.setattr(kernel_trials, "_server", None)
         patch.setattr(sys, "executable", "/bin/false")
         with pytest.raises(OperationFailed, match="could not make its trial"):
             dilated(11).run()
@@ -81,8 +87,8 @@ def test_a_trial_that_cannot_be_made_is_an_error_but_no_verdict(monkeypatch):
 
 
 def test_trials_run_without_the_guard_allocator(monkeypatch):
-    monkeypatch.setattr(kernel_trials, "_process", kernel_trials._TrialProcess())
-    monkeypatch.setattr(kernel_trials, "guard_allocator", lambda: None)
+    monkeypatch.setattr(kernel_trials, "_server", None)
+    monkeypatch.setattr(trial_launcher, "guard_allocator", lambda: None)
     assert dilated(12).run()[0].equal(*dilated(12).run_in_pytorch())
 
 

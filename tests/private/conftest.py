@@ -41,7 +41,11 @@ class Clinic:
 
 @pytest.fixture(scope="package")
 def keeping_cluster():
-    settings = {"keep_noise_keys": True, "executors_max": 1, "session_memory_bytes": 1 << 29}
+    settings = {
+        "keep_noise_keys": True,
+        "sessions_per_executor": 64,
+        "session_memory_bytes": 1 << 29,
+    }
     with LocalCluster(sites=2, rtt_ms=0, **settings) as cluster:
         yield cluster
 

@@ -161,7 +161,7 @@ def _nonsense(rng):
 def run_seed(seed):
     rng = random.Random(seed)
     instructions = _nonsense(rng)
-    with World(seed, executors_max=1, session_memory_bytes=4 * MIB) as world:
+    with World(seed, sessions_per_executor=64, session_memory_bytes=4 * MIB) as world:
         ada, raw = world.connect("ada"), RawStream(world, "a")
         secrets = [torch.full((4, 4), _SECRET, device=ada.device("a")) for _ in range(20)]
         ada.session.synchronize()

@@ -13,6 +13,9 @@ import torch
 from farpoint.config import Address, Credentials, SiteConfig
 from farpoint.site import orders
 from farpoint.site.catalogue import Embedded
+from farpoint.site.cores.allowances import Allowances
+from farpoint.site.cores.queue import CoreQueue
+from farpoint.site.cores.table import CoreTable
 from farpoint.site.door.door import Door
 from farpoint.site.executor.executor import Executor
 from farpoint.site.executor.host import Host
@@ -33,7 +36,7 @@ from tests.simulation.disk import Disk
 
 _UNUSED = Path("unused")
 _PIPE_S = 0.0005
-_ROOM_POLL_S = 0.02
+_POLL_S = 0.02
 
 
 class _Killed(BaseException):
@@ -75,6 +78,7 @@ class ExecutorProcess(Process):
         self.worker, self._site, self._door = worker, site, site.process
         self._is_in_turn = self._is_turn_due = False
         self._is_poll_due = False
+        self._computed_s = 0.0
         self.executor = Executor(
             Host(
                 config=site.config,
@@ -90,7 +94,11 @@ class ExecutorProcess(Process):
                 audit=site.policy.audit,
                 store=_Lazy(lambda: site.store),
                 shares=_Lazy(lambda: Shares(site.share_folder)),
-            )
+            ),
+            types.SimpleNamespace(used_s=lambda: self._computed_s, preempted_s=lambda: 0.0),
+            CoreQueue(
+                site.cores, worker.slot, site.config.executors_max, self.clock.now, site.ring
+            ),
         )
         self.every(TICK_S, self._tick)
 
@@ -114,6 +122,7 @@ class ExecutorProcess(Process):
         if duration_s := self._site.kernel_s():
             self._site.world.expect_delay(duration_s)
             self.clock.run(duration_s, lambda: self.is_dead)
+            self._computed_s += duration_s
         if self.is_dead:
             raise _Killed
         return True
@@ -123,6 +132,7 @@ class ExecutorProcess(Process):
 
         def notice():
             site.ledger.clear(self.worker.slot)
+            site.allowances.close(self.worker.slot)
             site.world.excuses.lose(self.worker.streams, self.clock.time)
             door.worker_exited(self.worker)
 
@@ -190,9 +200,11 @@ class ExecutorProcess(Process):
             self.exit()
         elif has_run:
             self._wake()
-        elif self.executor.is_waiting_for_room and not self._is_poll_due:
+        elif not self._is_poll_due and (
+            self.executor.is_waiting_for_room or self.executor.rest_s() < TICK_S
+        ):
             self._is_poll_due = True
-            self.after(_ROOM_POLL_S, self._poll)
+            self.after(_POLL_S, self._poll)
 
     def _poll(self):
         self._is_poll_due = False
@@ -306,9 +318,16 @@ class Site:
         self.process = Process(self.world.clock, self.name)
         self.executors = []
         self.ledger = Ledger(self.config.memory_bytes)
+        self.cores = CoreTable.private(len(self.ledger.reserved))
+        self.allowances = Allowances(self.cores, self.config.executors_max)
         self.door = Door(self.config, self, self._identify, self._spawn, self.ledger)
         self.world.network.listeners[self.name] = (self.process, self.door)
-        self.process.every(TICK_S, self.door.tick)
+        self.process.every(TICK_S, self._tick)
+
+    def ring(self, slot):
+        for executor in self.executors:
+            if executor.worker.slot == slot:
+                executor.after(0, executor._wake)
 
     def crash(self):
         self._stop(silently=False)
@@ -351,7 +370,13 @@ class Site:
         self.executors = []
         self.world.network.drop(self.process, silently=silently)
 
+    def _tick(self):
+        self.door.tick()
+        sessions = self.door.sessions.values()
+        self.allowances.pay([(s.identity.name, s.worker.slot) for s in sessions], self.now())
+
     def _spawn(self, worker):
+        self.allowances.open(worker.slot)
         self.executors.append(ExecutorProcess(self, worker))
         return self.executors[-1]
 

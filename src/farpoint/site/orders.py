@@ -8,6 +8,9 @@ from farpoint.wire.limits import COMMAND_BYTES_MAX, MESSAGE_BYTES_MAX, MIB
 from farpoint.wire.replies import Failure, Usage
 
 PIPE_FRAME_BYTES_MAX = MESSAGE_BYTES_MAX + COMMAND_BYTES_MAX
+FORK_MESSAGE_BYTES_MAX = 64
+DOOR_PRIORITY = 10
+"""Leases and all traffic pass the one door, so it runs this far ahead of the executors."""
 PULSE_S = 1.0
 DRAINED_EVERY_BYTES = 8 * MIB
 _NOTHING = Usage()
@@ -15,6 +18,13 @@ _NOTHING = Usage()
 
 class _Message(msgspec.Struct, array_like=True, gc=False):
     pass
+
+
+class Fork(_Message):
+    """To the fork server, with the new executor's end of its pipe. The answer is its process id."""
+
+    slot: int
+    is_first: bool
 
 
 class Begin(_Message, tag=0):

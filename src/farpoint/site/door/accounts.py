@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from farpoint.site.rates import RecentRate
+from farpoint.site.cores.rates import RecentRate
 from farpoint.wire.activity import Activity
 
 _KEPT_S = 600.0

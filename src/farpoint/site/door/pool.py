@@ -5,9 +5,13 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from farpoint.config import SiteConfig
+from farpoint.site.memory.ledger import SLOTS
 from farpoint.site.orders import PULSE_S, Order, Stop
-from farpoint.wire.limits import LEASE_S
+from farpoint.wire.limits import LEASE_S, MIB
 
+_MEMORY_AN_EXECUTOR_BYTES = 64 * MIB
+"""A site starts an executor for each such part of its quota at most, since they need memory of
+their own. Further sessions share them."""
 _SPARE_S = 10.0
 """How long an executor with no session is kept. A fresh one replaces the last, since a used one
 has copied pages that it shared with the fork server."""
@@ -47,15 +51,17 @@ class Pool:
         self.workers: list[Worker] = []
         self._config = config
         self._spawn = spawn
+        affordable = min(config.memory_bytes // _MEMORY_AN_EXECUTOR_BYTES, SLOTS // 2)
+        self._processes_max = max(config.executors_max, affordable)
 
     def place(self, stream: str, now: float) -> Worker:
         serving = [each for each in self._serving() if each.silent_s < _SUSPECT_S]
-        if not serving and len(self._serving()) > self._config.executors_max:
+        if not serving and len(self._serving()) > self._processes_max:
             serving = self._serving()
         worker = min(serving, key=lambda each: len(each.streams), default=None)
         if worker is None or (
             len(worker.streams) >= self._config.sessions_per_executor
-            and len(serving) < self._config.executors_max
+            and len(serving) < self._processes_max
         ):
             worker = self._start(now)
         worker.streams.add(stream)

@@ -3,7 +3,6 @@
 import contextlib
 import fcntl
 import logging
-import multiprocessing
 import os
 import resource
 import shutil
@@ -14,15 +13,18 @@ import time
 from collections.abc import Callable
 
 import msgspec
-import psutil
 
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import logs, orders
 from farpoint.site.catalogue import Embedded
+from farpoint.site.cores import table
+from farpoint.site.cores.allowances import Allowances
 from farpoint.site.door import admin, blocks, monitoring
 from farpoint.site.door.door import Door
+from farpoint.site.door.executors import ExecutorPipe, ForkServer
 from farpoint.site.door.pool import Worker
+from farpoint.site.kernels import trial_launcher
 from farpoint.site.memory.allocator import Allocator
 from farpoint.site.memory.ledger import Ledger
 from farpoint.site.memory.share_folder import ShareFolder
@@ -32,91 +34,15 @@ from farpoint.sockets.loop import Loop
 from farpoint.sockets.network import Listener, TlsNetwork, bind
 from farpoint.sockets.secure import TlsConnection
 from farpoint.trust import tls
-from farpoint.wire import frames
-from farpoint.wire.limits import MIB, TICK_S
+from farpoint.wire.limits import TICK_S
 from farpoint.wire.network import Connection
-from farpoint.wire.replies import Failure
 
-_EXECUTOR_MODULE = "farpoint.site.executor.process"
 _SHUTDOWN_S_MAX = 60.0
 _SWEEP_S = 1.0
 _EARLY_TICK_S = TICK_S / 5
 _BUSY_TRIM_TICKS = 40
-_DOOR_PRIORITY = 10
-"""Leases and all traffic pass the one door, so it runs this far ahead of the executors."""
-_PIPE_BUFFER_BYTES = 4 * MIB
-_COMPUTING_PERCENT_MIN = 10
-"""Timers alone take far less of a core."""
 
 _log = logging.getLogger(__name__)
-_processes = multiprocessing.get_context("forkserver")
-
-
-def _run_executor(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> None:
-    # Imported here, so that the door never loads PyTorch. The fork server has it loaded.
-    from farpoint.site.executor import process as executor_process
-
-    os.nice(_DOOR_PRIORITY)
-    executor_process.main(config, slot, pipe, is_first)
-
-
-class _ExecutorPipe:
-    def __init__(
-        self, loop: Loop, report: Callable[[orders.Report], None], exited: Callable[[], None]
-    ) -> None:
-        self.pid: int | None = None
-        self._process: psutil.Process | None = None
-        self._report = report
-        self._exited = exited
-        self._reader = frames.FrameReader(orders.decode_report, orders.PIPE_FRAME_BYTES_MAX)
-        ours, self._theirs = socket.socketpair()
-        for end in (ours, self._theirs):
-            end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _PIPE_BUFFER_BYTES)
-        self._endpoint = Endpoint(loop, self)
-        self._endpoint.attach(ours)
-
-    def start(self, config: SiteConfig, slot: int, is_first: bool) -> None:
-        """It waits for the fork server, so it is called off the loop."""
-        with self._theirs as theirs:
-            arguments = (config, slot, theirs, is_first)
-            process = _processes.Process(target=_run_executor, args=arguments)
-            try:
-                process.start()
-            except (OSError, EOFError):
-                _log.exception("an executor could not be started")
-            self.pid = process.pid
-            with contextlib.suppress(psutil.Error):
-                self._process = psutil.Process(self.pid) if self.pid else None
-
-    def is_computing(self) -> bool:
-        with contextlib.suppress(psutil.Error):
-            if process := self._process:
-                is_busy = process.cpu_percent() >= _COMPUTING_PERCENT_MIN
-                return is_busy or process.status() == psutil.STATUS_RUNNING
-        return False
-
-    def kill(self) -> None:
-        with contextlib.suppress(psutil.Error):
-            if self._process:
-                self._process.kill()
-
-    def send(self, order: orders.Order) -> None:
-        if type(order) is orders.Arrive:
-            parcel, order.parcel = order.parcel, frames.NO_BYTES
-            self._endpoint.write(frames.framed_lead(order, len(parcel)))
-            self._endpoint.write(parcel)
-        else:
-            self._endpoint.write(frames.framed(order))
-
-    def opened(self, connection: Connection) -> None:
-        """A pipe is open from the start."""
-
-    def received(self, connection: Connection, data: bytes) -> None:
-        for report in self._reader.feed(data):
-            self._report(report)
-
-    def closed(self, connection: Connection, failure: Failure | None) -> None:
-        self._exited()
 
 
 class _Server:
@@ -127,6 +53,9 @@ class _Server:
         self._server_context = tls.server_context(config.credentials)
         self._network = TlsNetwork(self._loop, tls.client_context(config.credentials), config.peers)
         self._ledger = Ledger.open(config.run_dir, config.memory_bytes)
+        core_table = table.create()
+        self._allowances = Allowances(table.CoreTable.mapped(core_table), config.executors_max)
+        self._fork_server = ForkServer(config, (core_table, trial_launcher.start().detach()))
         self._door = Door(config, self._network, _identify, self._spawn, self._ledger)
         self._allocator = Allocator()
         self._shares = ShareFolder(config.run_dir, self._ledger, config.session_memory_bytes)
@@ -211,10 +140,10 @@ class _Server:
             # Time for the last answers and refusals to leave.
             self._loop.later(TICK_S, self._loop.stop)
 
-    def _spawn(self, worker: Worker) -> _ExecutorPipe:
-        pipe = _ExecutorPipe(self._loop, self._report, lambda: self._exited(worker))
-        arguments = (self._config, worker.slot, not self._has_started)
-        threading.Thread(target=pipe.start, args=arguments, name="spawn").start()
+    def _spawn(self, worker: Worker) -> ExecutorPipe:
+        self._allowances.open(worker.slot)
+        pipe = ExecutorPipe(self._loop, self._report, lambda: self._exited(worker))
+        self._fork_server.fork(pipe, worker.slot, not self._has_started)
         return pipe
 
     def _report(self, report: orders.Report) -> None:
@@ -230,6 +159,7 @@ class _Server:
 
     def _exited(self, worker: Worker) -> None:
         self._ledger.clear(worker.slot)
+        self._allowances.close(worker.slot)
         if not self._has_started:
             self._open("the first executor failed: see the log above")
         elif not worker.is_stopping:
@@ -241,6 +171,8 @@ class _Server:
         self._tick_due_at = max(self._tick_due_at, now) + TICK_S
         self._loop.later(self._tick_due_at - now, self._tick)
         self._door.tick()
+        sessions = self._door.sessions.values()
+        self._allowances.pay([(s.identity.name, s.worker.slot) for s in sessions if s.worker], now)
         # What a door gives back while it forwards parcels, it faults in again at once.
         if not self._door.peers.undelivered or self._untrimmed_ticks >= _BUSY_TRIM_TICKS:
             self._untrimmed_ticks = 0
@@ -304,11 +236,8 @@ def serve(config: SiteConfig, on_ready: Callable[[], None] = lambda: None) -> No
     _claim_state(config)
     logs.log_as_json()
     with contextlib.suppress(PermissionError):
-        os.nice(-_DOOR_PRIORITY)
+        os.nice(-orders.DOOR_PRIORITY)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    # NumPy would start a thread for each core in the fork server, and nothing here uses them.
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    _processes.set_forkserver_preload([_EXECUTOR_MODULE])
     with logs.never_blocking():
         _Server(config, on_ready).run()

@@ -1,6 +1,6 @@
 """An executor process, in the order in which an instruction passes.
 
-Process     `process` gives the `executor` its `host`, and the `run_queue` clock
+Process     `process` gives the `executor` its `host`, and the `processor_clock`
 A session   `session` runs the stream, with `arrivals`, `requests` and `replies`
 Plans       `plans` have a `program`, whose blocks `fusing` makes within the `compile_budget`;
             a `binding` keeps a block's cells, and `frugal` replays near the quota

@@ -3,7 +3,7 @@
 import functools
 
 from farpoint.site.compiler import tape
-from farpoint.site.kernels import internals, trials
+from farpoint.site.kernels import internals, trial_launcher
 from farpoint.wire.builds import Build
 
 
@@ -13,6 +13,6 @@ def site_build() -> Build:
         {
             "_tape": tape.BUILT,
             "_tensor_memory": internals.HAS_TENSOR_MEMORY,
-            "_guard_allocator": trials.guard_allocator() is not None,
+            "_guard_allocator": trial_launcher.guard_allocator() is not None,
         }
     )

@@ -6,39 +6,46 @@ and `tick`, but never `run_turn`.
 
 import logging
 import operator
+from typing import Protocol
 
 import torch
 
 from farpoint import errors
 from farpoint.site import orders
-from farpoint.site.executor import run_queue
+from farpoint.site.cores.queue import TURN_S, CoreQueue
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.session import Session
 from farpoint.wire import frames
+from farpoint.wire.activity import Activity
+from farpoint.wire.limits import TICK_S
 from farpoint.wire.replies import Failure
 
-_TURN_S = 0.01
 _SAVED_UP_S_MAX = 0.1
 """How far a session that has waited may get ahead of those that kept working."""
-_MEMORY = 0.98
-"""The weight that earlier turns keep, at each turn, in an executor's share of its core."""
+_COMPUTING_S_MIN = 0.005
+"""Between two ticks."""
 
 _log = logging.getLogger(__name__)
 _used_s = operator.attrgetter("used_s")
 
 
+class Clock(Protocol):
+    def used_s(self) -> float: ...
+
+    def preempted_s(self) -> float: ...
+
+
 class Executor:
-    def __init__(self, host: Host, clock: run_queue.Clock = run_queue.stopped) -> None:
-        self._clock = clock
+    def __init__(self, host: Host, clock: Clock, queue: CoreQueue) -> None:
         self.sessions: dict[str, Session] = {}
         self._host = host
+        self._clock, self._queue = clock, queue
+        self._used_s, self._preempted_s = clock.used_s(), clock.preempted_s()
         self._is_stopping = False
         self._fair_s = 0.0
-        self._recent_kept_s = self._recent_s = _TURN_S
-        self._share = 1.0
-        """The part of recent turns' time that other processes did not take from this one."""
         self._running: Session | None = None
         self._pulsed_at = float("-inf")
+        self._unreported: dict[str, Activity] = {}
 
     @property
     def is_finished(self) -> bool:
@@ -60,8 +67,14 @@ class Executor:
             except Exception as error:
                 self._abort(session, error)
 
-    def can_run(self) -> bool:
-        return bool(self._ready())
+    def rest_s(self) -> float:
+        """How long the caller may wait for an order or a ring before it tries another turn."""
+        if self.is_finished:
+            return 0
+        if self._ready():
+            return self._queue.patience_s
+        self._queue.rest()
+        return TICK_S
 
     def run_turn(self) -> bool:
         """Give a turn to the session that has had the least time. False if none can run."""
@@ -69,44 +82,51 @@ class Executor:
             self._host.room.serve()
         ready = self._ready()
         if not ready:
+            self._queue.rest()
+            return False
+        if not (self._is_stopping or self._queue.may_run()):
             return False
         session = min(ready, key=_used_s)
-        session.used_s = max(session.used_s, self._fair_s - _SAVED_UP_S_MAX * self._share)
+        session.used_s = max(session.used_s, self._fair_s - _SAVED_UP_S_MAX)
         self._fair_s = max(self._fair_s, session.used_s)
         if torch.get_num_threads() != session.threads:
             torch.set_num_threads(session.threads)
-        clock = self._clock if len(self.sessions) > 1 else run_queue.stopped
-        before, began, self._running = clock(), self._host.now(), session
+        began, self._running = self._host.now(), session
+        session.meter.wait_for(None, began)
         try:
-            session.run(began if self._is_stopping else began + _TURN_S)
+            session.run(began if self._is_stopping else began + TURN_S)
             if not session.is_ended:
                 session.report()
         except Exception as error:
             self._running = None
             self._abort(session, error)
         self._running = None
-        after, elapsed_s = clock(), self._host.now() - began
-        session.used_s += self._cost_s(elapsed_s, after[0] - before[0], after[1] - before[1])
+        self._charge(session)
+        session.meter.wait_for(session.waits_for, self._host.now())
         return True
 
     def _ready(self) -> list[Session]:
-        return [
+        ready = [
             session
             for session in self.sessions.values()
             if session.can_go_on() and (session.requests.is_on_disk or not self._is_stopping)
         ]
+        for session in ready:
+            if session.meter.cause != "core":
+                session.meter.wait_for("core", self._host.now())
+        return ready
 
-    def _cost_s(self, elapsed_s: float, cpu_s: float, preempted_s: float) -> float:
-        """On a crowded machine most of a turn is spent off the core, and by chance.
-
-        A wait for the disk, a GPU or another thread costs what could have been computed meanwhile.
-        """
-        kept_s = max(elapsed_s - preempted_s, 0)
-        if elapsed_s > 0:
-            self._recent_kept_s = _MEMORY * self._recent_kept_s + kept_s
-            self._recent_s = _MEMORY * self._recent_s + elapsed_s
-            self._share = self._recent_kept_s / self._recent_s
-        return cpu_s + max(kept_s - cpu_s, 0) * self._share
+    def _charge(self, session: Session) -> float:
+        """With all the processor time since the last charge, of whichever thread."""
+        before_s, self._used_s = self._used_s, self._clock.used_s()
+        cpu_s, siblings = self._used_s - before_s, 0
+        for each in self.sessions.values():
+            siblings += each.meter.cause == "core" and each.researcher == session.researcher
+        # A researcher's sessions divide one share among them.
+        session.used_s += cpu_s * (1 + siblings)
+        session.meter.cpu_s += cpu_s
+        self._queue.charge(cpu_s, session.meter.count_steps(session.position))
+        return cpu_s
 
     def tick(self) -> None:
         now = self._host.now()
@@ -117,9 +137,26 @@ class Executor:
                 self._abort(session, error)
         if self.is_waiting_for_room:
             self._host.room.serve()
+        is_asleep = self._running is not None and self._charge(self._running) < _COMPUTING_S_MIN
+        self._queue.tick(is_computing=not is_asleep)
         if now - self._pulsed_at >= orders.PULSE_S:
             self._pulsed_at = now
-            self._host.report(orders.Pulse(self._host.room.slot))
+            self._pulse()
+
+    def _pulse(self) -> None:
+        before_s, self._preempted_s = self._preempted_s, self._clock.preempted_s()
+        cpu_s = sum(session.meter.cpu_s for session in self.sessions.values())
+        for session in self.sessions.values():
+            if session.meter.cpu_s > 0:
+                part = session.meter.cpu_s / cpu_s
+                session.meter.add_wait("core", (self._preempted_s - before_s) * part)
+            self._read_meter(session)
+        self._host.report(orders.Pulse(self._host.room.slot, self._unreported))
+        self._unreported = {}
+
+    def _read_meter(self, session: Session) -> None:
+        earlier = self._unreported.get(session.researcher, Activity())
+        self._unreported[session.researcher] = earlier + session.meter.take(self._host.now())
 
     def _pass_on(
         self, session: Session, order: orders.Deliver | orders.Arrive | orders.Drained | orders.End
@@ -149,4 +186,5 @@ class Executor:
     def _end(self, session: Session, failure: Failure | None) -> None:
         session.end()
         if self.sessions.pop(session.stream, None):
+            self._read_meter(session)
             self._host.report(orders.Ended(session.stream, failure, self._running is not None))

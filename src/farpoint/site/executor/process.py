@@ -8,7 +8,6 @@ import gc
 import logging
 import os
 import select
-import signal
 import socket
 import threading
 import time
@@ -21,11 +20,15 @@ import torch
 from farpoint import linux
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
-from farpoint.site import compiler, logs, orders
+from farpoint.site import compiler, orders
 from farpoint.site.catalogue import Embedded
-from farpoint.site.executor import run_queue
+from farpoint.site.cores.queue import CoreQueue
+from farpoint.site.cores.table import CoreTable
+from farpoint.site.executor.doorbell import Doorbell
 from farpoint.site.executor.executor import Executor
+from farpoint.site.executor.heap import Heap
 from farpoint.site.executor.host import Host
+from farpoint.site.executor.processor_clock import ProcessorClock
 from farpoint.site.memory.allocator import Allocator, GrowthLimit
 from farpoint.site.memory.ledger import Ledger
 from farpoint.site.memory.reservations import RoomQueue
@@ -38,22 +41,29 @@ from farpoint.site.policy.grants import Grants
 from farpoint.site.policy.recovery import recover_policy
 from farpoint.site.store import Scrubber, Store
 from farpoint.wire import frames
-from farpoint.wire.limits import KIB, TICK_S
+from farpoint.wire.limits import KIB, MIB, TICK_S
 
 _READ_BYTES = 512 * KIB
 _READS_A_TURN_MAX = 64
 _DISK_THREADS = 64
 _IDLE_S = 1.0
+_CACHED_BYTES_MIN = 16 * MIB
 _ROOM_POLL_S = 0.002
+_QUICK_POLLERS = 8
+"""If more executors wait for room, each looks less often."""
 _LATE_TICK_S = 1.2 * TICK_S
-_AUDIT_FLUSH_S = 3.0
+_AUDIT_FLUSH_S, _AUDIT_FLUSH_S_MAX = 3.0, 60.0
+_AUDIT_FLUSHERS = 8
+"""Flushes go to disk one at a time, so if there are more executors, each flushes less often."""
 
 _log = logging.getLogger(__name__)
 
 
 class _Process:
-    def __init__(self, config: SiteConfig, slot: int, pipe: socket.socket) -> None:
-        self._pipe = pipe
+    def __init__(
+        self, config: SiteConfig, slot: int, pipe: socket.socket, cores: CoreTable
+    ) -> None:
+        self._pipe, self._cores = pipe, cores
         self._reader = frames.FrameReader(orders.decode_order, orders.PIPE_FRAME_BYTES_MAX)
         self._lock = threading.Lock()
         self._wake = os.eventfd(0, os.EFD_NONBLOCK)
@@ -61,6 +71,8 @@ class _Process:
         self._allocator = Allocator(has_kernel_threads=True)
         self._ticked_at = self._worked_at = time.monotonic()
         self._is_tidy = True
+        self._peak_bytes = 0
+        """The most that a session has needed since memory was last given back."""
         self._late_tick = linux.Alarm()
         self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
         self._growth = GrowthLimit(config.session_memory_bytes)
@@ -87,29 +99,38 @@ class _Process:
             ),
             shares=Shares(ShareFolder(config.run_dir, ledger, config.session_memory_bytes)),
         )
-        self._executor = Executor(self.host, run_queue.clock_for_this_thread())
+        self._clock = ProcessorClock()
+        self._doorbell = Doorbell(cores, slot)
+        self._queue = CoreQueue(
+            cores, slot, config.executors_max, time.monotonic, self._doorbell.ring
+        )
+        self._executor = Executor(self.host, self._clock, self._queue)
 
     def run(self) -> NoReturn:
         scrubber = Scrubber(self.host.store, self.host.config.run_dir)
-        for duty in (self._stand_in, self._flush_audit, scrubber.run):
+        for duty in (self._stand_in, self._flush_audit):
             threading.Thread(target=duty, daemon=True).start()
+        scrubbing = threading.Thread(target=scrubber.run, daemon=True)
+        scrubbing.start()
+        self._clock.leave_out(scrubbing)
         readable = select.poll()
         readable.register(self._pipe, select.POLLIN)
         readable.register(self._wake, select.POLLIN)
+        readable.register(self._doorbell, select.POLLIN)
         with self._lock, torch.inference_mode():
             while not self._executor.is_finished:
                 has_run = self._executor.run_turn()
                 if has_run:
-                    self._worked_at, self._is_tidy = time.monotonic(), False
+                    self._note_work()
                 else:
                     self._tidy_when_idle()
                 # After a turn, so that it delays no departure that an arrival has just allowed.
                 self._tick()
-                is_busy = self._executor.can_run() or self._executor.is_finished
-                rest_s = _ROOM_POLL_S if self._executor.is_waiting_for_room else TICK_S
-                for descriptor, _ in readable.poll(0 if is_busy else rest_s * 1000):
+                for descriptor, _ in readable.poll(self._rest_s() * 1000):
                     if descriptor == self._wake:
                         os.eventfd_read(self._wake)
+                    elif descriptor == self._doorbell.fileno():
+                        self._doorbell.silence()
                     else:
                         self._read_orders()
         self._exit()
@@ -125,6 +146,18 @@ class _Process:
                 self._pipe.sendall(b"".join(parts)[sent_bytes:])
         except OSError:
             self._exit()
+
+    def _note_work(self) -> None:
+        self._worked_at, self._is_tidy = time.monotonic(), False
+        self._peak_bytes = max(
+            [self._peak_bytes, *[heap.footprint_bytes for heap in self._heaps()]]
+        )
+
+    def _rest_s(self) -> float:
+        rest_s = min(self._executor.rest_s(), max(self._ticked_at + TICK_S - time.monotonic(), 0))
+        if self._executor.is_waiting_for_room:
+            return min(rest_s, _ROOM_POLL_S * max(self.host.room.length / _QUICK_POLLERS, 1))
+        return rest_s
 
     def _offload(self, work: Callable[[], Any]) -> Future[Any]:
         future = self._disk.submit(work)
@@ -152,19 +185,31 @@ class _Process:
         if now - self._ticked_at >= TICK_S:
             self._ticked_at = now
             self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
-            sessions = self._executor.sessions.values()
-            needed_bytes = sum(session.heap.footprint_bytes for session in sessions)
+            needed_bytes = sum(heap.footprint_bytes for heap in self._heaps())
             self._executor.tick()
             self._allocator.tick(needed_bytes)
-            if sessions:
+            if self._executor.sessions:
                 self._growth.renew()
 
     def _tidy_when_idle(self) -> None:
         if not self._is_tidy and time.monotonic() - self._worked_at > _IDLE_S:
             self._is_tidy = True
-            compiler.release_scratch()
             gc.collect()
-            self._allocator.trim()
+            self._give_back_memory()
+        elif self._peak_bytes > _CACHED_BYTES_MIN:
+            # Far more executors than cores may each keep a step's worth.
+            cached_bytes = self._peak_bytes - sum(heap.used_bytes() for heap in self._heaps())
+            if cached_bytes > _CACHED_BYTES_MIN and not self.host.room.may_keep(cached_bytes):
+                self._give_back_memory()
+
+    def _give_back_memory(self) -> None:
+        compiler.release_scratch()
+        self._allocator.trim()
+        self._peak_bytes = 0
+        self.host.room.may_keep(0)
+
+    def _heaps(self) -> list[Heap]:
+        return [session.heap for session in self._executor.sessions.values()]
 
     def _stand_in(self) -> None:
         while True:
@@ -183,7 +228,8 @@ class _Process:
 
     def _flush_audit(self) -> None:
         while True:
-            time.sleep(_AUDIT_FLUSH_S)
+            crowding = max(self._cores.executors / _AUDIT_FLUSHERS, 1)
+            time.sleep(min(_AUDIT_FLUSH_S * crowding, _AUDIT_FLUSH_S_MAX))
             try:
                 self.host.audit.flush()
             except Exception:
@@ -203,20 +249,11 @@ def _refuse_to_start(pipe: socket.socket, error: SetupError) -> NoReturn:
     os._exit(0)
 
 
-def main(config: SiteConfig, slot: int, pipe: socket.socket, is_first: bool) -> None:
-    # The door decides when executors stop, so that saves finish first.
-    for number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, signal.SIG_IGN)
-    # MKL and oneDNN print their complaints, and only standard error never blocks.
-    os.dup2(2, 1)
-    logs.log_as_json()
-    # The collector would otherwise copy every page of PyTorch's objects out of the fork server.
-    gc.freeze()
-    torch.set_num_threads(1)
+def main(config: SiteConfig, fork: orders.Fork, pipe: socket.socket, core_table: int) -> None:
     pipe.setblocking(True)
     try:
-        process = _Process(config, slot, pipe)
-        if is_first:
+        process = _Process(config, fork.slot, pipe, CoreTable.mapped(core_table))
+        if fork.is_first:
             recover_policy(config.state, process.host.catalogue, process.host.audit)
             withdrawals.recover(process.host.store)
     except SetupError as error:

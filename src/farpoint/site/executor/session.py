@@ -21,6 +21,7 @@ from farpoint.site.executor.definitions import Defined, define
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Awaited, Interpreter, SessionEnded
+from farpoint.site.executor.meter import Cause, Meter
 from farpoint.site.executor.opened_datasets import Reading
 from farpoint.site.executor.plans import Landing, Plan, build_plan
 from farpoint.site.executor.program import Fused, Intake, Item, Spread
@@ -73,7 +74,9 @@ class _Scope:
 
 class Session:
     def __init__(self, host: Host, begin: orders.Begin) -> None:
-        self.stream, self.threads = begin.stream, begin.threads
+        self.stream, self.researcher, self.threads = begin.stream, begin.researcher, begin.threads
+        self.meter = Meter()
+        self._cause: Cause | None = None
         self.used_s = 0.0
         """Executor time so far, by which sessions get fair shares."""
         self.position = 0
@@ -113,6 +116,11 @@ class Session:
         return self._interpreter.is_ended
 
     @property
+    def waits_for(self) -> Cause | None:
+        """After a turn."""
+        return "disk" if self.requests.is_on_disk else self._cause
+
+    @property
     def objects(self) -> int:
         return len(self.heap.cells) + len(self._plans)
 
@@ -130,7 +138,7 @@ class Session:
 
     def run(self, slice_end: float) -> None:
         """Execute until that time, or until the stream must wait."""
-        self._slice_end = slice_end
+        self._slice_end, self._cause = slice_end, None
         self.requests.revocations.begin_turn(self._replay_frame)
         self.requests.withdrawn.look(self._replay_frame.values())
         try:
@@ -160,7 +168,7 @@ class Session:
         )
         self.requests.tick(now)
         self.arrivals.give_back_room()
-        is_busy = is_running or self.requests.is_on_disk
+        is_busy = is_running or self.requests.is_on_disk or self.meter.cause == "core"
         self.heap.reservation.tick(self.heap.asked_bytes if is_busy else None)
         self.report(force=True)
 
@@ -268,10 +276,11 @@ class Session:
                     break
                 except Awaited as awaited:
                     wait: Wait = functools.partial(_have_come, awaited.cells)
+                    self._cause = "transfer"
                 except Reading as reading:
-                    wait = reading.is_done
+                    wait, self._cause = reading.is_done, "disk"
                 except NoRoomYet:
-                    wait = self._has_its_answer
+                    wait, self._cause = self._has_its_answer, "memory"
                 yield wait
                 del wait
             self.position += is_stream
@@ -449,6 +458,7 @@ class Session:
         plan = self._plans.get(replay.plan)
         if plan is None:
             raise errors.ProtocolError("a replay names a plan that is not registered")
+        self.meter.count_replay(plan.length)
         frame = self._replay_frame = plan.frame(replay, self.heap)
         program: Iterable[Item]
         if frugal.is_needed(plan, self.heap):

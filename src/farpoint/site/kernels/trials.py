@@ -4,21 +4,17 @@ Some valid convolutions make oneDNN read or write outside its buffers. Which one
 processor and the thread count, and follows no rule that we could find, but never on the values.
 """
 
-import importlib.util
 import os
 import signal
-import subprocess
-import sys
-import threading
-from pathlib import Path
+import socket
 
 import msgspec
 
 from farpoint.errors import OperationFailed
+from farpoint.site.kernels import trial_launcher
 from farpoint.site.kernels.argument_checks.arguments import LOW_PRECISION_TYPES, Arguments
 from farpoint.wire.signature import Signature, Switches
 
-PASSED = b"+\n"
 _ORDINARY_TAPS_MAX = {1: 5, 2: 5, 3: 3}
 """By the number of axes."""
 _FAULTS = (-signal.SIGSEGV, -signal.SIGBUS, -signal.SIGABRT, -signal.SIGFPE, -signal.SIGILL)
@@ -46,68 +42,53 @@ def is_risky(a: Arguments, switches: Switches | None) -> bool:
     )
 
 
-class _TrialProcess:
-    """Started on demand. It ends by itself when it is idle, or when its executor has gone."""
+class Verdict(msgspec.Struct, frozen=True):
+    status: int
+    """With which the trial's process ended."""
+    error: str = ""
+    """What the kernel raised."""
 
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._process: subprocess.Popen[bytes] | None = None
+    @property
+    def is_passed(self) -> bool:
+        return not (self.status or self.error)
 
-    def answer(self, request: bytes) -> bytes | int:
-        """`PASSED`, the kernel's error, or the status with which it died."""
-        with self._lock:
-            is_fresh = self._process is None
-            reply = self._ask(request)
-            # It may have retired, or been damaged by an earlier call.
-            return reply if is_fresh or isinstance(reply, bytes) else self._ask(request)
+    @property
+    def is_fault(self) -> bool:
+        return self.status in _FAULTS
 
-    def _ask(self, request: bytes) -> bytes | int:
-        process = self._process = self._process or _start()
-        assert process.stdin and process.stdout
+
+_server: socket.socket | None = None
+
+
+def use(server: socket.socket) -> None:
+    """Ask a site's trial server. A process that never calls this starts one of its own."""
+    global _server
+    _server = server
+
+
+def _ask(request: bytes) -> Verdict | None:
+    """None if the server died meanwhile."""
+    server = _server or trial_launcher.start()
+    use(server)
+    reading, writing = os.pipe()
+    with open(reading, "rb") as answers:
         try:
-            process.stdin.write(request)
-            reply = process.stdout.readline()
-        except BrokenPipeError:
-            reply = b""
-        if not reply:
-            self._process = None
-            process.communicate()
-        return reply or process.returncode
-
-
-def guard_allocator() -> Path | None:
-    """None if there was no C compiler at installation. Then a trial sees outright crashes only."""
-    spec = importlib.util.find_spec("farpoint.site.kernels._guard_allocator")
-    return Path(spec.origin) if spec and spec.origin else None
-
-
-def _start() -> "subprocess.Popen[bytes]":
-    library = guard_allocator()
-    # The loader splits its list at spaces, which the folder's name may have.
-    preload = {"LD_PRELOAD": f"./{library.name}"} if library else {}
-    return subprocess.Popen(
-        [sys.executable, "-P", "-m", "farpoint.site.kernels.trial_process"],
-        bufsize=0,
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        cwd=library and library.parent,
-        env=os.environ | preload | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))},
-    )
-
-
-_process = _TrialProcess()
+            socket.send_fds(server, [request], [writing])
+        finally:
+            os.close(writing)
+        answer = answers.read()
+    return msgspec.msgpack.decode(answer, type=Verdict) if answer else None
 
 
 def refusal(signature: Signature, threads: int) -> str | None:
     """Why this signature must never run on so many threads. Raises if there was no verdict."""
-    answer = _process.answer(
-        msgspec.json.encode((threads, msgspec.msgpack.encode(signature))) + b"\n"
-    )
-    if answer == PASSED:
+    request = msgspec.msgpack.encode((threads, msgspec.msgpack.encode(signature)))
+    verdict = _ask(request) or _ask(request)
+    if verdict and verdict.is_passed:
         return None
-    if isinstance(answer, bytes):
-        raise OperationFailed(msgspec.json.decode(answer, type=str))
-    if answer in _FAULTS:
+    if verdict and verdict.error:
+        raise OperationFailed(verdict.error)
+    if verdict and verdict.is_fault:
         return (
             f"{signature.operation}: on this site's processor, PyTorch's kernel leaves its buffers "
             "for these sizes and options. Change the stride, padding, memory format or type, or "

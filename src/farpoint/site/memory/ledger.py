@@ -13,7 +13,7 @@ from farpoint.site.durable import opened
 SLOTS = 4096
 PLACES = 4
 """How many of one executor's waiting sessions the others can see."""
-_NUMBERS_A_SLOT = 4 + 3 * PLACES
+_NUMBERS_A_SLOT = 5 + 3 * PLACES
 
 
 class Ledger:
@@ -21,7 +21,7 @@ class Ledger:
 
     def __init__(self, limit_bytes: int, memory: memoryview | None = None) -> None:
         """Without `memory` it is private to this process, and has few slots."""
-        numbers = (memory or memoryview(bytearray(8 * _NUMBERS_A_SLOT * 16))).cast("q")
+        numbers = (memory or memoryview(bytearray(8 * _NUMBERS_A_SLOT * 64))).cast("q")
         slots = len(numbers) // _NUMBERS_A_SLOT
         self.limit_bytes = limit_bytes
         self.reserved = numbers[:slots]
@@ -34,8 +34,10 @@ class Ledger:
         """When each waiting session began to wait, in microseconds."""
         self.shortfalls = numbers[(4 + PLACES) * slots : (4 + 2 * PLACES) * slots]
         """The bytes that each waiting session lacks, or 0 for an empty place."""
-        self.confirmed_ms = numbers[(4 + 2 * PLACES) * slots :]
+        self.confirmed_ms = numbers[(4 + 2 * PLACES) * slots : -slots]
         """When its executor last said so."""
+        self.cached = numbers[-slots:]
+        """Freed bytes that an executor keeps for its next step. They hold up no reservation."""
 
     @classmethod
     def open(cls, run_dir: Path, limit_bytes: int) -> "Ledger":
@@ -52,6 +54,6 @@ class Ledger:
 
     def clear(self, slot: int) -> None:
         """For an executor that has exited."""
-        self.reserved[slot] = self.returnable[slot] = 0
+        self.reserved[slot] = self.returnable[slot] = self.cached[slot] = 0
         for place in range(slot * PLACES, (slot + 1) * PLACES):
             self.shortfalls[place] = 0

@@ -57,7 +57,7 @@ class RoomQueue:
         self.slot = slot
         self._reserved, self._returnable = map(np.asarray, (ledger.reserved, ledger.returnable))
         self._tickets, self._shortfalls = map(np.asarray, (ledger.tickets, ledger.shortfalls))
-        self._confirmed_ms = np.asarray(ledger.confirmed_ms)
+        self._confirmed_ms, self._cached = map(np.asarray, (ledger.confirmed_ms, ledger.cached))
 
     @property
     def attainable_bytes(self) -> int:
@@ -67,6 +67,16 @@ class RoomQueue:
     @property
     def is_contended(self) -> bool:
         return bool(self._shortfalls.any())
+
+    @property
+    def length(self) -> int:
+        """How many sessions are seen to wait, in all executors."""
+        return int(np.count_nonzero(self._shortfalls))
+
+    def may_keep(self, size_bytes: int) -> bool:
+        """Whether the site has room for all that is kept for reuse, if this much is kept here."""
+        self.ledger.cached[self.slot] = size_bytes
+        return self.attainable_bytes >= int(self._cached.sum())
 
     def change(self, delta_bytes: int, returnable_bytes: int = 0, spare_bytes: int = 0) -> bool:
         """Reserve or give back memory. False if the site would have less than `spare_bytes`."""

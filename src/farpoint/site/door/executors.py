@@ -1,0 +1,113 @@
+"""The door's end of its executor processes: it has them forked, and holds a pipe to each."""
+
+import contextlib
+import logging
+import pickle
+import socket
+import subprocess
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+
+from farpoint.config import SiteConfig
+from farpoint.site import children, orders
+from farpoint.sockets.endpoint import Endpoint
+from farpoint.sockets.loop import Loop
+from farpoint.wire import frames
+from farpoint.wire.limits import MIB
+from farpoint.wire.network import Connection
+from farpoint.wire.replies import Failure
+
+_PIPE_BUFFER_BYTES = 4 * MIB
+_COMPUTING_PERCENT_MIN = 10
+"""Timers alone take far less of a core."""
+
+_log = logging.getLogger(__name__)
+
+
+class ExecutorPipe:
+    def __init__(
+        self, loop: Loop, report: Callable[[orders.Report], None], exited: Callable[[], None]
+    ) -> None:
+        self.pid: int | None = None
+        self._process: psutil.Process | None = None
+        self._report = report
+        self._exited = exited
+        self._reader = frames.FrameReader(orders.decode_report, orders.PIPE_FRAME_BYTES_MAX)
+        ours, self.far_end = socket.socketpair()
+        for end in (ours, self.far_end):
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _PIPE_BUFFER_BYTES)
+        self._endpoint = Endpoint(loop, self)
+        self._endpoint.attach(ours)
+
+    def started(self, pid: int) -> None:
+        self.pid = pid
+        with contextlib.suppress(psutil.Error):
+            self._process = psutil.Process(pid)
+
+    def is_computing(self) -> bool:
+        with contextlib.suppress(psutil.Error):
+            if process := self._process:
+                is_busy = process.cpu_percent() >= _COMPUTING_PERCENT_MIN
+                return is_busy or process.status() == psutil.STATUS_RUNNING
+        return False
+
+    def kill(self) -> None:
+        with contextlib.suppress(psutil.Error):
+            if self._process:
+                self._process.kill()
+
+    def send(self, order: orders.Order) -> None:
+        if type(order) is orders.Arrive:
+            parcel, order.parcel = order.parcel, frames.NO_BYTES
+            self._endpoint.write(frames.framed_lead(order, len(parcel)))
+            self._endpoint.write(parcel)
+        else:
+            self._endpoint.write(frames.framed(order))
+
+    def opened(self, connection: Connection) -> None:
+        """A pipe is open from the start."""
+
+    def received(self, connection: Connection, data: bytes) -> None:
+        for report in self._reader.feed(data):
+            self._report(report)
+
+    def closed(self, connection: Connection, failure: Failure | None) -> None:
+        self._exited()
+
+
+class ForkServer:
+    """A process that has PyTorch loaded. It is started again if it dies, and ends with the door."""
+
+    def __init__(self, config: SiteConfig, shared: Sequence[int]) -> None:
+        """Every executor gets the `shared` descriptors."""
+        self._config, self._shared = config, shared
+        self._running: tuple[socket.socket, subprocess.Popen[bytes]] | None = None
+        self._thread = ThreadPoolExecutor(1, "spawn")
+
+    def fork(self, pipe: ExecutorPipe, slot: int, is_first: bool) -> None:
+        """It returns at once. If the fork fails, the pipe closes."""
+        self._thread.submit(self._fork, pipe, orders.Fork(slot, is_first))
+
+    def _fork(self, pipe: ExecutorPipe, request: orders.Fork) -> None:
+        with pipe.far_end as far_end:
+            try:
+                requests = self._requests()
+                socket.send_fds(requests, [frames.encode(request)], [far_end.fileno()])
+                pipe.started(int(requests.recv(orders.FORK_MESSAGE_BYTES_MAX)))
+            except (OSError, ValueError):
+                _log.exception("an executor could not be started")
+
+    def _requests(self) -> socket.socket:
+        if self._running and self._running[1].poll() is not None:
+            self._running[0].close()
+            self._running = None
+        if self._running is None:
+            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with theirs:
+                descriptors = (theirs.fileno(), *self._shared)
+                process = children.start_module("farpoint.site.executor.fork_server", descriptors)
+            self._running = ours, process
+            ours.send(pickle.dumps(self._config))
+        return self._running[0]

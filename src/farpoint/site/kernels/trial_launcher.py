@@ -1,0 +1,45 @@
+"""Runs the trial server whenever a request waits for it. It does not import PyTorch."""
+
+import importlib.util
+import logging
+import select
+import socket
+import threading
+from pathlib import Path
+
+from farpoint.site import children
+
+_log = logging.getLogger(__name__)
+
+
+def guard_allocator() -> Path | None:
+    """None if there was no C compiler at installation. Then a trial sees outright crashes only."""
+    spec = importlib.util.find_spec("farpoint.site.kernels._guard_allocator")
+    return Path(spec.origin) if spec and spec.origin else None
+
+
+def start() -> socket.socket:
+    """The socket for requests, which any number of processes may share.
+
+    The server ends once they have all closed it.
+    """
+    asking, serving = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    threading.Thread(target=_launch, args=[serving], name="trials", daemon=True).start()
+    return asking
+
+
+def _launch(serving: socket.socket) -> None:
+    library = guard_allocator()
+    # The loader splits its list at spaces, which the folder's name may have.
+    preload = {"LD_PRELOAD": f"./{library.name}"} if library else {}
+    module, folder = "farpoint.site.kernels.trial_server", library and library.parent
+    with serving:
+        while serving.recv(1, socket.MSG_PEEK):
+            try:
+                status = children.start_module(module, [serving.fileno()], preload, folder).wait()
+            except OSError:
+                _log.exception("the trial server could not be started")
+                status = 1
+            if status and select.select([serving], [], [], 0)[0]:
+                # Its sender hears that it failed, and would otherwise wait for ever.
+                serving.recv(1)
