@@ -66,24 +66,32 @@ def tumours() -> list[tuple[Fields, Fields]]:
 
 @functools.cache
 def photos() -> list[tuple[Fields, Fields]]:
-    """Which of 12 parts of two photographs a patch is from. Each site has its own scanner.
-
-    Held-out patches come from stripes that no patch for training touches.
-    """
-    images = torch.stack([torch.tensor(each) for each in datasets.load_sample_images().images])
-    images = images.permute(0, 3, 1, 2).float() / 255
-    patches = images.unfold(2, PATCH, PATCH).unfold(3, PATCH, 4)
-    _, _, rows, columns = patches.shape[:4]
+    """Which artefact a patch of a photograph has. Each site has half a photograph and a scanner."""
+    halves = [
+        half.permute(2, 0, 1).float() / 255
+        for image in datasets.load_sample_images().images
+        for half in torch.tensor(image).chunk(2, 1)
+    ]
+    scanners = [(1.0, 1.0), (0.7, 0.9), (1.4, 1.1), (1.0, 0.7)]
     sites = []
-    for site, (gamma, gain) in enumerate([(1.0, 1.0), (0.7, 0.9), (1.4, 1.1), (1.0, 0.7)]):
-        source = _source(site)
-        photo, row, column = (
-            torch.randint(size, (3000,), generator=source) for size in (2, rows, columns)
-        )
-        inputs = gain * patches[photo, :, row, column] ** gamma - 0.5
-        labels = 6 * photo + 3 * (2 * row // rows) + 3 * column // columns
-        is_rare = (labels % SITES != site) & (torch.rand(len(labels), generator=source) < 0.6)
-        parts = [~is_rare & (row % 4 != 1), ~is_rare & (row % 4 == 1)]
+    for site, (half, (gamma, gain)) in enumerate(zip(halves, scanners, strict=True)):
+        source, image = _source(site), gain * half**gamma - 0.5
+        stripes = 0.05 * (torch.arange(image.shape[2]) % 3 - 1)
+        spoilt = [
+            image,
+            F.avg_pool2d(image, 3, 1, 1),
+            image + 0.05 * torch.randn(image.shape, generator=source),
+            (image * 8).round() / 8,
+            image + stripes,
+        ]
+        patches = torch.stack(spoilt).unfold(2, PATCH, PATCH).unfold(3, PATCH, 1)
+        sizes = len(spoilt), *patches.shape[2:4]
+        labels, row, column = (torch.randint(size, (4000,), generator=source) for size in sizes)
+        inputs = patches[labels, :, row, column]
+        inputs = inputs - inputs.mean((2, 3), keepdim=True)
+        inputs = inputs / (inputs.std((1, 2, 3), keepdim=True) + 0.02)
+        # No patch for training touches the rows that are held out.
+        parts = row % 5 != 2, row % 5 == 2
         sites.append(tuple({"inputs": inputs[part], "labels": labels[part]} for part in parts))
     return sites
 
@@ -120,8 +128,9 @@ def _perceptron() -> nn.Module:
 def _patch_net() -> nn.Module:
     layers = []
     for before, after in [(3, 16), (16, 32), (32, 96)]:
-        layers += [nn.Conv2d(before, after, 3, 2, 1, bias=False), nn.BatchNorm2d(after), nn.ReLU()]
-    return nn.Sequential(*layers, nn.Flatten(), nn.Linear(384, 12))
+        layers.append(nn.Conv2d(before, after, 3, 2, 1, bias=False))
+        layers += [nn.BatchNorm2d(after, momentum=0.03), nn.ReLU()]
+    return nn.Sequential(*layers, nn.Flatten(), nn.Linear(384, 5))
 
 
 class _CharacterTransformer(nn.Module):
@@ -145,7 +154,7 @@ def _adamw(rate: float) -> Callable[[nn.Module], torch.optim.Optimizer]:
 
 
 def _sgd(model: nn.Module) -> torch.optim.Optimizer:
-    return torch.optim.SGD(model.parameters(), 0.01, momentum=0.9)
+    return torch.optim.SGD(model.parameters(), 0.003, momentum=0.9)
 
 
 TASKS = {

@@ -53,7 +53,7 @@ def coded(values, bits):
     blocks = values.view(math.ceil(len(values) / 512), -1)
     if bits == 1:
         scales = blocks.abs().mean(1, keepdim=True).bfloat16().to(values.dtype)
-        return torch.where(blocks > 0, scales, -scales).flatten()
+        return torch.where(blocks >= 0, scales, -scales).flatten()
     scales = blocks.abs().amax(1, keepdim=True) / (2 ** (bits - 1) - 1)
     scales = scales.clamp(min=2**-126).bfloat16().to(values.dtype)
     return ((blocks / scales).round() * scales).flatten()
@@ -109,6 +109,15 @@ class ChangesOnOneMachine:
             self.starts[site] = self.vector(start)
             for parameter, values in zip(own, start, strict=True):
                 parameter.data.copy_(values)
+
+    def common_weights(self, sites):
+        """Between rounds. A mean that is on its way is added as it will arrive."""
+        if not (self.overlap and self.sent):
+            return self.common
+        mean = self.mean([self.sent[site] for site in sites]) + self.errors.get("mean", 0)
+        return self.parts(
+            self.vector(self.common) + (coded(mean, self.bits) if self.bits else mean)
+        )
 
     def change_sites(self, newcomer=None, source=None):
         self.errors.pop("mean", None)
@@ -226,11 +235,17 @@ class OneMachine:
     def model(self, site=None):
         models = [own[0] for own in self.sites.values()]
         result = copy.deepcopy(self.sites[site][0] if site else models[0]).eval()
-        differ = self.step % self.settings["average_every"] or self.settings.get("overlap_rounds")
+        is_mid_round = self.step % self.settings["average_every"]
+        if self.changes and not is_mid_round:
+            common = self.changes.common_weights(self.sites)
+            for parameter, values in zip(self.averaged(result), common, strict=True):
+                parameter.data.copy_(values)
         for name, tensor in result.state_dict(keep_vars=True).items():
             if site and self.is_kept(name):
                 continue
-            if "running_" in name or (tensor.requires_grad and (differ or self.is_kept(name))):
+            if "running_" in name or (
+                tensor.requires_grad and (is_mid_round or self.is_kept(name))
+            ):
                 tensor.data.copy_(self.mean([model.state_dict()[name] for model in models]))
         return result
 

@@ -60,6 +60,7 @@ class Averager:
             "sites": len(parameters),
             "parameters": sum(each.numel() for each in parameters[0]),
         }
+        self._dtypes = [each.dtype for each in parameters[0]]
         self._is_checked = False
 
     @property
@@ -72,6 +73,11 @@ class Averager:
         if not self._is_checked:
             self._check_equal_starts()
         self._means.step()
+
+    def common_weights(self) -> list[Tensor]:
+        """A copy, at the first site, of the weights that the sites stand for together now."""
+        pairs = zip(self._means.common_values()[0], self._dtypes, strict=True)
+        return [values.detach().to(dtype, copy=True) for values, dtype in pairs]
 
     def state_dict(self) -> dict[str, Any]:
         """As a module's does, it holds the tensors themselves, at their sites."""

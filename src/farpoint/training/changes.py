@@ -47,31 +47,41 @@ class Replica:
         self.error = torch.zeros_like(self.common) if bits else None
         self.outer, self._outer_parameters = None, []
         if outer_optimizer:
-            self._outer_parameters = [nn.Parameter(each) for each in self._split(self.common)]
+            # Copies, since a plan that writes to one of several views is never skipped.
+            parts = self._split(self.common)
+            self._outer_parameters = [nn.Parameter(each.clone()) for each in parts]
             self.outer = built_on(self._outer_parameters, outer_optimizer)
 
-    def coded_change(self) -> tuple[Tensor, Tensor]:
-        """This round's change as it is sent, and the values that the others will take it for."""
+    def coded_change(self) -> Tensor:
         padding = self.start.view(-1)[sum(self._sizes) :]
         change = self._joined(padding).view(self.start.shape).sub_(self.start)
         if self.bits is None or self.error is None:
-            return change, change
-        codes, values = quantising.encode(self.error.add_(change), self.bits)
-        self.error.sub_(values)
-        return codes, values
+            return change
+        return quantising.encode_(self.error.add_(change), self.bits)
 
-    def decoded(self, codes: Tensor) -> Tensor:
-        return quantising.decode(codes, self.bits, self.dtype) if self.bits else codes
+    def add_to(self, weights: Tensor, codes: Tensor) -> None:
+        if self.bits:
+            weights.addcmul_(*quantising.factors(codes, self.bits, self.dtype))
+        else:
+            weights.add_(codes)
 
     def apply_mean(self, shares: list[Tensor]) -> None:
-        mean = self.decoded(torch.cat(shares))
+        codes = torch.cat(shares)
         if self.outer is None:
-            self.common.add_(mean)
-            return
-        for parameter, part in zip(self._outer_parameters, self._split(mean.neg_()), strict=True):
-            parameter.grad = part
+            return self.add_to(self.common, codes)
+        mean = quantising.decode(codes, self.bits, self.dtype) if self.bits else codes
+        parts = list(zip(self._outer_parameters, self._split(self.common), strict=True))
+        for (parameter, weights), change in zip(parts, self._split(mean), strict=True):
+            parameter.copy_(weights).grad = change.neg()
         self.outer.step()
         self.outer.zero_grad()
+        for parameter, weights in parts:
+            weights.copy_(parameter)
+
+    def common_with(self, shares: list[Tensor]) -> list[Tensor]:
+        """Each parameter's common value plus its part of a mean. Nothing changes."""
+        self.add_to(weights := self.common.clone(), torch.cat(shares))
+        return self._split(weights)
 
     def begin_round(self) -> None:
         for parameter, values in zip(self.parameters, self._split(self.start), strict=True):
@@ -140,7 +150,7 @@ def errors_along(replicas: Sequence[Replica], route: Route, errors: list[Tensor]
 def whole_round(
     replicas: Sequence[Replica], weights: Weights, route: Route, errors: list[Tensor]
 ) -> list[Tensor]:
-    sent = send(replicas, route, [each.coded_change()[0] for each in replicas])
+    sent = send(replicas, route, [each.coded_change() for each in replicas])
     summed = add_up(replicas, weights, route, sent.terms, errors)
     for replica, shares in zip(replicas, summed.means, strict=True):
         replica.apply_mean(shares)
@@ -153,12 +163,11 @@ def overlapped_round(
     replicas: Sequence[Replica], route: Route, due: list[list[Tensor]] | None
 ) -> Sent:
     """Sends this round's changes, and applies the last round's mean. Each site keeps its own."""
-    changes = [each.coded_change() for each in replicas]
-    sent = send(replicas, route, [codes for codes, _ in changes])
+    sent = send(replicas, route, [each.coded_change() for each in replicas])
     for site, replica in enumerate(replicas):
         if due is not None:
             replica.apply_mean(due[site])
-        replica.start.copy_(replica.common).add_(changes[site][1])
+        replica.add_to(replica.start.copy_(replica.common), sent.codes[site])
         replica.begin_round()
     return sent
 
@@ -184,9 +193,9 @@ def add_up(
     for share, (summer, _) in enumerate(route):
         home, parts = replicas[summer], terms[share]
         if home.bits:
-            mean = mean_of(home.decoded(torch.stack(parts)).unbind(), weights).add_(errors[share])
-            codes, values = quantising.encode(mean, home.bits)
-            summed.errors.append(mean.sub_(values))
+            values = quantising.decode(torch.stack(parts), home.bits, home.dtype)
+            summed.errors.append(mean_of(values.unbind(), weights).add_(errors[share]))
+            codes = quantising.encode_(summed.errors[-1], home.bits)
         else:
             codes = mean_of(parts, weights)
         for replica, shares in zip(replicas, summed.means, strict=True):

@@ -14,6 +14,7 @@ from farpoint.training import packing, steps
 from farpoint.training.averaging import Weights, average
 from farpoint.training.batches import Batches
 from farpoint.training.generators import SiteGenerators, derived_seed
+from farpoint.training.kept_local import not_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.member import Member
 from farpoint.training.private_steps import PrivateLearner
@@ -132,13 +133,15 @@ class Federation:
         """
         models, averaged = [], []
         kept = self._settings.keep_local if kept_local else ()
-        for member in self.members:
+        for member, common in zip(self.members, self.round_means.common_values(), strict=True):
             learner = member.learner
             models.append(model := copy_on(learner.model, learner.device))
-            unequal = {id(each) for each in self._unequal(member, local_statistics)}
-            pairs = zip(_named(model), _named(learner.model), strict=True)
-            chosen = [named for named, (_, original) in pairs if id(original) in unequal]
-            averaged.append([tensor for name, tensor in chosen if name not in kept])
+            copies = dict(zip(map(id, _tensors(learner.model)), _tensors(model), strict=True))
+            for parameter, values in zip(member.averaged, common, strict=True):
+                if values is not parameter:
+                    copies[id(parameter)].copy_(values)
+            own = [*member.kept, *([] if local_statistics else _statistics(learner.model))]
+            averaged.append([copies[id(each)] for each in not_kept(learner.model, own, kept)])
         for tensors, means in zip(averaged, average(averaged, self._weights), strict=True):
             for tensor, mean in zip(tensors, means, strict=True):
                 tensor.copy_(mean)
@@ -149,9 +152,9 @@ class Federation:
         """Whether all that training has computed is finite, in parts, each with its site."""
         answers = []
         for number, member in enumerate(self.members):
-            tensors = self._unequal(member, local_statistics=False)
+            tensors = [*member.kept, *_statistics(member.learner.model)]
             # What is equal at every site is looked at once.
-            if number == 0 and self._has_equal_parameters:
+            if number == 0 or not self._has_equal_parameters:
                 tensors += member.averaged
                 for each in self._underway:
                     tensors += [term for terms in each.terms[number] for term in terms]
@@ -168,12 +171,6 @@ class Federation:
                 tensors += _statistics(member.learner.model)
                 answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
         return not_finite(answers)
-
-    def _unequal(self, member: Member, local_statistics: bool) -> list[Tensor]:
-        """What training may have made different from the other sites' by now."""
-        equal = set(map(id, member.averaged)) if self._has_equal_parameters else set()
-        tensors: list[Tensor] = [each for each in member.learner.trained if id(each) not in equal]
-        return tensors if local_statistics else tensors + _statistics(member.learner.model)
 
     def _drawing(self) -> AbstractContextManager[None]:
         """Local draws depend on the step alone, so a snapshot need not hold their state."""
@@ -209,8 +206,8 @@ def _finiteness(tensors: list[Tensor]) -> list[Future[Tensor]]:
     return [fp.fetch(segment.isfinite().all()) for segment in packing.pack(tensors)]
 
 
-def _named(model: nn.Module) -> list[tuple[str, Tensor]]:
-    return [*model.named_parameters(), *model.named_buffers()]
+def _tensors(model: nn.Module) -> list[Tensor]:
+    return [*model.parameters(), *model.buffers()]
 
 
 def _statistics(model: nn.Module) -> list[Tensor]:

@@ -1,9 +1,11 @@
 """Which of a model's tensors stay at their site, as `keep_local` names them."""
 
 from collections.abc import Collection, Iterable
+from typing import TypeVar
 
-from torch import nn
+from torch import Tensor, nn
 
+T = TypeVar("T", bound=Tensor)
 Choice = str | type[nn.Module]
 
 
@@ -33,12 +35,13 @@ def names_kept(model: nn.Module, keep_local: Choice | Collection[Choice]) -> tup
                 "see its `named_modules()`"
             )
         kept |= found
-    named = (*model.named_parameters(), *model.named_buffers())
-    return tuple(name for name, tensor in named if id(tensor) in kept)
+    return tuple(name for name, tensor in _named(model) if id(tensor) in kept)
 
 
-def not_kept(
-    model: nn.Module, parameters: Iterable[nn.Parameter], kept: Collection[str]
-) -> list[nn.Parameter]:
-    local = {id(each) for name, each in model.named_parameters() if name in kept}
-    return [each for each in parameters if id(each) not in local]
+def not_kept(model: nn.Module, tensors: Iterable[T], kept: Collection[str]) -> list[T]:
+    local = {id(each) for name, each in _named(model) if name in kept}
+    return [each for each in tensors if id(each) not in local]
+
+
+def _named(model: nn.Module) -> list[tuple[str, Tensor]]:
+    return [*model.named_parameters(), *model.named_buffers()]

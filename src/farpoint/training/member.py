@@ -21,6 +21,8 @@ class Member:
         model, kept = self.learner.model, recipe.settings.keep_local
         self.averaged: list[Tensor] = [*not_kept(model, self.learner.trained, kept)]
         """The parameters that a round averages."""
+        averaged = set(map(id, self.averaged))
+        self.kept: list[Tensor] = [p for p in self.learner.trained if id(p) not in averaged]
         self.scheduler = recipe.scheduler(self.learner.optimizer) if recipe.scheduler else None
         if isinstance(self.scheduler, ReduceLROnPlateau):
             raise ValueError("ReduceLROnPlateau would wait for a metric: use a schedule by steps")

@@ -24,38 +24,45 @@ def code_bytes(block: int, bits: int) -> int:
     return block * bits // 8 + _SCALE.itemsize
 
 
-def encode(blocks: Tensor, bits: int) -> tuple[Tensor, Tensor]:
-    """The codes, and the values that they stand for."""
+def encode_(blocks: Tensor, bits: int) -> Tensor:
+    """Gives the codes, and leaves in `blocks` what they leave out."""
+    sizes = blocks.abs()
     if bits == 1:
-        scales = blocks.abs().mean(-1, keepdim=True).to(_SCALE)
+        scales = sizes.mean(-1, keepdim=True).to(_SCALE)
         # In place, since a comparison that gives booleans is four times slower.
-        levels = blocks.clone().gt_(0).to(torch.int8).view(torch.uint8)
+        levels = sizes.eq_(blocks).to(torch.int8).view(torch.uint8)
+        multiples = _multiples(levels, bits, blocks.dtype)
     else:
-        scales = blocks.abs().amax(-1, keepdim=True) / _largest(bits)
+        scales = sizes.amax(-1, keepdim=True) / _largest(bits)
         scales = scales.clamp_min(torch.finfo(_SCALE).tiny).to(_SCALE)
-        signed = (blocks / scales.to(blocks.dtype)).round_().to(torch.int8)
-        levels = signed.view(torch.uint8) + _largest(bits)
-    packed, width = levels, bits
-    while width < 8:
-        low, high = packed.chunk(2, -1)
-        packed, width = low.add(high, alpha=1 << width), 2 * width
-    codes = torch.cat([packed, scales.view(torch.uint8)], -1)
-    return codes, _values(levels, scales, bits, blocks.dtype)
+        multiples = (blocks / scales.to(blocks.dtype)).round_()
+        levels = multiples.to(torch.int8).view(torch.uint8) + _largest(bits)
+    blocks.addcmul_(multiples, scales.to(blocks.dtype), value=-1)
+    while bits < 8:
+        low, high = levels.chunk(2, -1)
+        levels, bits = low.add(high, alpha=1 << bits), 2 * bits
+    return torch.cat([levels, scales.view(torch.uint8)], -1)
 
 
-def decode(codes: Tensor, bits: int, dtype: torch.dtype) -> Tensor:
+def factors(codes: Tensor, bits: int, dtype: torch.dtype) -> tuple[Tensor, Tensor]:
+    """Their product is the values. It is exact, so a fused `addcmul` rounds as a plain sum does."""
     levels, scales = codes[..., : -_SCALE.itemsize], codes[..., -_SCALE.itemsize :]
     width = 8
     while width > bits:
         width //= 2
         levels = torch.cat([levels & (1 << width) - 1, levels >> width], -1)
     scales = scales.clone(memory_format=torch.contiguous_format).view(_SCALE)
-    return _values(levels, scales, bits, dtype)
+    return _multiples(levels, bits, dtype), scales.to(dtype)
 
 
-def _values(levels: Tensor, scales: Tensor, bits: int, dtype: torch.dtype) -> Tensor:
+def decode(codes: Tensor, bits: int, dtype: torch.dtype) -> Tensor:
+    multiples, scales = factors(codes, bits, dtype)
+    return multiples.mul_(scales)
+
+
+def _multiples(levels: Tensor, bits: int, dtype: torch.dtype) -> Tensor:
     signed = levels + levels - 1 if bits == 1 else levels - _largest(bits)
-    return signed.view(torch.int8).to(dtype).mul_(scales.to(dtype))
+    return signed.view(torch.int8).to(dtype)
 
 
 def _largest(bits: int) -> int:

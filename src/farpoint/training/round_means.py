@@ -26,15 +26,19 @@ class WeightMeans:
     def __init__(self, parameters: Sequence[list[Tensor]], every: int, weights: Weights) -> None:
         self.steps, self._every = 0, every
         self.plans = [fp.plan(functools.partial(_set_to_mean, parameters, weights))]
-        self._sites = len(parameters)
+        self._parameters, self._weights = list(parameters), weights
 
     def step(self) -> None:
         self.steps += 1
         if self.steps % self._every == 0:
             self.plans[0]()
 
+    def common_values(self) -> list[list[Tensor]]:
+        is_mid_round = self.steps % self._every
+        return average(self._parameters, self._weights) if is_mid_round else self._parameters
+
     def states(self) -> list[dict[str, Any]]:
-        return [{} for _ in range(self._sites)]
+        return [{} for _ in self._parameters]
 
     def load(self, states: Sequence[Mapping[str, Any]]) -> None:
         pass
@@ -54,7 +58,7 @@ class ChangeMeans:
     ) -> None:
         if not all(each.is_floating_point() for each in parameters[0]):
             raise TypeError("only the changes of real, floating-point parameters can be averaged")
-        self.steps, self._every, self._overlap = 0, every, overlap
+        self.steps, self._every, self._weights, self._overlap = 0, every, weights, overlap
         self.replicas = [Replica(own, bits, overlap, outer_optimizer) for own in parameters]
         self._whole_round = fp.plan(functools.partial(changes.whole_round, self.replicas, weights))
         self._overlapped_round = fp.plan(functools.partial(changes.overlapped_round, self.replicas))
@@ -83,6 +87,19 @@ class ChangeMeans:
             self._sent = self._overlapped_round(self._route, due)
         else:
             self._errors = self._whole_round(self._route, self._errors)
+
+    @torch.no_grad()
+    def common_values(self) -> list[list[Tensor]]:
+        """At each site, the weights that all stand for. Training is untouched."""
+        parameters = [each.parameters for each in self.replicas]
+        if self.steps % self._every:
+            return average(parameters, self._weights)
+        if not self._sent:
+            return parameters
+        # It is not kept, so a failure here cannot spoil training.
+        summed = self._add_up(self._route, self._sent.terms, self._errors)
+        pairs = zip(self.replicas, summed.means, strict=True)
+        return [replica.common_with(shares) for replica, shares in pairs]
 
     def states(self) -> list[dict[str, Any]]:
         """Each site's. They hold nothing that is still on its way, so a copy waits for nothing."""
