@@ -1,5 +1,7 @@
 """A researcher's view of every site in their profile."""
 
+import contextlib
+import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,9 +10,10 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from farpoint.cli import shared
+from farpoint.cli import activity, shared
 from farpoint.cli.shared import AsJson
 from farpoint.errors import BuildWarning, FarpointError
+from farpoint.wire.activity import Activity
 
 if TYPE_CHECKING:
     from farpoint.client.site import Site, SiteStatus
@@ -19,7 +22,7 @@ if TYPE_CHECKING:
 def status(
     profile: Annotated[Path, typer.Argument(help="Your profile.")], as_json: AsJson = False
 ) -> None:
-    """Show each site's build, and your datasets, grants and usage. Exits with 1 if one fails."""
+    """Show each site's build, and your datasets, grants and activity. Exits with 1 on a fault."""
     from farpoint.client.build import client_build
     from farpoint.client.session import connect
     from farpoint.wire.builds import differences
@@ -30,13 +33,22 @@ def status(
         # All at once, so that silent sites cost one timeout between them.
         with warnings.catch_warnings(action="ignore", category=BuildWarning):
             found = dict(zip(session.sites, pool.map(_ask, session.sites.values()), strict=True))
+        busy = [
+            session.sites[name]
+            for name, each in found.items()
+            if not isinstance(each, FarpointError) and each.other_sessions.sessions
+        ]
+        added = _watch(busy)
     finally:
         session.close()
         pool.shutdown()
     if as_json:
-        shared.print_json({name: _json(answer) for name, answer in found.items()})
+        shared.print_json({name: _json(answer, added.get(name)) for name, answer in found.items()})
     else:
         _print(found)
+        if added:
+            typer.echo()
+            shared.console().print(activity.table("your work at", added))
     builds = {
         name: each.build for name, each in found.items() if not isinstance(each, FarpointError)
     }
@@ -53,13 +65,25 @@ def _ask(site: "Site") -> "SiteStatus | FarpointError":
         return error
 
 
-def _json(answer: "SiteStatus | FarpointError") -> dict[str, object]:
+def _watch(sites: list["Site"]) -> dict[str, Activity]:
+    """What the researcher's running sessions add in a few seconds. A lost site is left out."""
+    readings: dict[str, list[Activity]] = {site.name: [] for site in sites}
+    for pause_s in (0, activity.INTERVAL_S if sites else 0):
+        time.sleep(pause_s)
+        for site in sites:
+            with contextlib.suppress(FarpointError):
+                readings[site.name].append(site.activity())
+    return {name: each[1].since(each[0]) for name, each in readings.items() if len(each) == 2}
+
+
+def _json(answer: "SiteStatus | FarpointError", added: Activity | None) -> dict[str, object]:
     if isinstance(answer, FarpointError):
         return {"reachable": False, "error": str(answer)}
     return {
         "reachable": True,
         "round_trip_ms": answer.round_trip_s * 1000,
         "usage": answer.other_sessions,
+        "per_second": activity.per_second(added or Activity()),
         "build": answer.build,
         "datasets": [
             {**msgspec.structs.asdict(each), "fields": shared.fields_json(each.fields)}

@@ -8,9 +8,10 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from farpoint.cli import shared
+from farpoint.cli import activity, shared
 from farpoint.cli.shared import SITE_FILE, AsJson, ConfigPath
 from farpoint.config import SiteConfig, load_site_config
+from farpoint.wire.activity import Activity
 
 if TYPE_CHECKING:
     from rich.console import Group
@@ -19,8 +20,8 @@ if TYPE_CHECKING:
 
 commands = shared.group()
 
-_Sample = tuple["SiteReport", list[float]]
-"""A report, and each of its sessions' instructions a second."""
+_Sample = tuple["SiteReport", list[float], dict[str, Activity]]
+"""A report, each of its sessions' instructions a second, and what each researcher has added."""
 
 
 @commands.command()
@@ -28,22 +29,30 @@ def top(
     once: Annotated[bool, typer.Option("--once", help="Print once, as in a pipe.")] = False,
     interval: Annotated[
         float, typer.Option(min=0.1, max=3600, help="Seconds over which rates are taken.")
-    ] = 1.0,
+    ] = activity.INTERVAL_S,
     as_json: AsJson = False,
     config: ConfigPath = SITE_FILE,
 ) -> None:
-    """Show a running site's sessions, leases, memory, backlog and rates, until Ctrl-C."""
+    """Show what each researcher uses and waits for, and each live session, until Ctrl-C."""
     from rich.live import Live
 
     site, console = load_site_config(config), shared.console()
     samples = _samples(site, interval)
     if as_json:
-        report, rates = next(samples)
+        report, rates, added = next(samples)
         sessions = [
             {**msgspec.structs.asdict(session), "instructions_per_s": rate}
             for session, rate in zip(report.sessions, rates, strict=True)
         ]
-        shared.print_json({**msgspec.structs.asdict(report), "sessions": sessions})
+        researchers = {
+            name: {
+                "totals": msgspec.structs.asdict(report.researchers[name]),
+                "per_second": activity.per_second(each),
+            }
+            for name, each in added.items()
+        }
+        whole = msgspec.structs.asdict(report)
+        shared.print_json({**whole, "sessions": sessions, "researchers": researchers})
     elif once or not console.is_terminal:
         console.print(_screen(site, *next(samples)))
     else:
@@ -58,15 +67,23 @@ def _samples(site: SiteConfig, interval_s: float) -> Iterator[_Sample]:
     report = query(site)
     while True:
         before = {session.session: session.instructions for session in report.sessions}
-        began_s = time.monotonic()
+        earlier, began_s = report.researchers, time.monotonic()
         time.sleep(interval_s)
         report = query(site)
         elapsed_s = time.monotonic() - began_s
         done = (each.instructions - before.get(each.session, 0) for each in report.sessions)
-        yield report, [max(count, 0) / elapsed_s for count in done]
+        present = {session.researcher for session in report.sessions}
+        added = {
+            name: each.since(earlier.get(name, Activity(at_s=each.at_s - elapsed_s)))
+            for name, each in report.researchers.items()
+            if name in present
+        }
+        yield report, [max(count, 0) / elapsed_s for count in done], added
 
 
-def _screen(site: SiteConfig, report: "SiteReport", rates: list[float]) -> "Group":
+def _screen(
+    site: SiteConfig, report: "SiteReport", rates: list[float], added: dict[str, Activity]
+) -> "Group":
     from rich.console import Group
 
     summary = (
@@ -87,4 +104,5 @@ def _screen(site: SiteConfig, report: "SiteReport", rates: list[float]) -> "Grou
         for each, rate in busiest_first
     )
     header = ["researcher", "session", "lease", "objects", "memory", "backlog", "instructions/s"]
-    return Group(summary, shared.table(header, rows))
+    by_cores = dict(sorted(added.items(), key=lambda pair: -pair[1].cpu_s))
+    return Group(summary, activity.table("researcher", by_cores), "", shared.table(header, rows))

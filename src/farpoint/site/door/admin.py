@@ -7,6 +7,7 @@ import msgspec
 from farpoint.config import SiteConfig
 from farpoint.errors import SiteUnreachable
 from farpoint.site.door.door import Door, usage_of
+from farpoint.wire.activity import Activity
 from farpoint.wire.replies import Usage
 
 _TIMEOUT_S = 10.0
@@ -35,6 +36,8 @@ class SiteReport(msgspec.Struct, frozen=True):
     sessions: list[SessionReport]
     parked_bytes: int
     """Tensors from other sites that wait for their sessions to open."""
+    researchers: dict[str, Activity]
+    """Those who have a session, or had one in the last minutes."""
 
 
 def report(name: str, door: Door, now: float) -> SiteReport:
@@ -54,7 +57,8 @@ def report(name: str, door: Door, now: float) -> SiteReport:
     ]
     usage = usage_of(door.sessions.values())
     pids = [worker.pipe.pid for worker in door.pool.workers if worker.pipe.pid]
-    return SiteReport(name, usage, pids, sessions, door.parking.size_bytes)
+    researchers = {each: account.activity() for each, account in door.accounts.by_name.items()}
+    return SiteReport(name, usage, pids, sessions, door.parking.size_bytes, researchers)
 
 
 def query(config: SiteConfig) -> SiteReport:
