@@ -37,7 +37,7 @@ from farpoint.wire.layout import Layout
 GB = 10**9
 _BLOCK_RECORDS = 32
 _DISK_READERS = 16
-_STEPS = 40
+_STEPS = 60
 app = typer.Typer()
 
 
@@ -116,7 +116,7 @@ def _loader_steps_s(*arguments: object) -> float:
 
 
 def _disk_steps_s(path: Path, record_bytes: int, batches: list[list[int]]) -> float:
-    """The same records, past the page cache, with nothing done to them."""
+    """Records read past the page cache, with nothing done to them."""
     rows = [row for batch in batches for row in batch]
 
     def read(first: int) -> None:
@@ -168,11 +168,11 @@ def cold(
 ) -> None:
     """Steps a second on random batches, each record once, with the page cache emptied first.
 
-    The site's cache is a quarter of the dataset. With one executor, the neighbour shares it.
+    The site's cache is under a quarter of the dataset. With one executor, the neighbour shares it.
     Without training, a step only finds its batch's largest value, so the disk sets the rate.
     """
     for name in (each for each in ("slices", "volumes") if only in each):
-        settings = {"cache_bytes": int(gigabytes * GB / 4), "executors_max": executors}
+        settings = {"cache_bytes": int(gigabytes * GB / 4.2), "executors_max": executors}
         with fp.LocalCluster(1, rtt_ms=0, **settings) as cluster, _neighbour(cluster) as trips:
             _cold(cluster, name, int(gigabytes * GB), rounds, trips, trainer if train else _reader)
 
@@ -188,7 +188,7 @@ def _cold(
     shape, size = WORKLOADS[name]
     block = scans(_BLOCK_RECORDS, shape)
     record_bytes, count = block[0].nbytes, size_bytes // block.nbytes * len(block)
-    few, steps = count // 8 // len(block) * len(block), min(count // size // 2, _STEPS)
+    few, steps = count // 8 // len(block) * len(block), min(count // size // (rounds + 1), _STEPS)
     _import(cluster, "large", count, block)
     _import(cluster, "small", few, block)
     with cluster.connect() as session:
@@ -203,17 +203,25 @@ def _cold(
         trips()
         time.sleep(2)
         print(f"{name}: the neighbour's idle round trip is {trips()}")
-        for _ in range(rounds):
-            batches = shuffled(count, size, steps)
-            lists = [rows.tolist() for rows in batches]
+
+        def other_rows() -> list[list[int]]:
+            """A virtual disk's host may cache what the site has just read."""
+            return [rows.tolist() for rows in shuffled(count, size, steps)]
+
+        epoch = shuffled(count, size, steps * rounds)
+        for first in range(0, len(epoch), steps):
             warm_rate, warm_trips = steps_s(warm, shuffled(few, size, steps)), trips()
-            path, before_bytes = _evict(cluster), _read_bytes(cluster)
+            path = _evict(cluster)
+            disk, before_bytes = (
+                _disk_steps_s(path, record_bytes, other_rows()),
+                _read_bytes(cluster),
+            )
             trips()
-            rate, cold_trips = steps_s(from_disk, batches), trips()
+            rate, cold_trips = steps_s(from_disk, epoch[first : first + steps]), trips()
             excess = (_read_bytes(cluster) - before_bytes) / (steps * size * record_bytes)
-            disk = _disk_steps_s(path, record_bytes, lists)
+            disk = (disk + _disk_steps_s(path, record_bytes, other_rows())) / 2
             loader = max(
-                _loader_steps_s(work, _evict(cluster), shape, lists, each) for each in (2, 6)
+                _loader_steps_s(work, _evict(cluster), shape, other_rows(), each) for each in (2, 6)
             )
             print(
                 f"  cold {rate:.1f}, warm {warm_rate:.1f}, disk {disk:.1f}, loader {loader:.1f}: "
@@ -224,9 +232,10 @@ def _cold(
 
 
 @app.command()
-def whole(gigabytes: float = 4) -> None:
+def whole(gigabytes: float = 4, integers: bool = False) -> None:
     """Seconds for operations on a whole field that is 8 times the cache and the session's quota."""
-    size_bytes, block = int(gigabytes * GB), scans(_BLOCK_RECORDS, (512, 512)).float()
+    size_bytes, block = int(gigabytes * GB), scans(_BLOCK_RECORDS, (512, 512))
+    block = block if integers else block.float()
     count = size_bytes // block.nbytes * len(block)
     values = block.repeat(count // len(block), 1, 1)
     settings = dict.fromkeys(("cache_bytes", "session_memory_bytes"), size_bytes // 8)
@@ -237,6 +246,8 @@ def whole(gigabytes: float = 4) -> None:
         (executor,) = map(psutil.Process, cluster.executor_pids(SITE))
         idle_bytes = executor.memory_info().rss
         operations = {"mean()": torch.mean, "std()": torch.std, "mean(0)": lambda x: x.mean(0)}
+        if integers:
+            operations = {"sum()": torch.sum, "float().std()": lambda x: x.float().std()}
         for title, operation in operations.items():
             plain_s = median_s(lambda op=operation: op(values), 1)
             _evict(cluster)

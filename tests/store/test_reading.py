@@ -1,7 +1,11 @@
 """Kernels on fields that the cache does not hold give the bits of plain PyTorch."""
 
+import fcntl
+import mmap
 import os
+from types import SimpleNamespace
 
+import psutil
 import pytest
 import torch
 
@@ -161,10 +165,34 @@ def test_queued_steps_are_read_together_and_once(world, x, read_bytes, kind, pla
     found = [step(x, rows, 3 * start).mean() for start, rows in enumerate(batches[8:])]
     found = torch.stack(found).cpu()
     assert world.now - began < 0.1 * len(found) / 3
-    assert sum(read_bytes) <= len(found) * 3 * X[0].nbytes
+    rounding_bytes = 2 * mmap.PAGESIZE * len(read_bytes)
+    assert sum(read_bytes) - rounding_bytes <= len(found) * 3 * X[0].nbytes
+    assert len(read_bytes) <= len(found) * 3
     expected = [STEPS[kind](X, rows, 3 * start).mean() for start, rows in enumerate(batches[8:])]
     assert torch.equal(found, torch.stack(expected))
     assert not planned or step.replays > 20
+
+
+@pytest.mark.parametrize(
+    ("cache_bytes", "memory_bytes", "expected"),
+    [(8 * MIB, MIB, [False, False]), (MIB, MIB, [True, True]), (MIB, 64 * MIB, [True, False])],
+)
+def test_a_field_bypasses_the_page_cache_until_it_is_worth_keeping_there(
+    folders, tmp_path, monkeypatch, cache_bytes, memory_bytes, expected
+):
+    def watched(descriptor, *rest):
+        modes.add(bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT))
+        return preadv(descriptor, *rest)
+
+    store, preadv = store_on(folders, tmp_path, cache_bytes=cache_bytes), os.preadv
+    store.save("d", {"x": X}, owner=None)
+    monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(total=memory_bytes))
+    field = store.open("d").readers["x"]
+    monkeypatch.setattr(os, "preadv", watched)
+    for is_direct in expected:
+        modes = set()
+        assert torch.equal(field.rows(range(len(X))), X)
+        assert modes == {is_direct}
 
 
 def test_a_wrong_guess_at_the_rows_is_not_used(x):

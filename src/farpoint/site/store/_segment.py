@@ -10,6 +10,7 @@ from pathlib import Path
 
 from farpoint.errors import ObjectLost
 from farpoint.site.durable import opened
+from farpoint.site.store import _direct
 from farpoint.site.store._blocks import CHECKSUM_BYTES, Run, bad_blocks
 from farpoint.site.store._chunks import bypass_cache, new_buffer, raise_unless_damage
 from farpoint.wire.limits import MIB
@@ -28,7 +29,8 @@ class Segment:
         self._dataset = dataset
         self._paths = paths
         self._repair = repair
-        self._descriptors: dict[Path, int] = {}
+        self._descriptors: dict[tuple[Path, bool], int] = {}
+        """By path, and by whether they bypass the page cache."""
         self._lock = threading.Lock()
         weakref.finalize(self, _close_all, self._descriptors)
 
@@ -36,7 +38,7 @@ class Segment:
         for path in self._paths:
             self._descriptor(path)
 
-    def read(self, run: Run, start: int, into: memoryview) -> None:
+    def read(self, run: Run, start: int, into: memoryview, is_direct: bool = False) -> None:
         """Fill `into` from that byte of the run."""
         end, size_bytes = start + len(into), run.block_bytes
         whole = range(
@@ -44,13 +46,13 @@ class Segment:
         )
         low, high = run.bytes_of(whole)
         if not whole:
-            self._read_part(run, start, into)
+            self._read_part(run, start, into, is_direct)
             return
-        self._read_blocks(run, whole, into[low - start : high - start])
+        self._read_blocks(run, whole, into[low - start : high - start], is_direct)
         if start < low:
-            self._read_part(run, start, into[: low - start])
+            self._read_part(run, start, into[: low - start], is_direct)
         if high < end:
-            self._read_part(run, high, into[high - start :])
+            self._read_part(run, high, into[high - start :], is_direct)
 
     def scrub(self, run: Run, blocks: range) -> None:
         """Read these blocks from each disk itself, and repair them. Raises if one is beyond it."""
@@ -64,23 +66,23 @@ class Segment:
         if lost:
             raise ObjectLost(lost)
 
-    def _read_part(self, run: Run, start: int, into: memoryview) -> None:
+    def _read_part(self, run: Run, start: int, into: memoryview, is_direct: bool) -> None:
         blocks = run.blocks_over(start, start + len(into))
         low, high = run.bytes_of(blocks)
         content = memoryview(bytearray(high - low))
-        self._read_blocks(run, blocks, content)
+        self._read_blocks(run, blocks, content, is_direct)
         into[:] = content[start - low : start - low + len(into)]
 
-    def _read_blocks(self, run: Run, blocks: range, into: memoryview) -> None:
+    def _read_blocks(self, run: Run, blocks: range, into: memoryview, is_direct: bool) -> None:
         stripe = (run.offset + blocks.start * run.block_bytes) // _STRIPE_BYTES
         path = self._paths[stripe % len(self._paths)]
-        for block in self._try(path, run, blocks, into)[0]:
+        for block in self._try(path, run, blocks, into, is_direct)[0]:
             content = self._recover(run, block, path)
             start = (block - blocks.start) * run.block_bytes
             into[start : start + len(content)] = content
 
     def _try(
-        self, path: Path, run: Run, blocks: range, into: memoryview
+        self, path: Path, run: Run, blocks: range, into: memoryview, is_direct: bool = False
     ) -> tuple[Sequence[int], bytes]:
         """The blocks that are bad in this copy, and the checksums that it has."""
         (offset, size_bytes), (table, table_bytes) = run.regions_of(blocks)
@@ -88,7 +90,10 @@ class Segment:
             return blocks, b""
         try:
             checksums = os.pread(descriptor, table_bytes, table)
-            done_bytes = os.preadv(descriptor, [into], offset)
+            if is_direct and (direct := self._descriptor(path, is_direct=True)) is not None:
+                done_bytes = _direct.read(direct, offset, into)
+            else:
+                done_bytes = os.preadv(descriptor, [into], offset)
         except OSError as error:
             raise_unless_damage(error)
             return blocks, b""
@@ -102,6 +107,8 @@ class Segment:
         content = bytearray(run.regions_of(blocks)[0][1])
         for path in sorted(self._paths, key=lambda each: each == bad):
             self._reopen(path)
+            if (path, True) in self._descriptors:
+                self._reopen(path, is_direct=True)
             failed, checksum = self._try(path, run, blocks, memoryview(content))
             if not failed:
                 self._repair(bad, run, block, bytes(content), checksum)
@@ -112,26 +119,28 @@ class Segment:
             "restore it from a backup"
         )
 
-    def _descriptor(self, path: Path) -> int | None:
-        if path not in self._descriptors:
-            self._reopen(path)
-        return self._descriptors.get(path)
+    def _descriptor(self, path: Path, *, is_direct: bool = False) -> int | None:
+        if (path, is_direct) not in self._descriptors:
+            self._reopen(path, is_direct=is_direct)
+        return self._descriptors.get((path, is_direct))
 
-    def _reopen(self, path: Path) -> None:
+    def _reopen(self, path: Path, *, is_direct: bool = False) -> None:
         """The file may have been replaced. Other threads may be using the descriptor's number."""
         try:
             with opened(path) as fresh, self._lock:
                 # Reading ahead would fetch many times the bytes that a gather needs.
                 os.posix_fadvise(fresh, 0, 0, os.POSIX_FADV_RANDOM)
-                if path in self._descriptors:
-                    os.dup2(fresh, self._descriptors[path], inheritable=False)
+                if is_direct:
+                    bypass_cache(fresh)
+                if (path, is_direct) in self._descriptors:
+                    os.dup2(fresh, self._descriptors[path, is_direct], inheritable=False)
                 else:
-                    self._descriptors[path] = os.dup(fresh)
+                    self._descriptors[path, is_direct] = os.dup(fresh)
         except OSError as error:
             raise_unless_damage(error)
 
 
-def _close_all(descriptors: dict[Path, int]) -> None:
+def _close_all(descriptors: dict[tuple[Path, bool], int]) -> None:
     for descriptor in descriptors.values():
         with contextlib.suppress(OSError):
             os.close(descriptor)

@@ -210,7 +210,7 @@ class Store:
         found = found if revision is None else found.as_of(revision)
         erased = set(found.erased)
         readers = {
-            field: FieldReader(layout, manifest.extents[field], segments)
+            field: FieldReader(layout, manifest.extents[field], segments, self._cache.limit_bytes)
             for field, layout in found.fields.items()
             if field not in erased
         }

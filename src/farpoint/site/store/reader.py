@@ -17,6 +17,7 @@ from farpoint.errors import ObjectLost, OperationFailed
 from farpoint.site.store._blocks import ALIGNMENT_BYTES
 from farpoint.site.store._cache import SMALL_IMAGE_BYTES_MAX, Cache
 from farpoint.site.store._chunks import new_buffer, write_all
+from farpoint.site.store._direct import Bypass
 from farpoint.site.store._manifest import Description, Extent
 from farpoint.site.store._pager import (
     PAGING_BYTES_MIN,
@@ -52,6 +53,8 @@ class Reader(abc.ABC):
     """The bytes of a storage that never changes. Safe for any number of threads."""
 
     layout: Layout
+    depth = 0
+    """How many other readers its bytes pass through."""
 
     @abc.abstractmethod
     def read(self, start: int, into: memoryview) -> None:
@@ -62,9 +65,14 @@ class FieldReader(Reader):
     """One field of one revision."""
 
     def __init__(
-        self, layout: Layout, extents: Sequence[Extent], segments: Mapping[str, Segment]
+        self,
+        layout: Layout,
+        extents: Sequence[Extent],
+        segments: Mapping[str, Segment],
+        cache_bytes: int,
     ) -> None:
         self.layout = layout
+        self._bypass = Bypass(layout.span_bytes, cache_bytes)
         self._segments = segments
         starts = list(itertools.accumulate((each.end - each.start for each in extents), initial=0))
         # An earlier revision ends before the newest does.
@@ -82,7 +90,7 @@ class FieldReader(Reader):
                 run, step_bytes = extent.run, extent.run.block_bytes
                 end = min(extent.end, (first + _READ_BYTES_MAX) // step_bytes * step_bytes)
                 piece, into = into[: end - first], into[end - first :]
-                self._segments[run.segment].read(run, first, piece)
+                self._segments[run.segment].read(run, first, piece, self._bypass.takes(len(piece)))
                 start += len(piece)
         except OSError as error:
             raise OperationFailed(f"a store's disk failed: {error.strerror}") from None

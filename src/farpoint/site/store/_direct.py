@@ -1,0 +1,67 @@
+"""Reads past the page cache. Filling it costs several times the CPU of reading and checking."""
+
+import functools
+import mmap
+import os
+import queue
+
+import numpy as np
+import psutil
+
+from farpoint.wire.limits import KIB, MIB
+
+_READ_BYTES_MIN = 64 * KIB
+"""The page cache lets smaller reads share their pages."""
+_PIECE_BYTES = MIB
+_BUFFERS = 16
+_CACHES_A_MACHINE = 4
+"""With the default settings, a site's cache is this part of its machine's memory."""
+
+
+class Bypass:
+    """Decides which reads of one opened field go past the page cache."""
+
+    def __init__(self, field_bytes: int, cache_bytes: int) -> None:
+        self._left_bytes: float = 0
+        if 0 < _CACHES_A_MACHINE * cache_bytes <= field_bytes:
+            # On a machine with memory to spare, a field that is read again is worth keeping.
+            has_room = field_bytes <= psutil.virtual_memory().total // 2
+            self._left_bytes = field_bytes if has_room else float("inf")
+
+    def takes(self, size_bytes: int) -> bool:
+        if size_bytes < _READ_BYTES_MIN or self._left_bytes <= 0:
+            return False
+        self._left_bytes -= size_bytes
+        return True
+
+
+def read(descriptor: int, offset: int, into: memoryview) -> int:
+    """Like `preadv`, for a descriptor that needs whole pages. Gives the bytes read."""
+    buffers, done_bytes = _buffers(), 0
+    buffer = buffers.get()
+    try:
+        while done_bytes < len(into):
+            before = (offset + done_bytes) % mmap.PAGESIZE
+            end = before + min(len(into) - done_bytes, _PIECE_BYTES - before)
+            pages = buffer[: end + -end % mmap.PAGESIZE]
+            found = buffer[
+                before : min(os.preadv(descriptor, [pages], offset + done_bytes - before), end)
+            ]
+            # NumPy lets go of Python's lock for the copy.
+            np.asarray(into)[done_bytes : done_bytes + len(found)] = np.asarray(found)
+            done_bytes += len(found)
+            if len(found) < end - before:
+                break
+    finally:
+        buffers.put(buffer)
+    return done_bytes
+
+
+@functools.cache
+def _buffers() -> queue.SimpleQueue[memoryview]:
+    """A shared mapping, since a kernel's limit on the process's growth does not count those."""
+    memory = memoryview(mmap.mmap(-1, _BUFFERS * _PIECE_BYTES))
+    buffers: queue.SimpleQueue[memoryview] = queue.SimpleQueue()
+    for start in range(0, len(memory), _PIECE_BYTES):
+        buffers.put(memory[start : start + _PIECE_BYTES])
+    return buffers
