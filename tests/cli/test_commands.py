@@ -258,6 +258,17 @@ def test_datasets_and_grants_on_a_stopped_site(farpoint, north):
     assert "ada" not in farpoint("site grants")
 
 
+def test_overwriting_with_more_records_of_the_same_kind_names_append(farpoint, north):
+    farpoint("site grant chest ada")
+    before = farpoint("site datasets --json")
+    np.save("scans.npy", np.zeros((30, 4), np.float32))
+    np.save("labels.npy", np.zeros(30, np.int64))
+    command = "site import chest scans.npy labels.npy --overwrite"
+    assert "only the new ones with --append" in farpoint(command, 1)
+    assert farpoint("site datasets --json") == before
+    assert "scans float32[30, 4]" in farpoint(f"{command} --yes")
+
+
 def test_the_audit_command_shows_text_safely_and_finds_a_cut(farpoint, north):
     steward_of(Path("north/site.toml")).audit.record("refusal", "ada", ["\x1b[2J\nfake"])
     assert "\\x1b[2J\\nfake" in farpoint("site audit")

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
@@ -11,13 +11,14 @@ import typer
 
 from farpoint.cli import records, shared
 from farpoint.cli.shared import SITE_FILE, AsJson, ConfigPath, named, steward_of
-from farpoint.errors import SetupError
+from farpoint.errors import FarpointError, SetupError
 from farpoint.importers.options import TABLES, Labels, Sources
 
 if TYPE_CHECKING:
     from farpoint.site.policy.steward import Steward
     from farpoint.site.store import Description
     from farpoint.wire.descriptions import FieldDescription
+    from farpoint.wire.layout import Layout
 
 commands = shared.group()
 
@@ -75,6 +76,9 @@ def import_dataset(
     append: Annotated[
         bool, typer.Option("--append", help="Add records, fitted as the dataset's were.")
     ] = False,
+    yes: Annotated[
+        bool, typer.Option("--yes", help="Overwrite even if the import looks like an addition.")
+    ] = False,
     map_path: Annotated[
         Path | None,
         typer.Option("--map", help="For the records' names and ids, if not ./NAME.records.csv."),
@@ -115,7 +119,7 @@ def import_dataset(
         colours=named("--colour", colour, "scans"),
         frames=frames,
     )
-    _import_with_progress(steward_of(config), name, sources, overwrite, append, map_path)
+    _import_with_progress(steward_of(config), name, sources, overwrite, append, yes, map_path)
 
 
 def _field_paths(texts: Sequence[str]) -> list[tuple[str | None, Path]]:
@@ -160,6 +164,7 @@ def _import_with_progress(
     sources: Sources,
     overwrite: bool,
     append: bool,
+    yes: bool,
     map_path: Path | None,
 ) -> None:
     from rich.console import Console
@@ -174,6 +179,8 @@ def _import_with_progress(
     with Progress(*columns, console=console, disable=not console.is_terminal) as progress:
         task = progress.add_task("Reading headers", total=None)
         fields = gather_more(sources, old.fields, old.descriptions) if old else gather(sources)
+        if overwrite and not (append or yes) and _granted(steward, name):
+            _check_no_addition(steward, name, layouts(fields))
         names = next((field.names for field in fields.values() if field.names), None)
         if map_path and not names:
             raise SetupError("an array's records have no names to map: leave --map out")
@@ -188,7 +195,7 @@ def _import_with_progress(
             version, ids = import_fields(steward, name, fields, overwrite, advance, append_to)
             if record_map and names:
                 record_map.write(version, names, ids)
-    granted = [grant.researcher for grant in steward.grants.list() if grant.dataset == name]
+    granted = _granted(steward, name)
     done = f"Appended records {ids[0]} to {ids[-1]} to" if old else "Imported"
     typer.echo(f"{done} {name}: {shared.fields_text(layouts(fields))}.")
     for key, field in fields.items():
@@ -197,6 +204,28 @@ def _import_with_progress(
     if names:
         typer.echo(f"{map_path} says which record is whose. Keep it safe, away from the site.")
     typer.echo(f"Granted to: {', '.join(granted) or 'nobody yet'}.")
+
+
+def _granted(steward: "Steward", name: str) -> list[str]:
+    return [grant.researcher for grant in steward.grants.list() if grant.dataset == name]
+
+
+def _check_no_addition(steward: "Steward", name: str, new: Mapping[str, "Layout"]) -> None:
+    """More records of the same kind are mostly the old ones and some new ones."""
+    try:
+        old = steward.import_named(name).fields
+    except FarpointError:
+        # Replacing a damaged dataset loses nothing more.
+        return
+    if old.keys() == new.keys() and all(
+        old[key].shape[1:] == layout.shape[1:] and old[key].shape[:1] < layout.shape[:1]
+        for key, layout in new.items()
+    ):
+        raise SetupError(
+            f"this import has the fields of {name} and more records. Overwriting would end the "
+            "training runs on it, and their checkpoints could not be resumed. To add records, "
+            "give only the new ones with --append. To replace it all the same, add --yes"
+        )
 
 
 def _check_new(names: Sequence[str], old: "Description", map_path: Path) -> None:
