@@ -171,3 +171,34 @@ def test_refused_results_take_no_memory_and_stay_refused(small_site, is_uploaded
             with pytest.raises(fp.QuotaExceeded):
                 use(kept[15_000]).item()
         assert double(kept[0]).item() == (2 if is_uploaded else 4)
+
+
+@pytest.mark.parametrize("kind", ["refused", "replayed", "failed"])
+def test_small_results_stay_within_the_quota_whatever_became_of_them(kind):
+    settings = {"session_memory_bytes": 8 * MB, "executors_max": 1}
+    with fp.LocalCluster(1, rtt_ms=0, **settings) as cluster:
+        session = cluster.connect()
+        three = torch.ones(3, device=session.sites[SITE].device)
+        seven, double = torch.tensor([7]).to(three.device), fp.plan(lambda value: value * 2)
+        assert [double(three).sum().item() for _ in range(5)] == [6] * 5
+        make = {"refused": three.neg, "replayed": lambda: double(three)}.get(
+            kind, lambda: three[seven]
+        )
+        with growth_of(cluster) as peak:
+            kept = []
+            for _ in range(20):
+                kept += [make() for _ in range(2000)]
+                with contextlib.suppress(fp.QuotaExceeded, fp.OperationFailed):
+                    session.synchronize()
+        assert peak[0] < 10 * MB and cluster.stats(SITE).objects < 12_000
+        for value in (kept[20_000], kept[-1]):
+            with pytest.raises(
+                (fp.QuotaExceeded, fp.OperationFailed), match=r"quota|out of bounds"
+            ):
+                value.sum().item()
+        del kept, value
+        with contextlib.suppress(fp.QuotaExceeded, fp.OperationFailed):
+            session.synchronize()
+        assert double(three).sum().item() == 6
+        with contextlib.suppress(fp.QuotaExceeded, fp.OperationFailed):
+            session.close()

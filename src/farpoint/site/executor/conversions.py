@@ -1,8 +1,8 @@
 """Calls that copy their whole operand, for a session that has no room for the copy.
 
 PyTorch sums an int16 tensor by copying it to int64 first. A reduction gives the same bits on any
-memory that reads as that copy does, so the copy is paged in. A cast of a dataset's field, such as
-`scans.float()`, becomes a field of its own that is converted as it is read.
+memory that reads as that copy does, so the copy is paged in. A cast or a gather of a dataset's
+field, such as `scans.float()` or `scans[cohort]`, becomes a field of its own, made as it is read.
 """
 
 import contextlib
@@ -14,20 +14,23 @@ from typing import NamedTuple
 import torch
 
 from farpoint.site.executor.definitions import Runnable
+from farpoint.site.executor.disk_reads import gather_of
 from farpoint.site.executor.heap import NOTHING, Cell, Frame, Heap
 from farpoint.site.executor.lending import RULE_ELEMENTS_MAX, lent_cell, running_as, stand_in
 from farpoint.site.executor.opened_datasets import OpenedDatasets
 from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.kernels.results import copy_as
-from farpoint.site.store.conversion import ConvertedReader, MemoryReader
-from farpoint.site.store.reader import StoredView
+from farpoint.site.store.derived import ConvertedReader, MemoryReader, RowsReader
+from farpoint.site.store.reader import Reader, StoredView
 from farpoint.wire import instructions as ins
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
 
 _TO_RESULT_TYPE = ("sum", "nansum", "prod", "mean", "norm", "linalg_vector_norm", "any", "all")
 _TO_CONTIGUOUS = ("max", "min", "aminmax", "argmax", "argmin")
+_DEPTH_MAX = 4
+_START_BYTES = 8
 _HALVES = ("float16", "bfloat16")
 
 
@@ -47,42 +50,60 @@ class Conversions:
         self, frame: Frame, defined: Runnable, call: ins.Call, cells: list[Cell]
     ) -> AbstractContextManager[_Lending] | None:
         """The definition and operands with which a call that the quota refused can run, if any."""
-        kernel = defined.kernel
-        if not (kernel.results and _has_large_plain_operand(kernel)):
+        kernel, workspace = defined.kernel, defined.workspace
+        if not (kernel.results and cells and _is_large_and_plain(kernel.operands[0])):
             return None
-        (cell,), (result, *_) = cells, kernel.results
-        if kernel.operation.packet == "_to_copy":
-            # A chain of casts would be charged nothing, however long.
-            is_field = not (
-                cell.writable or isinstance(self._heap.on_disk.get(cell), ConvertedReader)
-            )
-            if is_field and result.is_dense and result.span_bytes > self._heap.quota_bytes:
-                return self._cast(frame, defined, call, cell, result)
-            return None
-        has_asked = (
-            defined.workspace and defined.workspace.least_bytes >= kernel.operands[0].elements
-        )
-        if has_asked and (copy := _copy_inside(kernel, result)):
-            return self._reduction(defined, call, cell, copy)
+        if kernel.result_bytes > self._heap.quota_bytes and not cells[0].writable:
+            derived = self._derived(kernel, call, cells, kernel.results[0])
+            return derived and self._as_field(frame, defined, call, cells, *derived)
+        has_asked = workspace and workspace.least_bytes >= kernel.operands[0].elements
+        if has_asked and len(cells) == 1 and (copy := _copy_inside(kernel, kernel.results[0])):
+            return self._reduction(defined, call, cells, copy)
         return None
 
+    def _derived(
+        self, kernel: Kernel, call: ins.Call, cells: list[Cell], result: Layout
+    ) -> tuple[Reader, int] | None:
+        """A reader of the call's result, and the memory that it holds."""
+        source = self._source(kernel, call, cells[0])
+        if source.reader.depth >= _DEPTH_MAX or not result.is_dense or result.is_signed:
+            return None
+        if kernel.operation.packet == "_to_copy" and result.shape == source.layout.shape:
+            return ConvertedReader(source, result), 0
+        gather = gather_of(kernel, call.scalars)
+        if not (gather and gather.is_end_to_end) or self._heap.on_disk.keys() & cells[1:]:
+            return None
+        size_bytes = _START_BYTES * result.elements // gather.part.elements
+        if size_bytes > self._heap.quota_bytes // 8:
+            return None
+        self._heap.make_room(size_bytes)
+        indices = [cells[at].view(kernel.operands[at], call.offsets[at]) for at in gather.indices]
+        starts = gather.stretches(source.reader, source.layout, source.offset, indices).starts
+        return RowsReader(source.reader, starts, result), size_bytes
+
     @contextlib.contextmanager
-    def _cast(
-        self, frame: Frame, defined: Runnable, call: ins.Call, cell: Cell, result: Layout
+    def _as_field(
+        self,
+        frame: Frame,
+        defined: Runnable,
+        call: ins.Call,
+        cells: list[Cell],
+        reader: Reader,
+        size_bytes: int,
     ) -> Iterator[_Lending]:
         """The call only works out the label. Its result then gets the reader."""
-        reader = ConvertedReader(self._source(defined.kernel, call, cell), result)
-        running, lent = _lending(defined, cell, lambda *_: [NOTHING])
-        running.kernel.result_bytes = 0
+        running, lent = _lending(defined, cells, lambda *_: [NOTHING])
+        running.kernel.result_bytes = size_bytes
         yield running, lent
         (key,) = call.results
-        self._heap.put_field(key, reader, frame[key].label, frame)
+        label = frame[key].label
+        self._heap.read_through(self._heap.blank(frame, key, size_bytes), reader, label)
 
     @contextlib.contextmanager
     def _reduction(
-        self, defined: Runnable, call: ins.Call, cell: Cell, copy: _Copy
+        self, defined: Runnable, call: ins.Call, cells: list[Cell], copy: _Copy
     ) -> Iterator[_Lending]:
-        reader = ConvertedReader(self._source(defined.kernel, call, cell), *copy)
+        reader = ConvertedReader(self._source(defined.kernel, call, cells[0]), *copy)
         with contextlib.ExitStack() as stack:
             paged, check = self._datasets.page(StoredView(reader, copy.layout), 1, stack)
 
@@ -92,7 +113,7 @@ class Conversions:
                 finally:
                     check()
 
-            yield _lending(defined, cell, run)
+            yield _lending(defined, cells, run)
 
     def _source(self, kernel: Kernel, call: ins.Call, cell: Cell) -> StoredView:
         view = self._datasets.view(cell, kernel.operands[0], call.offsets[0])
@@ -102,9 +123,9 @@ class Conversions:
         return StoredView(reader, kernel.operands[0], int(view.storage_offset()) * view.itemsize)
 
 
-def _lending(defined: Runnable, cell: Cell, run: Callable[..., Results]) -> _Lending:
+def _lending(defined: Runnable, cells: list[Cell], run: Callable[..., Results]) -> _Lending:
     running = dataclasses.replace(running_as(defined, run), workspace=None)
-    return running, [lent_cell(cell, stand_in(defined.kernel.operands[0]))]
+    return running, [lent_cell(cells[0], stand_in(defined.kernel.operands[0])), *cells[1:]]
 
 
 def _reduce(kernel: Kernel, copy: torch.Tensor, scalars: Sequence[int | float]) -> Results:
@@ -136,11 +157,10 @@ def _copy_inside(kernel: Kernel, result: Layout) -> _Copy | None:
     return _Copy(_dense_like(operand, dtype))
 
 
-def _has_large_plain_operand(kernel: Kernel) -> bool:
-    """An expanded one is left out, since nothing bounds the size of its copy."""
-    if len(kernel.operands) != 1 or (operand := kernel.operands[0]).is_signed:
-        return False
-    return RULE_ELEMENTS_MAX < operand.elements <= operand.span_bytes // operand.item_bytes
+def _is_large_and_plain(layout: Layout) -> bool:
+    """An expanded operand is left out, since nothing bounds the size of its copy."""
+    most = layout.span_bytes // layout.item_bytes
+    return RULE_ELEMENTS_MAX < layout.elements <= most and not layout.is_signed
 
 
 def _dense_like(layout: Layout, dtype: str) -> Layout:

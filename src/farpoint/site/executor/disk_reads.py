@@ -125,18 +125,27 @@ class Gather(NamedTuple):
         return Stretches(reader, starts.tobytes(), self.part.span_bytes)
 
     def result_from(self, buffer: torch.Tensor) -> torch.Tensor:
+        if self.is_end_to_end:
+            return tensors.view(buffer, self.result)
+        return copy_as(tensors.view(buffer, self._found), self.result)
+
+    @property
+    def is_end_to_end(self) -> bool:
+        """Whether the result's bytes are just those of the stretches."""
+        found, result = self._found, self.result
+        return (
+            result.is_dense
+            and found.has_order_of(result)
+            and not (found.is_signed or result.is_signed)
+        )
+
+    @property
+    def _found(self) -> Layout:
         part, result = self.part, self.result
         picks = result.shape[: len(result.shape) - len(part.shape)]
         step = part.span_bytes // part.item_bytes
         strides = [step * each for each in Layout.contiguous(part.dtype, picks).stride]
-        found = replace(part, shape=result.shape, stride=(*strides, *part.stride))
-        if (
-            result.is_dense
-            and found.has_order_of(result)
-            and not (found.is_signed or result.is_signed)
-        ):
-            return tensors.view(buffer, result)
-        return copy_as(tensors.view(buffer, found), result)
+        return replace(part, shape=result.shape, stride=(*strides, *part.stride))
 
     @property
     def size_bytes(self) -> int:

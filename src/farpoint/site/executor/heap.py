@@ -199,9 +199,12 @@ class Heap:
             self.prepared.clear()
         cell.tensor, cell.views = tensor, None
 
-    def put_field(self, key: int, reader: Reader, label: Label, frame: Frame | None = None) -> Cell:
+    def put_field(self, key: int, reader: Reader, label: Label) -> Cell:
         """A dataset's field, which all sessions share: read-only, and charged to none."""
-        cell = self.blank(self.cells if frame is None else frame, key)
+        return self.read_through(self.blank(self.cells, key), reader, label)
+
+    def read_through(self, cell: Cell, reader: Reader, label: Label) -> Cell:
+        """Makes a blank cell a read-only one on disk."""
         cell.layout = layout = tensors.interned(reader.layout)
         cell.label, cell.size_bytes, cell.writable = label, layout.span_bytes, False
         if layout.elements:

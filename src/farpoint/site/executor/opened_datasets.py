@@ -27,7 +27,6 @@ from farpoint.site.executor.lending import RULE_ELEMENTS_MAX, lent_cell, running
 from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.kernels.results import ALIGNMENT_BYTES
-from farpoint.site.store.conversion import ConvertedReader
 from farpoint.site.store.reader import (
     PAGING_BYTES_MIN,
     FieldReader,
@@ -131,7 +130,7 @@ class OpenedDatasets:
         if not len(cells) == len(call.offsets) == len(kernel.operands):
             raise errors.OperationFailed("the call does not match its signature")
         for cell in (cells[at] for at in kernel.written):
-            if isinstance(on_disk.get(cell), ConvertedReader):
+            if cell in on_disk and on_disk[cell].depth:
                 raise self._heap.over_quota(f"a copy of {cell.size_bytes} bytes to write to")
             if not cell.writable:
                 raise errors.AccessDenied("a dataset is read-only: clone the tensor first")

@@ -1,4 +1,4 @@
-"""Reads a view as the copy that PyTorch would make of it in another type, without making it."""
+"""Readers that give the bytes of a copy, in another type or of some rows, without making it."""
 
 from collections.abc import Iterator
 
@@ -27,10 +27,25 @@ class MemoryReader(Reader):
         into[:] = self._memory[start : start + len(into)]
 
 
+class RowsReader(Reader):
+    def __init__(self, source: Reader, starts: bytes, layout: Layout) -> None:
+        """`starts` has each row's offset in the source, as 64-bit integers."""
+        self.layout, self.depth = layout, source.depth + 1
+        self._source, self._starts = source, memoryview(starts).cast("q")
+        self._row_bytes = layout.span_bytes // len(self._starts)
+
+    def read(self, start: int, into: memoryview) -> None:
+        while into:
+            row, within = divmod(start, self._row_bytes)
+            piece, into = into[: self._row_bytes - within], into[self._row_bytes - within :]
+            self._source.read(self._starts[row] + within, piece)
+            start += len(piece)
+
+
 class ConvertedReader(Reader):
     def __init__(self, source: StoredView, layout: Layout, through: str | None = None) -> None:
         """`layout` is dense, and has the source's shape. Values become `through` on their way."""
-        self.layout = layout
+        self.layout, self.depth = layout, source.reader.depth + 1
         self._through = through
         given = source.layout
         axes = sorted(range(len(layout.shape)), key=lambda axis: -layout.stride[axis])
