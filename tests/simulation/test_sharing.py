@@ -19,7 +19,7 @@ def test_links_follow_the_sessions_that_are_sending(world):
         for source, client in zip(sources, clients, strict=True)
     ]
     world.run(2)
-    assert links_to_b(world) == [4, 4, 2]
+    assert links_to_b(world) == [1] * 10
     assert [sum(each).tolist() for each in copies] == [[3 * n] * 4 for n in range(10)]
     world.run(15)
     assert links_to_b(world) == [0]

@@ -24,7 +24,7 @@ from farpoint.wire.replies import Failure
 _IDLE_S = 120.0
 _EXTRA_IDLE_S = 10.0
 """For the links to a site other than the first."""
-_SESSIONS_A_LINK = 4
+_SESSIONS_A_LINK = 1
 """A full network gives each connection an equal share, so connections must follow sessions."""
 _LINKS_A_SITE_MAX = 64
 _SAMPLES_SMOOTHED = 8
