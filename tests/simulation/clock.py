@@ -19,6 +19,9 @@ class Clock:
         entry = (self.time + delay_s, next(self._order), action, process, is_input)
         heapq.heappush(self._queue, entry)
 
+    def at(self, time, action):
+        heapq.heappush(self._queue, (time, next(self._order), action, None, False))
+
     def run(self, duration_s, until=None):
         """Let time pass, or less if `until()` comes true. An event may call this again."""
         end, queue = self.time + duration_s, self._queue

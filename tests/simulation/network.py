@@ -18,6 +18,20 @@ class _Unlimited:
         return Flow(0, 0, 0)
 
 
+class Line:
+    """One direction of a site's link: a first-in, first-out queue for all its connections."""
+
+    def __init__(self, bytes_per_s):
+        self.bytes_per_s, self.free_at, self.carried_bytes = bytes_per_s, 0.0, 0
+
+    def book(self, size_bytes, now):
+        """When the bytes start to pass, and when they have."""
+        start = max(self.free_at, now)
+        self.free_at = start + size_bytes / self.bytes_per_s
+        self.carried_bytes += size_bytes
+        return start, self.free_at
+
+
 class End:
     """One end of a connection, with what is on its way to it."""
 
@@ -59,6 +73,9 @@ class End:
 
     def carry(self, item):
         network = self._network
+        if network.lines:
+            network.cross_lines(self.remote, self.process.name, item, self._arrive)
+            return
         now, pair = network.clock.time, frozenset((self.remote, self.process.name))
         self._sent_until = max(now, self._sent_until)
         if bytes_per_s := network.bytes_per_s.get(pair):
@@ -67,6 +84,12 @@ class End:
         self.incoming.append((due, item))
         if len(self.incoming) == 1:
             self.wake(due - now)
+
+    def _arrive(self, item, due):
+        self._sent_until = due = max(due, self._sent_until)
+        self.incoming.append((due, item))
+        if len(self.incoming) == 1:
+            self.wake(due - self._network.clock.time)
 
     def wake(self, delay_s):
         self.process.after(delay_s, self._deliver, True)
@@ -100,11 +123,33 @@ class Network:
         self.cuts = {}
         self.stalled = []
         self.bytes_per_s = {}
+        self.lines = {}
+        """By site and direction. Set them before the first connection."""
         self._rng = rng
         self._one_way_s, self._jitter_s, self._split_share = one_way_s, jitter_s, split_share
 
     def delay_s(self):
         return self._one_way_s + self._jitter_s * self._rng.random()
+
+    def give_line(self, site, bytes_per_s):
+        self.lines[site, "in"], self.lines[site, "out"] = Line(bytes_per_s), Line(bytes_per_s)
+
+    def line_delay_s(self, source, target):
+        """It has no jitter, which would reorder a connection's bytes."""
+        return self._one_way_s
+
+    def cross_lines(self, source, target, item, arrive):
+        now, delay_s = self.clock.time, self.line_delay_s(source, target)
+        size_bytes = len(item) if isinstance(item, bytes) else 0
+        line = self.lines.get((source, "out"))
+        start, end = line.book(size_bytes, now) if line else (now, now)
+
+        def reach():
+            line = self.lines.get((target, "in"))
+            passed = line.book(size_bytes, self.clock.time)[1] if line else 0.0
+            arrive(item, max(passed, end + delay_s, self.clock.time))
+
+        self.clock.at(start + delay_s, reach)
 
     def split(self, data, source, target):
         if self.bytes_per_s and frozenset((source, target)) in self.bytes_per_s:

@@ -35,8 +35,6 @@ class RawStream(_Raw):
     def connected(self):
         pass
 
-    delivered = connected
-
     def message(self, data):
         self.replies += _decode_replies(data)
         self.answers = {each.request: each for each in self.replies if isinstance(each, Answer)}
@@ -84,4 +82,4 @@ def hello(stream="0" * 32, attempt=1, incarnation=None, threads=1, version=limit
 
 def chunk(number, *instructions):
     batch = frames.encode(ins.Batch(frames.raw(instructions)))
-    return frames.Chunk(number, 0, True, False, memoryview(batch))
+    return frames.Chunk(number, 0, True, False, 0, memoryview(batch))

@@ -12,6 +12,7 @@ import farpoint as fp
 from farpoint.client.plans import PlanWarning
 from farpoint.client.transport import stream
 from farpoint.site import orders
+from farpoint.site.door import link_shares, peers, site_link
 from farpoint.site.executor import replies
 from farpoint.wire import channel, limits, window
 from tests.simulation import checkers, held, program
@@ -58,6 +59,8 @@ def run_seed(seed, has_disk_faults=False):
         for group in SMALL_LIMITS:
             for module, name, value in group if rng.random() < 0.3 else ():
                 world.patch(module, name, value)
+        if (links_rng := random.Random(f"links {seed}")).random() < 0.4:
+            _crowd_links(world, links_rng)
         world.patch(torch, "initial_seed", lambda: seed)
         names = ["ada", "ada#2", "ada#3"][: rng.choice((1, 1, 2, 2, 3))]
         programs = {
@@ -83,6 +86,16 @@ def run_seed(seed, has_disk_faults=False):
     shared.counts.update(old_folders=faults.rolled_back)
     shared.counts.update(disks.counts if has_disk_faults else {})
     return shared.counts
+
+
+def _crowd_links(world, rng):
+    """Every link counts as full, so that tensors of 64 bytes take turns and wait for grants."""
+    bytes_s, allowances = rng.choice((1e5, 1e7)), rng.sample((None, 60, 150, 400, 2000), 2)
+    world.patch(link_shares.LinkShares, "bytes_s", bytes_s)
+    world.patch(link_shares, "_TURN_BYTES", (1, rng.choice((90, 1000))))
+    world.patch(link_shares, "_TINY_BYTES", 30)
+    world.patch(site_link.SiteLink, "_allowance_bytes", lambda _: rng.choice(allowances))
+    world.patch(peers, "_SIZE_CLASSES_BYTES", (16, 40))
 
 
 def _play(world, programs, faults, rng, uses_disk, holds):

@@ -223,7 +223,7 @@ def test_a_session_past_the_sites_limit_is_refused_at_once():
 
 
 def _command(data):
-    return frames.Chunk(0, 0, True, False, memoryview(data))
+    return frames.Chunk(0, 0, True, False, 0, memoryview(data))
 
 
 MALFORMED = {

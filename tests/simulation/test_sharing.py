@@ -7,20 +7,21 @@ from tests.simulation.scenes import ones
 
 
 def links_to_b(world):
-    return [len(link.sources) for link in world.sites["a"].door.peers._links.get("b", [])]
+    return sorted(len(link.flows) for link in world.sites["a"].door.peers._links.get("b", []))
 
 
-def test_links_follow_the_sessions_that_are_sending(world):
+def test_small_parcels_share_a_link_and_large_ones_have_one_for_each_session(world):
     clients = [world.connect(f"r{number}") for number in range(10)]
-    sources = [ones(client) * number for number, client in enumerate(clients)]
+    sizes = [4] * 5 + [10_000] * 3 + [100_000] * 2
+    sources = [ones(client, "a", sizes[number]) * number for number, client in enumerate(clients)]
     world.cut("a", "b", 5)
     copies = [
         [source.to(client.device("b")) for _ in range(3)]
         for source, client in zip(sources, clients, strict=True)
     ]
     world.run(2)
-    assert links_to_b(world) == [1] * 10
-    assert [sum(each).tolist() for each in copies] == [[3 * n] * 4 for n in range(10)]
+    assert links_to_b(world) == [1, 1, 3, 5]
+    assert [sum(each).tolist() for each in copies] == [[3 * n] * sizes[n] for n in range(10)]
     world.run(15)
     assert links_to_b(world) == [0]
 

@@ -194,7 +194,7 @@ def test_a_message_of_endless_empty_chunks_is_refused():
     receiver = channel.Channel(MIB)
     with pytest.raises(ProtocolError, match="limit"):
         for number in range(MIB):
-            receiver.receive(frames.Chunk(number, 0, False, False, memoryview(b"")), 0.0)
+            receiver.receive(frames.Chunk(number, 0, False, False, 0, memoryview(b"")), 0.0)
 
 
 def test_the_window_shrinks_after_a_fruitless_connection_and_grows_back():

@@ -16,7 +16,9 @@ seeded = settings(derandomize=True, deadline=None, database=None, max_examples=2
 counts = st.integers(0, 2**62)
 caller_frames = st.one_of(
     st.builds(frames.Renew, st.floats(allow_nan=False), counts),
-    st.builds(frames.Chunk, counts, counts, *[st.booleans()] * 2, st.binary().map(memoryview)),
+    st.builds(
+        frames.Chunk, counts, counts, *[st.booleans()] * 2, counts, st.binary().map(memoryview)
+    ),
     st.builds(frames.Ack, counts),
     st.builds(frames.Urgent, st.binary(max_size=600)),
     st.builds(frames.Close),
@@ -66,7 +68,7 @@ _OPENING = frames.Opening("0" * 32, 1, "run", 0, 1)
 _CALL = ins.Call(1, [2, 3], [0, ins.Input(0, 4)], [1.5, 2], [4])
 SAMPLES = {
     "caller frame": (frames.CallerFrame, frames.Hello(1, frames.raw(_OPENING))),
-    "chunk": (frames.CallerFrame, frames.Chunk(1, 2, True, False, memoryview(b"payload"))),
+    "chunk": (frames.CallerFrame, frames.Chunk(1, 2, True, False, 0, memoryview(b"payload"))),
     "beat": (frames.SiteFrame, frames.Beat(1.0, 2, 28.0, "run")),
     "refusal": (frames.SiteFrame, frames.Refusal(_FAILURE)),
     "opening": (frames.Opening, _OPENING),
@@ -132,8 +134,8 @@ def test_any_bytes_in_a_frame_give_a_frame_or_a_protocol_error(body, cuts):
 @seeded
 @given(st.binary(max_size=300), counts)
 def test_a_lead_and_its_bytes_decode_as_the_whole_value(data, number):
-    empty = frames.Chunk(number, 0, True, False, frames.NO_BYTES)
-    whole = frames.Chunk(number, 0, True, False, memoryview(data))
+    empty = frames.Chunk(number, 0, True, False, 0, frames.NO_BYTES)
+    whole = frames.Chunk(number, 0, True, False, 0, memoryview(data))
     assert reader().feed(frames.framed_lead(empty, len(data)) + data) == [whole]
 
 

@@ -13,8 +13,14 @@ from msgspec.structs import replace
 from farpoint import errors
 from farpoint.wire import frames
 from farpoint.wire.activity import Activity
-from farpoint.wire.channel import Channel
-from farpoint.wire.limits import FRAME_BYTES_MAX, LEASE_S, MESSAGE_BYTES_MAX, VERSION
+from farpoint.wire.limits import (
+    CLOCK_DRIFT_MAX,
+    FRAME_BYTES_MAX,
+    LEASE_S,
+    MESSAGE_BYTES_MAX,
+    VERSION,
+)
+from farpoint.wire.multiplexer import Multiplexer
 from farpoint.wire.network import Connection, Network, Throttle
 from farpoint.wire.replies import Failure
 
@@ -30,7 +36,6 @@ _HANG_UPS_MAX = 5
 _FROZEN_S_MIN = 2.0
 _SURVIVABLE_S = LEASE_S - 3
 """A freeze this long can lose a lease by itself."""
-_CLOCK_DRIFT_MAX = 0.001
 
 
 class Owner(Protocol):
@@ -38,9 +43,6 @@ class Owner(Protocol):
         """The site accepted a connection. Urgent messages sent before may have been lost."""
 
     def message(self, data: bytes | memoryview) -> None: ...
-
-    def delivered(self) -> None:
-        """The site has one more of the sent messages."""
 
     def ended(self, failure: Failure) -> None: ...
 
@@ -51,8 +53,6 @@ class _Nobody:
     def connected(self) -> None: ...
 
     def message(self, data: bytes | memoryview) -> None: ...
-
-    def delivered(self) -> None: ...
 
     def ended(self, failure: Failure) -> None: ...
 
@@ -84,7 +84,8 @@ class Caller:
         self._site = site
         self._owner = owner
         self._threads = threads
-        self._channel = Channel(MESSAGE_BYTES_MAX, owner.delivered)
+        self.flows = Multiplexer(MESSAGE_BYTES_MAX, network.now)
+        self._flow = self.flows.open(lambda: None)
         self._reader = frames.FrameReader(frames.decode_site_frame, FRAME_BYTES_MAX)
         self._dials: dict[Connection, float] = {}
         self._connection: Connection | None = None
@@ -101,8 +102,8 @@ class Caller:
         self._opened_at = self._dialled_at = self._beaten_at = float("-inf")
         self._is_lagging = self._is_worn = False
 
-    def send(self, message: bytes | memoryview, lead: bytes = b"") -> None:
-        self._channel.send(message, self._network.now(), lead)
+    def send(self, message: bytes | memoryview) -> None:
+        self._flow.send(message)
 
     def pace(self) -> Throttle | None:
         """For the present connection, if there is one."""
@@ -127,7 +128,7 @@ class Caller:
     def close(self) -> None:
         """Ask the site to end the stream. The owner hears `ended` when it has."""
         self._is_closing = True
-        self._channel.detach()
+        self.flows.detach()
         if self._attempt == 0:
             self.end(Failure.of(errors.ObjectLost, f"the session at {self._site} is closed"))
         else:
@@ -151,7 +152,7 @@ class Caller:
         self._write(frames.Close())
         self._hang_up()
         self._cancel_dials()
-        self._channel = Channel(0)
+        self.flows.end()
         self._owner.ended(failure)
 
     def tick(self) -> None:
@@ -191,7 +192,7 @@ class Caller:
             self.id,
             self._attempt,
             self.incarnation,
-            self._channel.received,
+            self.flows.channel.received,
             self._threads,
             self.predecessor,
         )
@@ -201,13 +202,14 @@ class Caller:
 
     def received(self, connection: Connection, data: bytes) -> None:
         now = self._heard_at = self._network.now()
+        self.flows.meter.received_bytes += len(data)
         try:
             for frame in self._reader.feed(data):
                 if connection is self._connection:
                     self._handle(connection, frame, now)
         except errors.ProtocolError as error:
             self.end(Failure.of(errors.ProtocolError, f"{self._site}: {error}"))
-        self._channel.answer()
+        self.flows.channel.answer()
 
     def closed(self, connection: Connection, failure: Failure | None) -> None:
         self._dials.pop(connection, None)
@@ -248,19 +250,25 @@ class Caller:
     def _handle(self, connection: Connection, frame: frames.SiteFrame, now: float) -> None:
         match frame:
             case frames.Chunk():
-                message = self._channel.receive(frame, now)
+                message = self.flows.channel.receive(frame, now)
                 if message is not None:
                     self._owner.message(message)
             case frames.Ack():
-                self._channel.acknowledge(frame.ack, now)
+                self.flows.channel.acknowledge(frame.ack, now)
+            case frames.Stamp():
+                self.flows.stamped(frame, now)
+            case frames.Grant():
+                self.flows.grant(frame)
+            case frames.Echo():
+                self.flows.echoed(frame)
             case frames.Beat():
-                self._write(frames.Renew(frame.stamp, self._channel.received))
+                self._write(frames.Renew(frame.stamp, self.flows.channel.received))
                 self._beat(connection, frame, now)
             case frames.Refusal():
                 self.end(frame.failure)
 
     def _beat(self, connection: Connection, beat: frames.Beat, now: float) -> None:
-        drift_s = (now - self._beaten_at) * _CLOCK_DRIFT_MAX
+        drift_s = (now - self._beaten_at) * CLOCK_DRIFT_MAX
         self.clock_lead_s = max(self.clock_lead_s - drift_s, beat.stamp - now)
         self._beaten_at, self.stamp, self.link_sharers = now, beat.stamp, beat.link_sharers
         self.activity = beat.activity
@@ -271,7 +279,8 @@ class Caller:
             beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S
         )
         if self._is_accepted:
-            self._channel.acknowledge(beat.ack, now)
+            self.flows.channel.acknowledge(beat.ack, now)
+            self.flows.allow(beat.allowance_bytes)
             return
         self.require_incarnation(beat.incarnation)
         if not self._is_closing and not self.is_ended:
@@ -279,7 +288,8 @@ class Caller:
             self._is_accepted = True
             self.incarnation = beat.incarnation
             self.round_trip_s = now - self._opened_at
-            self._channel.attach(connection, beat.ack, now)
+            self.flows.allow(beat.allowance_bytes)
+            self.flows.attach(connection, beat.ack)
             self._owner.connected()
 
     def _redial(self, now: float) -> None:
@@ -297,7 +307,7 @@ class Caller:
             self._connection.close()
         self._connection = None
         self._is_accepted = False
-        self._channel.detach()
+        self.flows.detach()
 
     def _cancel_dials(self) -> None:
         while self._dials:

@@ -1,6 +1,7 @@
 """Messages delivered once and in order, across any number of connections.
 
-Messages travel as numbered chunks, kept until acknowledged.
+Messages travel as numbered chunks, kept until acknowledged. The chunks of different flows may be
+interleaved.
 """
 
 from collections import deque
@@ -17,13 +18,22 @@ _PART_BYTES_MIN = 256
 _UNASKED_BYTES_MAX = MIB
 """A session waits for the delivery of what it has sent, so even a wide window asks this often."""
 
-_Piece = tuple[bytes, memoryview, bool]
-"""A chunk's payload or the unsent rest of a message, in two parts, and whether it is the end."""
+_Piece = tuple[bytes, memoryview, int, bool]
+"""Bytes of a message in two parts, its flow, and whether they are its end."""
 
 
 class Channel:
-    def __init__(self, message_bytes_max: int, delivered: Callable[[], None] | None = None) -> None:
-        """`delivered` is called for each sent message, in order, once the other end has it all."""
+    def __init__(
+        self,
+        message_bytes_max: int,
+        delivered: Callable[[], None] = lambda: None,
+        cleared: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`delivered` is called for each sent message, in order, once the other end has it all.
+
+        `cleared` is called when chunks that had to wait have all been written.
+        """
+        self._cleared = cleared
         self.received = 0
         self._message_bytes_max = message_bytes_max
         self._delivered = delivered
@@ -34,10 +44,16 @@ class Channel:
         self._acknowledged = 0
         self._acknowledged_at_attach = 0
         self._window = Window()
-        self._parts: list[bytes | memoryview] = []
+        self._parts: dict[int, list[bytes | memoryview]] = {}
         self._parts_bytes = 0
+        """Of all flows' unfinished messages."""
         self._unasked_bytes = self._asked_for = 0
         self._owes_ack = False
+
+    @property
+    def room_bytes(self) -> int:
+        """The length of a chunk, or none while one is waiting to be written."""
+        return 0 if self._waiting else self._window.chunk_bytes
 
     def attach(self, connection: Connection, ack: int, now: float) -> None:
         """Carry on over a new connection, from the first chunk that the other end lacks."""
@@ -55,9 +71,16 @@ class Channel:
     def detach(self) -> None:
         self._connection = None
 
-    def send(self, message: bytes | memoryview, now: float, lead: bytes = b"") -> None:
-        """Send `lead` and `message` as one."""
-        self._waiting.append((lead, memoryview(message), True))
+    def send(
+        self,
+        message: bytes | memoryview,
+        now: float,
+        lead: bytes = b"",
+        flow: int = 0,
+        is_last: bool = True,
+    ) -> None:
+        """Send `lead` and `message` as one. Unless `is_last`, the flow's next bytes continue it."""
+        self._waiting.append((lead, memoryview(message), flow, is_last))
         self._write(now)
 
     def acknowledge(self, ack: int, now: float) -> None:
@@ -65,24 +88,26 @@ class Channel:
             raise ProtocolError("a chunk was acknowledged before it was sent")
         carried_bytes = 0
         while self._acknowledged < ack:
-            lead, payload, is_last = self._flying.popleft()
+            lead, payload, _, is_last = self._flying.popleft()
             self._acknowledged += 1
             self._flying_bytes -= len(lead) + len(payload)
             carried_bytes += len(lead) + len(payload)
-            if is_last and self._delivered:
+            if is_last:
                 self._delivered()
         if carried_bytes:
             self._window.carried(carried_bytes, now)
         if self._waiting:
             self._write(now)
+            if not self._waiting:
+                self._cleared()
 
     def receive(self, chunk: Chunk, now: float) -> bytes | memoryview | None:
         """The message that this chunk completes, if any."""
         if chunk.number != self.received:
             raise ProtocolError(f"chunk {chunk.number} came when {self.received} was due")
         payload = chunk.payload
-        self._parts_bytes += len(payload) if chunk.is_last else max(len(payload), _PART_BYTES_MIN)
-        if self._parts_bytes > self._message_bytes_max:
+        counted_bytes = len(payload) if chunk.is_last else max(len(payload), _PART_BYTES_MIN)
+        if self._parts_bytes + counted_bytes > self._message_bytes_max:
             raise ProtocolError(f"a message passes the limit of {self._message_bytes_max} bytes")
         self.received += 1
         self._owes_ack |= chunk.wants_ack
@@ -90,10 +115,14 @@ class Channel:
             self.acknowledge(chunk.ack, now)
         if not chunk.is_last:
             # A short one is copied, so that it keeps no large buffer alive.
-            self._parts.append(bytes(payload) if len(payload) < CHUNK_BYTES else payload)
+            part = bytes(payload) if len(payload) < CHUNK_BYTES else payload
+            self._parts.setdefault(chunk.flow, []).append(part)
+            self._parts_bytes += counted_bytes
             return None
-        parts, self._parts, self._parts_bytes = self._parts, [], 0
-        return b"".join([*parts, payload]) if parts else payload
+        if (parts := self._parts.pop(chunk.flow, None)) is None:
+            return payload
+        self._parts_bytes -= sum(max(len(part), _PART_BYTES_MIN) for part in parts)
+        return b"".join([*parts, payload])
 
     def answer(self) -> None:
         """Acknowledge now, if the other end has asked for that."""
@@ -113,14 +142,14 @@ class Channel:
             # A window that has shrunk may be full with no answer due. One more chunk asks for it.
             if is_full and self._asked_for > self._acknowledged:
                 return
-            lead, payload, is_last = piece = waiting.popleft()
+            lead, payload, flow, is_last = piece = waiting.popleft()
             size_bytes = len(lead) + len(payload)
             if size_bytes > window.chunk_bytes:
                 if len(lead) >= window.chunk_bytes:
                     lead, payload = b"", memoryview(lead + payload)
                 cut = window.chunk_bytes - len(lead)
-                waiting.appendleft((b"", payload[cut:], is_last))
-                lead, payload, is_last = piece = lead, payload[:cut], False
+                waiting.appendleft((b"", payload[cut:], flow, is_last))
+                lead, payload, flow, is_last = piece = lead, payload[:cut], flow, False
                 size_bytes = len(lead) + len(payload)
             number = self._acknowledged + len(self._flying)
             self._flying.append(piece)
@@ -131,5 +160,5 @@ class Channel:
             if wants_ack := is_full or is_due or self._unasked_bytes >= _UNASKED_BYTES_MAX:
                 self._unasked_bytes, self._asked_for = 0, number + 1
             self._owes_ack = False
-            chunk = Chunk(number, self.received, is_last, wants_ack, NO_BYTES)
+            chunk = Chunk(number, self.received, is_last, wants_ack, flow, NO_BYTES)
             connection.write(b"".join((framed_lead(chunk, size_bytes), lead, payload)))

@@ -8,6 +8,7 @@ import msgspec
 from farpoint.errors import ProtocolError
 from farpoint.wire.activity import Activity
 from farpoint.wire.layout import Count
+from farpoint.wire.limits import NAME_CHARACTERS_MAX
 from farpoint.wire.replies import Failure
 
 T = TypeVar("T")
@@ -20,6 +21,7 @@ _EMPTY_BINARY = b"\xc4\x00"
 _BINARY_32, _BINARY_HEADER = 0xC6, struct.Struct(">BI")
 _ARRAY_32 = 0xDD
 _LAYOUT_BYTES_MAX = 2048
+_SECONDS_MAX = 1e12
 
 encode = msgspec.msgpack.Encoder().encode
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -66,6 +68,8 @@ class Beat(_Frame, tag=2):
     """About how many sessions are sending to other sites at a time."""
     activity: Activity | None = None
     """The researcher's. A peer gets none."""
+    allowance_bytes: Count | None = None
+    """While the site's link is full: the longest message that may come without a grant."""
 
 
 class Renew(_Frame, tag=3):
@@ -83,6 +87,8 @@ class Chunk(_Frame, tag=4):
     is_last: bool
     wants_ack: bool
     """Otherwise it is acknowledged by the next chunk, beat or renewal."""
+    flow: Count
+    """Each session that sends over a link between sites has its own. A client's stream has one."""
     payload: memoryview
 
 
@@ -98,6 +104,34 @@ class Urgent(_Frame, tag=6):
 
 class Close(_Frame, tag=7):
     pass
+
+
+class Stamp(_Frame, tag=8):
+    """The sender's clock, from which the receiver learns how long the network's queue is."""
+
+    sent_at: Annotated[float, msgspec.Meta(ge=-_SECONDS_MAX, le=_SECONDS_MAX)]
+    wants_echo: bool
+
+
+class Echo(_Frame, tag=9):
+    """The last stamp's time in queues, and the bytes that have come since the last echo."""
+
+    queue_s: Annotated[float, msgspec.Meta(ge=0, le=4 * _SECONDS_MAX)]
+    size_bytes: Count
+
+
+class Want(_Frame, tag=10):
+    """Asks for grants of so many more bytes, sent or not. Zero withdraws all of the flow's."""
+
+    flow: Count
+    researcher: Annotated[str, msgspec.Meta(max_length=NAME_CHARACTERS_MAX)]
+    """Read only from a site."""
+    size_bytes: Count
+
+
+class Grant(_Frame, tag=11):
+    flow: Count
+    size_bytes: Count
 
 
 class Parcel(msgspec.Struct, array_like=True, gc=False):
@@ -128,8 +162,8 @@ class Decoder(Generic[T]):
         return value
 
 
-CallerFrame = Hello | Renew | Chunk | Ack | Urgent | Close
-SiteFrame = Refusal | Beat | Chunk | Ack
+CallerFrame = Hello | Renew | Chunk | Ack | Urgent | Close | Stamp | Echo | Want
+SiteFrame = Refusal | Beat | Chunk | Ack | Stamp | Echo | Grant
 decode_caller_frame: Decoder[CallerFrame] = Decoder(CallerFrame)
 decode_site_frame: Decoder[SiteFrame] = Decoder(SiteFrame)
 decode_opening: Decoder[Opening] = Decoder(Opening)

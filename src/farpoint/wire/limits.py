@@ -9,6 +9,8 @@ TICK_S = 0.25
 BEAT_S = 0.5
 STALL_GRACE_S = 1.0
 """How much later a door that has just stalled expires a lease, so that it reads renewals first."""
+CLOCK_DRIFT_MAX = 0.001
+"""Between two machines' monotonic clocks, in seconds a second."""
 OVERDUE_S = 1.25
 """A free that has waited this long in the stream goes round it."""
 COLLECT_S = 2.0

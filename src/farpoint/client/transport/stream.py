@@ -246,9 +246,6 @@ class Stream:
     def connected(self) -> None:
         self._scanned_position, self._overdue = 0, []
 
-    def delivered(self) -> None:
-        """Credit returns on execution, not on delivery."""
-
     def message(self, data: bytes | memoryview) -> None:
         for reply in _decode_replies(data):
             match reply:

@@ -15,9 +15,11 @@ from farpoint.site.door.lease import Lease, refuse
 from farpoint.site.door.parking import Parking
 from farpoint.site.door.peers import Delivery, Peers
 from farpoint.site.door.pool import Pipe, Pool, Worker
+from farpoint.site.door.site_link import SiteLink
 from farpoint.site.memory.ledger import Ledger
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames, limits
+from farpoint.wire.multiplexer import Outflow
 from farpoint.wire.network import Connection, Network
 from farpoint.wire.replies import Failure, Reached, Undelivered, Usage
 
@@ -38,6 +40,8 @@ class Tenancy:
     worker: Worker | None
     """None for a peer's link."""
     lease: Lease = field(init=False)
+    replies: Outflow = field(init=False)
+    """Only for a session."""
     ending: Failure | None = None
     """Set once it is over, while the executor is still freeing its objects."""
     usage: orders.Output | None = None
@@ -86,7 +90,8 @@ class Door:
         self._now = network.now
         self._identify = identify
         self._incarnation = secrets.token_hex(8)
-        self.peers = Peers(network, config.name, self._settle_transfer)
+        self.link = SiteLink(network, self.accounts)
+        self.peers = Peers(network, config.name, self.link, self._settle_transfer)
         self._visits: dict[Connection, _Visit] = {}
         self._endings: dict[str, Failure] = {}
         self._ticked_at = self._now()
@@ -105,6 +110,8 @@ class Door:
 
     def received(self, connection: Connection, data: bytes) -> None:
         visit, now = self._visits[connection], self._now()
+        if visit.tenancy:
+            visit.tenancy.lease.flows.meter.received_bytes += len(data)
         try:
             for frame in visit.reader.feed(data):
                 if connection not in self._visits:
@@ -120,7 +127,7 @@ class Door:
             else:
                 self._turn_away(connection, failure)
         if visit.tenancy:
-            visit.tenancy.lease.channel.answer()
+            visit.tenancy.lease.flows.channel.answer()
 
     def closed(self, connection: Connection, failure: Failure | None) -> None:
         visit = self._visits.pop(connection, None)
@@ -146,6 +153,7 @@ class Door:
             if visit.tenancy is None and now - visit.opened_at > _HELLO_TIMEOUT_S:
                 self._hang_up(connection)
         self.accounts.tick(session.identity.name for session in self.sessions.values())
+        self.link.tick(len(self.sessions))
         self.peers.tick()
         self.parking.tick(now)
         if self._shutdown is None:
@@ -162,7 +170,7 @@ class Door:
             return
         match report:
             case orders.Transfer() if session.ending is None:
-                self.peers.send(report)
+                self.peers.send(report, session.identity.name)
             case orders.Output():
                 replies, report.replies = report.replies, None
                 session.usage = report
@@ -192,7 +200,8 @@ class Door:
             if failure := self._blocked.get(tenancy.identity.name):
                 if connection := tenancy.lease.connection:
                     # Or its sender would report parcels as lost that have arrived.
-                    connection.write(frames.framed(frames.Ack(tenancy.lease.channel.received)))
+                    ack = frames.Ack(tenancy.lease.flows.channel.received)
+                    connection.write(frames.framed(ack))
                 self._end(tenancy, failure)
         self.peers.blocked = self._blocked
 
@@ -262,7 +271,7 @@ class Door:
                     f"the site has its limit of {_PEER_LINKS_MAX} peer links"
                 )
             link = self._links[stream] = Tenancy(stream, identity, None)
-            link.lease = Lease(self._incarnation, now, limits.MESSAGE_BYTES_MAX, lambda: None)
+            link.lease = Lease(self._incarnation, self.link, limits.MESSAGE_BYTES_MAX)
             return link
         replaced = self.sessions.get(opening.predecessor or "")
         if replaced and replaced.identity == identity:
@@ -276,9 +285,9 @@ class Door:
         others = usage_of(each for each in self.sessions.values() if each.identity == identity)
         worker = self.pool.place(stream, now)
         session = self.sessions[stream] = Tenancy(stream, identity, worker)
-        session.lease = Lease(
-            self._incarnation, now, limits.COMMAND_BYTES_MAX, lambda: self._reply_delivered(stream)
-        )
+        session.lease = Lease(self._incarnation, self.link, limits.COMMAND_BYTES_MAX)
+        share = self.link.admit(identity.name).outgoing
+        session.replies = session.lease.flows.open(lambda: self._reply_delivered(stream), share)
         session.lease.activity = self.accounts.of(identity.name).activity
         worker.pipe.send(orders.Begin(stream, identity.name, opening.threads, others))
         for parcel in self.parking.take(identity.name, stream):
@@ -287,17 +296,25 @@ class Door:
         return session
 
     def _handle(self, tenancy: Tenancy, frame: frames.CallerFrame, now: float) -> None:
+        flows = tenancy.lease.flows
         match frame:
             case frames.Chunk():
-                message = tenancy.lease.channel.receive(frame, now)
+                message = flows.channel.receive(frame, now)
                 if message is not None and tenancy.worker:
                     self._forward(tenancy, message)
                 elif message is not None:
-                    self._route_parcel(message, now)
+                    self._route_parcel(message, flows.queue_s, now)
+            case frames.Stamp():
+                flows.stamped(frame, now)
             case frames.Renew():
                 tenancy.lease.renew(frame, now)
             case frames.Ack():
-                tenancy.lease.channel.acknowledge(frame.ack, now)
+                flows.channel.acknowledge(frame.ack, now)
+            case frames.Want():
+                researcher = tenancy.identity.name if tenancy.worker else frame.researcher
+                tenancy.lease.inflows.want(frame, self.link.user(researcher))
+            case frames.Echo():
+                flows.echoed(frame)
             case frames.Urgent() if tenancy.worker:
                 self._forward(tenancy, frame.payload)
             case frames.Close():
@@ -307,13 +324,15 @@ class Door:
 
     def _forward(self, session: Tenancy, command: bytes | memoryview) -> None:
         assert session.worker
+        self.link.user(session.identity.name).received(len(command), session.lease.flows.queue_s)
         session.forwarded_bytes += len(command)
         if session.backlog_bytes > limits.BACKLOG_BYTES_MAX:
             raise errors.ProtocolError("the client sent more than its credit")
         session.worker.pipe.send(orders.Deliver(session.stream, memoryview(command), self._now()))
 
-    def _route_parcel(self, encoded: bytes | memoryview, now: float) -> None:
+    def _route_parcel(self, encoded: bytes | memoryview, queue_s: float, now: float) -> None:
         parcel = frames.decode_parcel(encoded)
+        self.link.user(parcel.researcher).received(len(encoded), queue_s)
         session = self.sessions.get(parcel.stream)
         if parcel.stream in self._endings:
             return
@@ -324,7 +343,7 @@ class Door:
 
     def _reply(self, session: Tenancy, replies: bytes | memoryview, counted_bytes: int) -> None:
         session.reply_sizes.append(counted_bytes)
-        session.lease.channel.send(replies, self._now())
+        session.replies.send(replies)
 
     def _reply_delivered(self, stream: str) -> None:
         session = self.sessions[stream]
@@ -356,12 +375,14 @@ class Door:
         tenancy.ending = self._endings[tenancy.stream] = failure
         if len(self._endings) > _ENDINGS_REMEMBERED:
             del self._endings[next(iter(self._endings))]
-        tenancy.lease.channel.detach()
+        tenancy.lease.flows.end()
+        tenancy.lease.inflows.clear()
         if tenancy.lease.connection and not answer_when_freed:
             self._turn_away(tenancy.lease.connection, failure)
         if tenancy.worker is None:
             del self._links[tenancy.stream]
             return
+        self.peers.drop(tenancy.stream)
         tenancy.worker.pipe.send(orders.End(tenancy.stream))
         details = {"researcher": tenancy.identity.name, "session": tenancy.stream[:8]}
         _log.info("session ended", extra={**details, "cause": failure.message})

@@ -1,0 +1,176 @@
+"""A site's link to the world: both directions, shared among the researchers who use the site.
+
+The door sends in turns of its own choosing. What comes in it governs with grants, since the peers
+and clients that fill the link know nothing of each other.
+"""
+
+import math
+from collections.abc import Callable
+
+from farpoint.errors import ProtocolError
+from farpoint.site.door.accounts import Account, Accounts
+from farpoint.site.door.link_shares import LinkShares, ResearcherShare
+from farpoint.wire import frames
+from farpoint.wire.limits import KIB
+from farpoint.wire.network import Network
+
+_ACTIVE_S = 5.0
+_SPEED_CLASS_RATIO = 1.25
+_STEPS_S_MIN = 0.01
+_QUEUE_S = 0.005
+"""The mean wait that messages may cause by coming without a grant."""
+_ALLOWANCE_S = (0.002, 0.1)
+_ALLOWANCE_BYTES_MIN = 8 * KIB
+_GIGABIT_BYTES_S = 125e6
+_JITTER_S = 0.003
+_INFLOWS_MAX = 16_384
+_STRANGERS = ""
+"""Stands for all researchers who have no session here yet."""
+
+
+class _Share(ResearcherShare):
+    def __init__(self, link: LinkShares, user: "LinkUser") -> None:
+        super().__init__(link)
+        self.researcher = user.name
+        self._user = user
+
+    def waited(self, since: float) -> None:
+        self._user.waited(since)
+
+    def count(self, size_bytes: int) -> None:
+        self._user.account.sent_bytes += size_bytes
+
+
+class LinkUser:
+    def __init__(self, link: "SiteLink", name: str, account: Account) -> None:
+        self.name = name
+        self.account = account
+        self.outgoing, self.incoming = _Share(link.outgoing, self), _Share(link.incoming, self)
+        self.active_at = link.now()
+        self._now = link.now
+        self._moved_bytes = 0
+        self._waited_until = -math.inf
+
+    def received(self, size_bytes: int, queue_s: float) -> None:
+        self.account.received_bytes += size_bytes
+        if queue_s > _JITTER_S:
+            self.waited(self._now() - queue_s)
+
+    def waited(self, since: float) -> None:
+        """Time in which several of their messages waited counts once."""
+        now = self._now()
+        self.account.link_wait_s += now - max(since, self._waited_until)
+        self._waited_until = now
+
+    def tick(self, now: float) -> None:
+        account = self.account
+        if (moved_bytes := account.sent_bytes + account.received_bytes) != self._moved_bytes:
+            self._moved_bytes, self.active_at = moved_bytes, now
+        speed_class = round(math.log(max(account.steps_per_s, _STEPS_S_MIN), _SPEED_CLASS_RATIO))
+        self.outgoing.speed_class = self.incoming.speed_class = speed_class
+
+
+class _Inflow:
+    """What one flow of a caller has asked for, and not yet been granted."""
+
+    def __init__(self, number: int, grant: Callable[[frames.Grant], None]) -> None:
+        self.ready_bytes = 0
+        self._number = number
+        self._grant = grant
+
+    def take(self, bytes_max: int) -> int:
+        # A short rest goes with this grant, which saves a frame.
+        size_bytes = self.ready_bytes if 2 * self.ready_bytes < 3 * bytes_max else bytes_max
+        if size_bytes:
+            self.ready_bytes -= size_bytes
+            self._grant(frames.Grant(self._number, size_bytes))
+        return size_bytes
+
+
+class Inflows:
+    """One connection's requests for grants."""
+
+    def __init__(self, write: Callable[[frames.Grant], None]) -> None:
+        self._write = write
+        self._flows: dict[int, _Inflow] = {}
+
+    def want(self, want: frames.Want, user: LinkUser) -> None:
+        if (flow := self._flows.get(want.flow)) is None:
+            if len(self._flows) >= _INFLOWS_MAX:
+                raise ProtocolError(f"over {_INFLOWS_MAX} flows wait for grants")
+            flow = _Inflow(want.flow, self._grant)
+        if not want.size_bytes:
+            flow.ready_bytes = 0
+            self._flows.pop(want.flow, None)
+            return
+        self._flows[want.flow] = flow
+        flow.ready_bytes += want.size_bytes
+        if not user.incoming.defers(flow):
+            flow.take(flow.ready_bytes)
+
+    def clear(self) -> None:
+        while self._flows:
+            self._flows.popitem()[1].ready_bytes = 0
+
+    def _grant(self, grant: frames.Grant) -> None:
+        if not self._flows[grant.flow].ready_bytes:
+            del self._flows[grant.flow]
+        self._write(grant)
+
+
+class SiteLink:
+    def __init__(self, network: Network, accounts: Accounts) -> None:
+        self.now = network.now
+        self.incoming, self.outgoing = LinkShares(network), LinkShares(network)
+        self.allowance_bytes: int | None = None
+        """The longest message that may come without a grant, if there is a limit."""
+        self._accounts = accounts
+        self._users: dict[str, LinkUser] = {}
+        self._strangers = LinkUser(self, _STRANGERS, Account(network.now))
+
+    @property
+    def wants_echoes(self) -> bool:
+        return self.outgoing.is_contended
+
+    @property
+    def thinness(self) -> int:
+        """How many times slower than 1 Gbit/s the link has proved, as a power of ten."""
+        directions = (self.incoming, self.outgoing)
+        bytes_s = min(each.rate.capacity_bytes_s or _GIGABIT_BYTES_S for each in directions)
+        return int(10 ** max(round(math.log10(_GIGABIT_BYTES_S / bytes_s)), 0))
+
+    def admit(self, researcher: str) -> LinkUser:
+        if (user := self._users.get(researcher)) is None:
+            account = self._accounts.of(researcher)
+            user = self._users[researcher] = LinkUser(self, researcher, account)
+        return user
+
+    def user(self, researcher: str) -> LinkUser:
+        return self._users.get(researcher, self._strangers)
+
+    def came_in(self, queue_s: float, size_bytes: int) -> None:
+        self.incoming.rate.observe(queue_s, size_bytes, self.now())
+
+    def went_out(self, queue_s: float, size_bytes: int) -> None:
+        self.outgoing.rate.observe(queue_s, size_bytes, self.now())
+
+    def tick(self, sessions: int) -> None:
+        now = self.now()
+        for name, user in list(self._users.items()):
+            if self._accounts.by_name.get(name) is user.account:
+                user.tick(now)
+            else:
+                del self._users[name]
+        active = sum(now - user.active_at < _ACTIVE_S for user in self._users.values())
+        for direction in (self.incoming, self.outgoing):
+            direction.researchers, direction.is_contended = max(active, 1), sessions > 1
+            direction.rate.advance(now)
+        self.allowance_bytes = self._allowance_bytes()
+
+    def _allowance_bytes(self) -> int | None:
+        """Messages that take s of the link's time at a load of u wait s*u/(1-u)/2 on average."""
+        if (bytes_s := self.incoming.bytes_s) == math.inf:
+            return None
+        load, (least_s, most_s) = self.incoming.rate.load_bytes_s / bytes_s, _ALLOWANCE_S
+        link_s = min(max(2 * _QUEUE_S * (1 - load) / load, least_s), most_s) if load else most_s
+        return max(int(link_s * bytes_s), _ALLOWANCE_BYTES_MIN)

@@ -1,0 +1,123 @@
+"""Who gets what of a full link. Site a's has one queue each way, and time is simulated."""
+
+import pytest
+import torch
+
+import farpoint as fp
+from farpoint.wire.activity import Activity
+from farpoint.wire.limits import MIB
+from tests.simulation.scenes import ones
+from tests.simulation.world import World
+
+LINE_BYTES_S = 2.5e6
+ELEMENTS = 100_000
+
+
+@pytest.fixture
+def world():
+    with World(sites=3) as simulated:
+        simulated.network.give_line("a", LINE_BYTES_S)
+        yield simulated
+
+
+class Load:
+    """A session that keeps several values on their way between two places. None is the client."""
+
+    def __init__(self, world, name, source, target):
+        self.client, self.done_bytes, self._pending = world.connect(name), 0, []
+        self._target = self.client.device(target) if target else None
+        self._value = ones(self.client, source, ELEMENTS) if source else torch.ones(ELEMENTS)
+
+    def top_up(self):
+        while self._pending and self._pending[0].done():
+            assert (self._pending.pop(0).result() == 1).all()
+            self.done_bytes += 4 * ELEMENTS
+        while len(self._pending) < 3:
+            value = self._value.to(self._target).amin() if self._target else self._value
+            self._pending.append(fp.fetch(value))
+
+
+def run(world, loads, seconds, each_time=lambda: None):
+    """The part of the line that each load had."""
+    before, end = [load.done_bytes for load in loads], world.now + seconds
+    while world.now < end:
+        for load in loads:
+            load.top_up()
+        each_time()
+        world.run(0.05)
+    pairs = zip(loads, before, strict=True)
+    return [(load.done_bytes - old) / seconds / LINE_BYTES_S for load, old in pairs]
+
+
+@pytest.mark.parametrize(
+    ("many", "one"),
+    [
+        pytest.param(("b", "a"), ("c", "a"), id="transfers in"),
+        pytest.param(("a", "b"), ("a", "c"), id="transfers out"),
+        pytest.param((None, "a"), ("b", "a"), id="uploads"),
+        pytest.param(("a", None), ("a", None), id="fetches"),
+    ],
+)
+def test_five_sessions_get_no_more_than_one(world, many, one):
+    loads = [Load(world, f"ada#{number}", *many) for number in range(5)]
+    loads.append(Load(world, "bob", *one))
+    run(world, loads, 10)
+    *adas, bobs = run(world, loads, 15)
+    assert sum(adas) == pytest.approx(0.47, abs=0.07) == bobs
+    assert min(adas) > 0.06
+    accounts = world.sites["a"].door.accounts
+    assert accounts.of("bob").link_wait_s > 15
+    assert accounts.of("bob").sent_bytes + accounts.of("bob").received_bytes >= loads[-1].done_bytes
+
+
+@pytest.mark.parametrize("name", ["bob", "ada#small"])
+def test_a_small_transfer_hardly_waits_on_a_full_link(world, name):
+    loads = [Load(world, f"ada#{n}", *way) for n, way in enumerate(["ab", "ba", "ac", "ca"] * 2)]
+    client, times_s = world.connect(name), []
+    small = ones(client, "b", 256)
+
+    def there_and_back():
+        began = world.now
+        assert small.to(client.device("a")).to(client.device("b")).sum().item() == 256
+        times_s.append(world.now - began)
+
+    for _ in range(2):
+        there_and_back()
+    alone_s = times_s[-1]
+    run(world, loads, 10)
+    times_s.clear()
+    assert sum(run(world, loads, 15, there_and_back)) > 2 * 0.9
+    assert sum(times_s) / len(times_s) < alone_s / 0.8
+
+
+def test_what_is_left_over_goes_to_the_fewest_steps(world):
+    slow, fast = loads = [Load(world, "slow", "b", "a"), Load(world, "fast", "c", "a")]
+    light = [ones(world.connect(name)) for name in ("ada", "bob")]
+
+    def step():
+        for site in world.sites.values():
+            site.door.accounts.of("fast").add(Activity(steps=1))
+        for pointer in light:
+            fp.fetch(pointer)
+
+    run(world, loads, 10, step)
+    assert run(world, [slow, fast], 15, step) == pytest.approx([0.71, 0.24], abs=0.05)
+
+
+def test_a_session_that_ends_leaves_no_backlog_for_the_link(world):
+    ada, bob = world.connect("ada"), world.connect("bob")
+    ones(bob)
+    copy = ones(ada, "a", 10 * MIB).to(ada.device("b"))
+    fp.fetch(copy[0])
+    world.run(3)
+    assert world.sites["a"].door.peers.undelivered > 20
+    ada.session.close()
+    world.run(2)
+    assert not world.sites["a"].door.peers.undelivered
+
+
+def test_a_queue_that_other_traffic_keeps_does_not_starve_the_site(world):
+    loads = [Load(world, name, "b", "a") for name in ("ada", "bob")]
+    run(world, loads, 5)
+    world.network.line_delay_s = lambda *_: 0.2
+    assert sum(run(world, loads, 20)) > 0.7
