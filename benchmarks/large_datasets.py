@@ -118,11 +118,17 @@ def _loader_steps_s(*arguments: object) -> float:
 def _disk_steps_s(path: Path, record_bytes: int, batches: list[list[int]]) -> float:
     """Records read past the page cache, with nothing done to them."""
     rows = [row for batch in batches for row in batch]
+    memory = mmap.mmap(-1, _DISK_READERS * record_bytes, mmap.MAP_PRIVATE)
+    memory.madvise(mmap.MADV_HUGEPAGE)
+    memory.write(bytes(len(memory)))
+    buffers = [
+        memoryview(memory)[at : at + record_bytes] for at in range(0, len(memory), record_bytes)
+    ]
 
     def read(first: int) -> None:
-        descriptor, buffer = os.open(path, os.O_RDONLY | os.O_DIRECT), mmap.mmap(-1, record_bytes)
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
         for row in rows[first::_DISK_READERS]:
-            os.preadv(descriptor, [buffer], row * record_bytes)
+            os.preadv(descriptor, [buffers[first]], row * record_bytes)
         os.close(descriptor)
 
     with ThreadPoolExecutor(_DISK_READERS) as pool:
@@ -164,15 +170,18 @@ def _neighbour(cluster: "fp.LocalCluster") -> Iterator[Callable[[], str]]:
 
 @app.command()
 def cold(
-    gigabytes: float = 6, rounds: int = 3, executors: int = 2, only: str = "", train: bool = True
+    gigabytes: float = 6, rounds: int = 3, shared: bool = False, only: str = "", train: bool = True
 ) -> None:
     """Steps a second on random batches, each record once, with the page cache emptied first.
 
-    The site's cache is under a quarter of the dataset. With one executor, the neighbour shares it.
+    The site's cache is under a quarter of the dataset. With --shared, the neighbour is in
+    the same executor.
     Without training, a step only finds its batch's largest value, so the disk sets the rate.
     """
     for name in (each for each in ("slices", "volumes") if only in each):
-        settings = {"cache_bytes": int(gigabytes * GB / 4.2), "executors_max": executors}
+        settings = {"cache_bytes": int(gigabytes * GB / 4.2), "executors_max": 2}
+        if shared:
+            settings |= {"executors_max": 1, "sessions_per_executor": 2}
         with fp.LocalCluster(1, rtt_ms=0, **settings) as cluster, _neighbour(cluster) as trips:
             _cold(cluster, name, int(gigabytes * GB), rounds, trips, trainer if train else _reader)
 
@@ -243,15 +252,19 @@ def whole(gigabytes: float = 4, integers: bool = False) -> None:
         cluster.add_dataset(SITE, "large", {"x": values})
         cluster.grant(SITE, "large", release="aggregates")
         field = session.sites[SITE].dataset("large")["x"]
-        (executor,) = map(psutil.Process, cluster.executor_pids(SITE))
-        idle_bytes = executor.memory_info().rss
+        executors = list(map(psutil.Process, cluster.executor_pids(SITE)))
+
+        def resident_bytes() -> int:
+            return sum(each.memory_info().rss for each in executors)
+
+        idle_bytes = resident_bytes()
         operations = {"mean()": torch.mean, "std()": torch.std, "mean(0)": lambda x: x.mean(0)}
         if integers:
             operations = {"sum()": torch.sum, "float().std()": lambda x: x.float().std()}
         for title, operation in operations.items():
             plain_s = median_s(lambda op=operation: op(values), 1)
             _evict(cluster)
-            with harness.peak_of(lambda: executor.memory_info().rss) as peak:
+            with harness.peak_of(resident_bytes) as peak:
                 began, result = time.perf_counter(), operation(field).cpu()
                 took_s = time.perf_counter() - began
             harness.check_equal([result], [operation(values)])

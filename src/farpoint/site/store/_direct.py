@@ -1,11 +1,11 @@
 """Reads past the page cache. Filling it costs several times the CPU of reading and checking."""
 
+import contextlib
 import functools
 import mmap
 import os
 import queue
 
-import numpy as np
 import psutil
 
 from farpoint.wire.limits import KIB, MIB
@@ -26,7 +26,10 @@ class Bypass:
         if 0 < _CACHES_A_MACHINE * cache_bytes <= field_bytes:
             # On a machine with memory to spare, a field that is read again is worth keeping.
             has_room = field_bytes <= psutil.virtual_memory().total // 2
-            self._left_bytes = field_bytes if has_room else float("inf")
+            # The buffers now, since the process may not be allowed to grow during a kernel.
+            with contextlib.suppress(OSError):
+                _buffers()
+                self._left_bytes = field_bytes if has_room else float("inf")
 
     def takes(self, size_bytes: int) -> bool:
         if size_bytes < _READ_BYTES_MIN or self._left_bytes <= 0:
@@ -47,8 +50,8 @@ def read(descriptor: int, offset: int, into: memoryview) -> int:
             found = buffer[
                 before : min(os.preadv(descriptor, [pages], offset + done_bytes - before), end)
             ]
-            # NumPy lets go of Python's lock for the copy.
-            np.asarray(into)[done_bytes : done_bytes + len(found)] = np.asarray(found)
+            # With Python's lock held: handing it over costs more than the copy.
+            into[done_bytes : done_bytes + len(found)] = found
             done_bytes += len(found)
             if len(found) < end - before:
                 break
@@ -59,8 +62,11 @@ def read(descriptor: int, offset: int, into: memoryview) -> int:
 
 @functools.cache
 def _buffers() -> queue.SimpleQueue[memoryview]:
-    """A shared mapping, since a kernel's limit on the process's growth does not count those."""
-    memory = memoryview(mmap.mmap(-1, _BUFFERS * _PIECE_BYTES))
+    """On huge pages, a request to the disk has one piece of memory and not hundreds."""
+    mapping = mmap.mmap(-1, _BUFFERS * _PIECE_BYTES, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    memory = memoryview(mapping)
     buffers: queue.SimpleQueue[memoryview] = queue.SimpleQueue()
     for start in range(0, len(memory), _PIECE_BYTES):
         buffers.put(memory[start : start + _PIECE_BYTES])
