@@ -7,6 +7,8 @@ and clients that fill the link know nothing of each other.
 import math
 from collections.abc import Callable
 
+import msgspec
+
 from farpoint.errors import ProtocolError
 from farpoint.site.door.accounts import Account, Accounts
 from farpoint.site.door.link_shares import LinkShares, ResearcherShare
@@ -26,6 +28,22 @@ _JITTER_S = 0.003
 _INFLOWS_MAX = 16_384
 _STRANGERS = ""
 """Stands for all researchers who have no session here yet."""
+
+
+class Direction(msgspec.Struct, frozen=True):
+    """One direction of the link, in bytes a second."""
+
+    load: int
+    capacity: int | None
+    """None until the link has been full."""
+    limit: int | None
+    """What the door holds it to, if it does."""
+
+
+class LinkReport(msgspec.Struct, frozen=True):
+    incoming: Direction
+    outgoing: Direction
+    allowance_bytes: int | None
 
 
 class _Share(ResearcherShare):
@@ -138,6 +156,17 @@ class SiteLink:
         directions = (self.incoming, self.outgoing)
         bytes_s = min(each.rate.capacity_bytes_s or _GIGABIT_BYTES_S for each in directions)
         return int(10 ** max(round(math.log10(_GIGABIT_BYTES_S / bytes_s)), 0))
+
+    def report(self) -> LinkReport:
+        def direction(shares: LinkShares) -> Direction:
+            capacity, limit = shares.rate.capacity_bytes_s, shares.bytes_s
+            return Direction(
+                int(shares.rate.load_bytes_s),
+                int(capacity) if capacity else None,
+                int(limit) if limit < math.inf else None,
+            )
+
+        return LinkReport(direction(self.incoming), direction(self.outgoing), self.allowance_bytes)
 
     def admit(self, researcher: str) -> LinkUser:
         if (user := self._users.get(researcher)) is None:
