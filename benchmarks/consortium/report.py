@@ -3,6 +3,7 @@
 import itertools
 import statistics
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 from benchmarks.consortium.worker import Record
@@ -22,9 +23,14 @@ def client_cpu_s(record: Record, begin: float, end: float) -> float:
     return used[-1] - used[0] if used else 0.0
 
 
+def gaps(record: Record, begin: float, end: float) -> Iterable[tuple[float, float]]:
+    """The spans between completions in a window."""
+    times = sorted(at for at, _, _ in record.completions if begin <= at <= end)
+    return itertools.pairwise([begin, *times, end])
+
+
 def longest_stall_s(record: Record, begin: float, end: float) -> float:
-    times = [begin, *(at for at, _, _ in record.completions if begin <= at <= end), end]
-    return max(later - earlier for earlier, later in itertools.pairwise(times))
+    return max(later - earlier for earlier, later in gaps(record, begin, end))
 
 
 def slowest_rank(researchers: int) -> int:

@@ -168,6 +168,9 @@ def test_a_researcher_is_judged_only_in_their_own_periods():
     assert (found.counted_rate, found.share, found.stall_s, found.bound) == (0.3, 2, 6, "cores")
     assert found.rate == pytest.approx((1 / 18 + 2 + 6 / 11) / 10)
     assert found.stall_over_limit == 2
+    assert found.stalled_in_training
+    found.record.evaluated_at.append(130)
+    assert not found.stalled_in_training
     assert found.start_s == 7 - 2.5
     silent = outcome([], 1, math.inf)
     assert (silent.rate, silent.stall_s, silent.start_s) == (0, 10, 145 - 101 - 5)

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import astuple, replace
 
 import farpoint as fp
 from benchmarks.consortium import crowd
@@ -33,14 +34,14 @@ class Cost(msgspec.Struct, frozen=True):
     probe_s: float
 
     def at_speed(self, probe_s: float) -> "Cost":
-        return Cost(*(each * probe_s / self.probe_s for each in msgspec.structs.astuple(self)))
+        return Cost(*(each * probe_s / self.probe_s for each in astuple(self)))
 
 
 def _alone(job: Job, sites: int) -> Job:
     """With no waiting for losses, and at one site no means."""
-    every = job.average_every if sites > 1 else 2**40
-    own = list(range(sites))
-    return msgspec.structs.replace(job, sites=own, average_every=every, reads_loss=False)
+    job = replace(job, sites=list(range(sites)), reads_loss=False)
+    no_means = {"average_every": 2**40, "average_bits": None, "overlap_rounds": False}
+    return job if sites > 1 else replace(job, **no_means)
 
 
 def plain_s(job: Job) -> float:
@@ -68,8 +69,14 @@ def costs_in(folder: Path, jobs: Iterable[Job]) -> dict[str, Cost]:
     return {name: msgspec.json.decode(path.read_bytes(), type=Cost) for name, path in found.items()}
 
 
+def _has_costly_means(job: Job) -> bool:
+    return job.average_every <= COSTLY_MEANS_EVERY and job.model != models.HEAVY
+
+
 def _file_name(job: Job) -> str:
-    return f"cost-{job.name}-{job.seed}.json"
+    """Advice changes a job's means, and so can change its cost."""
+    means = f"-{job.average_every}-{job.average_bits}" * _has_costly_means(job)
+    return f"cost-{job.name}-{job.seed}{means}.json"
 
 
 def _measure(jobs: Sequence[Job]) -> list[tuple[Job, Cost]]:
@@ -84,7 +91,7 @@ def _measure(jobs: Sequence[Job]) -> list[tuple[Job, Cost]]:
 
 def _cost(cluster: "fp.LocalCluster", job: Job) -> Cost:
     plain = plain_s(job)
-    has_means = job.average_every <= COSTLY_MEANS_EVERY and job.model != models.HEAVY
+    has_means = _has_costly_means(job)
     sites = min(len(job.sites), SITES_MAX) if has_means else 1
     doors = [cluster.pids(site)[0] for site in cluster.site_names[:sites]]
     epoch = 1 if job.uses_trainer else math.ceil(job.epoch_records / job.batch)

@@ -48,11 +48,19 @@ class Job(Researcher, frozen=True, kw_only=True):
     """Like `arrives`, a period's number. The job is present in `range(arrives, leaves)`."""
     is_checked: bool = False
     """Fetches its weights before it leaves, to be compared with one machine's."""
+    average_bits: int | None = None
+    overlap_rounds: bool = False
+    """These two are set only by advice."""
+
+    @property
+    def sends_changes(self) -> bool:
+        return bool(self.average_bits or self.overlap_rounds)
 
     @property
     def link_bytes(self) -> float:
         """What a mean takes of each site's link, each way, if every site sums an equal part."""
-        return 2 * (len(self.sites) - 1) / len(self.sites) * self.mean_bytes
+        sent_bytes = self.mean_bytes * (self.average_bits or 32) / 32
+        return 2 * (len(self.sites) - 1) / len(self.sites) * sent_bytes
 
     @property
     def uses_trainer(self) -> bool:

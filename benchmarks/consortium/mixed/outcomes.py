@@ -98,8 +98,21 @@ class Outcome:
         return report.longest_stall_s(self.record, *self.span)
 
     @property
+    def stall_limit_s(self) -> float:
+        return max(STALL_S, STALL_ROUNDS * self.round_s)
+
+    @property
     def stall_over_limit(self) -> float:
-        return self.stall_s / max(STALL_S, STALL_ROUNDS * self.round_s)
+        return self.stall_s / self.stall_limit_s
+
+    @property
+    def stalled_in_training(self) -> bool:
+        """Passed the limit in a gap that holds no checkpoint and evaluation of their own."""
+        return any(
+            later - earlier > self.stall_limit_s
+            and not any(earlier <= at <= later for at in self.record.evaluated_at)
+            for earlier, later in report.gaps(self.record, *self.span)
+        )
 
     @property
     def client_cores(self) -> float:

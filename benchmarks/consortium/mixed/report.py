@@ -24,7 +24,7 @@ def print_all(evidence: Evidence) -> None:
     _print_lowest("least of share", evidence, outcomes, lambda each: each.over_share)
     _print_lowest("worst stalls", evidence, outcomes, lambda each: -each.stall_over_limit)
     _print_processors(evidence, outcomes)
-    print(f"{sum(each.record.checkpoints for each in outcomes)} evaluations and checkpoints")
+    print(f"{sum(len(each.record.evaluated_at) for each in outcomes)} evaluations and checkpoints")
     report.print_errors(list(evidence.records))
     _print_waits(evidence, outcomes)
     rank = report.slowest_rank(len(outcomes))
@@ -106,7 +106,7 @@ def _print_lowest(
 ) -> None:
     def row(each: Outcome) -> list[object]:
         job, bound = each.job, each.bound
-        habit = "reads" if job.reads_loss else "saves" * bool(each.record.checkpoints)
+        habit = "reads" if job.reads_loss else "saves" * bool(each.record.evaluated_at)
         return [
             f"{job.name} {job.model}",
             " ".join(map(str, job.sites)),
@@ -162,5 +162,6 @@ def _print_waits(evidence: Evidence, outcomes: Sequence[Outcome]) -> None:
     print(
         f"worst stall {max(each.stall_s for each in outcomes):.1f} s; the worst against its limit "
         f"{max(each.stall_over_limit for each in outcomes):.2f} times; "
-        f"{sum(each.stall_over_limit > 1 for each in outcomes)} researchers passed their limit"
+        f"{sum(each.stall_over_limit > 1 for each in outcomes)} researchers passed their limit, "
+        f"{sum(each.stalled_in_training for each in outcomes)} away from their own evaluations"
     )

@@ -82,7 +82,7 @@ class Loop:
                 if max_grad_norm:
                     nn.utils.clip_grad_norm_(model.parameters(), max_grad_norm)
                 losses.append(loss.detach())
-            if average_every == 1:
+            if averages_gradients:
                 set_to_mean([[parameter.grad for parameter in own] for own in parameters])
             for optimizer in optimizers:
                 optimizer.step()
@@ -95,11 +95,15 @@ class Loop:
                     tensor.copy_(mean)
 
         # The plans name only what a script's globals would be: `self` and `job` would slow them.
-        max_grad_norm, average_every = job.max_grad_norm, job.average_every
+        max_grad_norm = job.max_grad_norm
+        averages_gradients = job.average_every == 1 and not job.sends_changes
         optimizers, parameters = self.optimizers, self.parameters
         average, criterion = self.average, self.criterion
         self._train = wrap(train)
         self._average_weights = wrap(lambda: set_to_mean(parameters))
+        self._averager = job.sends_changes and fp.Averager(
+            copies, job.average_every, bits=job.average_bits, overlap=job.overlap_rounds
+        )
 
     average: Callable[[list[list[Tensor]]], list[list[Tensor]]]
     criterion: Callable[[nn.Module, Mapping[str, Tensor]], Tensor]
@@ -109,7 +113,9 @@ class Loop:
         for scheduler in self.schedulers:
             scheduler.step()
         self.step += 1
-        if self.job.average_every > 1 and self.step % self.job.average_every == 0:
+        if self._averager:
+            self._averager.step()
+        elif self.job.average_every > 1 and self.step % self.job.average_every == 0:
             self._average_weights()
         return losses
 
@@ -142,8 +148,8 @@ class OnOneMachine(Loop):
             raise ValueError(f"{self.job.name} diverged, so equal weights would prove nothing")
         if not self.job.uses_trainer:
             return super().digest()
-        is_mid_round = self.step % self.job.average_every
-        return _digest((self.average(self.parameters) if is_mid_round else self.parameters)[0])
+        sites_differ = self.step % self.job.average_every or self.job.overlap_rounds
+        return _digest((self.average(self.parameters) if sites_differ else self.parameters)[0])
 
 
 class ByHand(Loop):
@@ -198,6 +204,7 @@ class WithTrainer:
         self, job: Job, session: "fp.Session", checkpoint: Path | None, done: Callable[[int], None]
     ) -> None:
         self._done = done
+        advised = {"average_bits": job.average_bits, "overlap_rounds": job.overlap_rounds}
         self._trainer = fp.Trainer(
             session,
             job.build(),
@@ -212,6 +219,7 @@ class WithTrainer:
             seed=job.seed,
             checkpoint=checkpoint,
             checkpoint_every=2**62,  # Each `fit` ends with one.
+            **advised if job.sends_changes else {},
         )
 
     @property

@@ -18,7 +18,8 @@ from benchmarks.consortium.mixed.load import CLOSING_PERIODS, PERIOD_S, Job
 
 class Record(worker.Record):
     researcher: Job
-    checkpoints: int = 0
+    evaluated_at: list[float] = msgspec.field(default_factory=list)
+    """When each evaluation began, just after a checkpoint."""
 
 
 def run(job: Job, profile: Path, start_at: float, stop_at: float, out: Path) -> None:
@@ -59,8 +60,8 @@ def _train(loop: training.ByHand | training.WithTrainer, record: Record, leave_a
     steps = random.Random(record.researcher.seed).randint(1, every) if every else math.inf
     while True:
         loop.train_until(steps, leave_at)
+        record.evaluated_at.append(time.time())
         loop.evaluate()
-        record.checkpoints += 1
         steps += every
 
 
