@@ -54,8 +54,8 @@ class Conversions:
         if not (kernel.results and cells and _is_large_and_plain(kernel.operands[0])):
             return None
         if kernel.result_bytes > self._heap.quota_bytes and not cells[0].writable:
-            derived = self._derived(kernel, call, cells, kernel.results[0])
-            return derived and self._as_field(frame, defined, call, cells, *derived)
+            reader = self._derived(kernel, call, cells, kernel.results[0])
+            return self._as_field(frame, defined, call, cells, reader) if reader else None
         has_asked = workspace and workspace.least_bytes >= kernel.operands[0].elements
         if has_asked and len(cells) == 1 and (copy := _copy_inside(kernel, kernel.results[0])):
             return self._reduction(defined, call, cells, copy)
@@ -63,13 +63,13 @@ class Conversions:
 
     def _derived(
         self, kernel: Kernel, call: ins.Call, cells: list[Cell], result: Layout
-    ) -> tuple[Reader, int] | None:
-        """A reader of the call's result, and the memory that it holds."""
+    ) -> Reader | None:
+        """A reader of the call's result."""
         source = self._source(kernel, call, cells[0])
         if source.reader.depth >= _DEPTH_MAX or not result.is_dense or result.is_signed:
             return None
         if kernel.operation.packet == "_to_copy" and result.shape == source.layout.shape:
-            return ConvertedReader(source, result), 0
+            return ConvertedReader(source, result)
         gather = gather_of(kernel, call.scalars)
         if not (gather and gather.is_end_to_end) or self._heap.on_disk.keys() & cells[1:]:
             return None
@@ -79,25 +79,19 @@ class Conversions:
         self._heap.make_room(size_bytes)
         indices = [cells[at].view(kernel.operands[at], call.offsets[at]) for at in gather.indices]
         starts = gather.stretches(source.reader, source.layout, source.offset, indices).starts
-        return RowsReader(source.reader, starts, result), size_bytes
+        return RowsReader(source.reader, starts, result)
 
     @contextlib.contextmanager
     def _as_field(
-        self,
-        frame: Frame,
-        defined: Runnable,
-        call: ins.Call,
-        cells: list[Cell],
-        reader: Reader,
-        size_bytes: int,
+        self, frame: Frame, defined: Runnable, call: ins.Call, cells: list[Cell], reader: Reader
     ) -> Iterator[_Lending]:
         """The call only works out the label. Its result then gets the reader."""
         running, lent = _lending(defined, cells, lambda *_: [NOTHING])
-        running.kernel.result_bytes = size_bytes
+        running.kernel.result_bytes = reader.held_bytes
         yield running, lent
         (key,) = call.results
         label = frame[key].label
-        self._heap.read_through(self._heap.blank(frame, key, size_bytes), reader, label)
+        self._heap.read_through(self._heap.blank(frame, key, reader.held_bytes), reader, label)
 
     @contextlib.contextmanager
     def _reduction(

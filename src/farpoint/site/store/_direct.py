@@ -47,13 +47,12 @@ def read(descriptor: int, offset: int, into: memoryview) -> int:
             before = (offset + done_bytes) % mmap.PAGESIZE
             end = before + min(len(into) - done_bytes, _PIECE_BYTES - before)
             pages = buffer[: end + -end % mmap.PAGESIZE]
-            found = buffer[
-                before : min(os.preadv(descriptor, [pages], offset + done_bytes - before), end)
-            ]
+            read_bytes = os.preadv(descriptor, [pages], offset + done_bytes - before)
+            found = buffer[before : min(read_bytes, end)]
             # With Python's lock held: handing it over costs more than the copy.
             into[done_bytes : done_bytes + len(found)] = found
             done_bytes += len(found)
-            if len(found) < end - before:
+            if read_bytes < end:
                 break
     finally:
         buffers.put(buffer)

@@ -31,6 +31,7 @@ class RowsReader(Reader):
     def __init__(self, source: Reader, starts: bytes, layout: Layout) -> None:
         """`starts` has each row's offset in the source, as 64-bit integers."""
         self.layout, self.depth = layout, source.depth + 1
+        self.held_bytes = source.held_bytes + len(starts)
         self._source, self._starts = source, memoryview(starts).cast("q")
         self._row_bytes = layout.span_bytes // len(self._starts)
 
@@ -46,6 +47,7 @@ class ConvertedReader(Reader):
     def __init__(self, source: StoredView, layout: Layout, through: str | None = None) -> None:
         """`layout` is dense, and has the source's shape. Values become `through` on their way."""
         self.layout, self.depth = layout, source.reader.depth + 1
+        self.held_bytes = source.reader.held_bytes
         self._through = through
         given = source.layout
         axes = sorted(range(len(layout.shape)), key=lambda axis: -layout.stride[axis])

@@ -55,6 +55,8 @@ class Reader(abc.ABC):
     layout: Layout
     depth = 0
     """How many other readers its bytes pass through."""
+    held_bytes = 0
+    """The memory that it and those keep for one session."""
 
     @abc.abstractmethod
     def read(self, start: int, into: memoryview) -> None:
