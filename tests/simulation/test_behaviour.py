@@ -85,7 +85,7 @@ def test_a_drop_is_reclaimed_behind_a_long_upload(world, ada):
 
 
 def test_a_session_that_waits_gives_up_its_executor():
-    with World(executors_max=1) as world:
+    with World(sessions_per_executor=64) as world:
         ada, bob = world.connect("ada"), world.connect("bob")
         remote = ones(ada, "b")
         world.cut("a", "b", 20)
@@ -94,7 +94,7 @@ def test_a_session_that_waits_gives_up_its_executor():
 
 
 def test_a_deep_backlog_takes_only_its_share_of_the_executor():
-    with World(executors_max=1) as world:
+    with World(sessions_per_executor=64) as world:
         greedy, modest = ones(world.connect("ada")), ones(world.connect("bob"))
         world.sites["a"].kernel_s = lambda: 0.005
         for _ in range(2000):
@@ -159,7 +159,7 @@ def test_an_unadopted_token_expires(world, ada):
 
 @pytest.mark.parametrize("way", ["call", "upload", "transfer", "adoption", "share"])
 def test_only_the_session_that_passes_its_quota_notices(way):
-    with World(session_memory_bytes=MIB, executors_max=1) as world:
+    with World(session_memory_bytes=MIB, sessions_per_executor=64) as world:
         ada, bob = world.connect("ada"), world.connect("bob")
         elements = 150_000
         kept, bystander = ones(ada, elements=elements), ones(bob, elements=elements)
@@ -245,7 +245,7 @@ MALFORMED = {
 
 @pytest.mark.parametrize("case", MALFORMED)
 def test_a_malformed_message_ends_only_its_own_connection(case):
-    with World(executors_max=1) as world:
+    with World(sessions_per_executor=64) as world:
         bystander, raw = ones(world.connect("ada")), RawConnection(world, "a")
         raw.say(*MALFORMED[case])
         assert (raw.refusal.kind, raw.is_closed) == ("ProtocolError", True)

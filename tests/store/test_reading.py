@@ -206,7 +206,7 @@ def test_a_wrong_guess_at_the_rows_is_not_used(x):
 
 
 def test_a_neighbour_works_while_a_session_waits_for_a_slow_disk():
-    with World(sites=1, executors_max=1, cache_bytes=1) as world:
+    with World(sites=1, sessions_per_executor=64, cache_bytes=1) as world:
         site, other = world.connect("ada").site("a"), world.connect("bob").device("a")
         site.save("d", {"x": X})
         x = site.dataset("d")["x"]

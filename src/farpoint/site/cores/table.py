@@ -1,19 +1,19 @@
 """Columns of numbers, by executor slot, in memory that a site's processes share.
 
 There is no lock, which a paused process could hold. A race can only start a turn too many or too
-few, and every executor states its own entry again at each tick.
+few, and is soon mended. NumPy would take longer: an executor finds its code out of cache.
 """
 
+import math
 import mmap
 import os
-
-import numpy as np
 
 from farpoint import linux
 from farpoint.site.memory.ledger import SLOTS
 
 IDLE, WAITING, RUNNING = range(3)
-_COLUMNS = 8
+_COLUMNS = 10
+_HEADER_NUMBERS = 3
 
 
 def create() -> int:
@@ -24,31 +24,36 @@ def create() -> int:
 
 
 def _size_bytes(slots: int) -> int:
-    return 8 * (1 + _COLUMNS * slots) + slots
+    return 8 * (_HEADER_NUMBERS + _COLUMNS * slots) + slots
 
 
 class CoreTable:
     def __init__(self, memory: mmap.mmap | bytearray, slots: int) -> None:
-        self._in_use = memoryview(memory)[:8].cast("q")
-        columns = np.frombuffer(memory, np.float64, _COLUMNS * slots, 8).reshape(_COLUMNS, slots)
-        self._columns = columns
-        # The door writes these.
-        self.allowed_s = columns[0]
-        """All the processor time that the executor has been owed so far."""
-        self.saved_s_max = columns[1]
-        """How much of that may be unused at a time."""
-        self.other_steps_per_s = columns[2]
-        """What its researchers do in other executors."""
-        # The executor writes these, and whoever starts its turn.
-        self.charged_s = columns[3]
-        self.steps_per_s = columns[4]
-        self.confirmed_at = columns[5]
-        """When the state was last known to hold."""
-        self.started_at = columns[6]
-        self.address = columns[7]
-        """Where to wake it."""
         self.state = memoryview(memory)[-slots:]
-        self.states = np.frombuffer(self.state, np.uint8)
+        numbers = memoryview(memory)[:-slots].cast("d")
+        self._header, cells = numbers[:_HEADER_NUMBERS], numbers[_HEADER_NUMBERS:]
+        self._columns = [cells[at * slots : (at + 1) * slots] for at in range(_COLUMNS)]
+        columns = iter(self._columns)
+        # The door writes these.
+        self.allowed_s = next(columns)
+        """All the processor time that the executor has been owed so far."""
+        self.saved_s_max = next(columns)
+        """How much of that may be unused at a time."""
+        self.other_steps_per_s = next(columns)
+        """What its researchers do in other executors."""
+        # The executor writes these.
+        self.charged_s = next(columns)
+        self.unusual_s = next(columns)
+        """The part of that which went beyond the usual cost of its steps."""
+        self.steps_per_s = next(columns)
+        self.address = next(columns)
+        """Where to wake it."""
+        # Anyone writes these, and the state.
+        self.rank = next(columns)
+        """In the queue, where the lowest is first. It is negative within the allowance."""
+        self.started_at = next(columns)
+        self.computed_at = next(columns)
+        """When a running executor was last known to be using its core."""
 
     @classmethod
     def mapped(cls, descriptor: int) -> "CoreTable":
@@ -61,16 +66,49 @@ class CoreTable:
     @property
     def slots(self) -> int:
         """No later slot is in use."""
-        return self._in_use[0]
-
-    @slots.setter
-    def slots(self, count: int) -> None:
-        self._in_use[0] = count
+        return int(self._header[0])
 
     @property
     def executors(self) -> int:
-        return int(np.count_nonzero(self.address))
+        return int(self._header[1])
 
-    def clear(self, slot: int) -> None:
-        self.state[slot] = IDLE
-        self._columns[:, slot] = 0
+    @property
+    def handed_out_at(self) -> float:
+        """When an executor last looked at the queue."""
+        return self._header[2]
+
+    @handed_out_at.setter
+    def handed_out_at(self, now: float) -> None:
+        self._header[2] = now
+
+    def states(self) -> bytes:
+        return self.state[: self.slots].tobytes()
+
+    def balance_s(self, slot: int) -> float:
+        return self.allowed_s[slot] - self.charged_s[slot]
+
+    def pace(self, slot: int) -> float:
+        return self.steps_per_s[slot] + self.other_steps_per_s[slot]
+
+    def update_rank(self, slot: int) -> None:
+        saved = self.balance_s(slot) / self.saved_s_max[slot]
+        self.rank[slot] = -saved if saved > 0 else self.pace(slot)
+
+    def start(self, slot: int, now: float) -> None:
+        self.started_at[slot] = self.computed_at[slot] = now
+        self.state[slot], self.rank[slot] = RUNNING, math.inf
+
+    def stop(self, slot: int) -> None:
+        self.state[slot], self.rank[slot] = IDLE, math.inf
+
+    def open(self, slot: int, allowed_s: float) -> None:
+        for column in self._columns:
+            column[slot] = 0
+        self.allowed_s[slot] = self.saved_s_max[slot] = allowed_s
+        self.stop(slot)
+        self._header[0] = max(self.slots, slot + 1)
+        self._header[1] += 1
+
+    def close(self, slot: int) -> None:
+        self.stop(slot)
+        self._header[1] -= 1

@@ -5,6 +5,7 @@ and `tick`, but never `run_turn`.
 """
 
 import logging
+import math
 import operator
 from typing import Protocol
 
@@ -12,14 +13,14 @@ import torch
 
 from farpoint import errors
 from farpoint.site import orders
-from farpoint.site.cores.queue import TURN_S, CoreQueue
+from farpoint.site.cores.queue import CoreQueue
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.session import Session
 from farpoint.wire import frames
 from farpoint.wire.activity import Activity
-from farpoint.wire.limits import TICK_S
 from farpoint.wire.replies import Failure
 
+_TURN_S = 0.01
 _SAVED_UP_S_MAX = 0.1
 """How far a session that has waited may get ahead of those that kept working."""
 _COMPUTING_S_MIN = 0.005
@@ -56,6 +57,11 @@ class Executor:
         """Other executors free it with no word, so the caller should soon try a turn again."""
         return bool(self._host.room.waiting)
 
+    @property
+    def is_in_step(self) -> bool:
+        """Whether a session has work that it waits to go on with."""
+        return any(session.meter.cause for session in self.sessions.values())
+
     def handle(self, order: orders.Order) -> None:
         if isinstance(order, orders.Stop):
             self._is_stopping = True
@@ -74,7 +80,7 @@ class Executor:
         if self._ready():
             return self._queue.patience_s
         self._queue.rest()
-        return TICK_S
+        return math.inf
 
     def run_turn(self) -> bool:
         """Give a turn to the session that has had the least time. False if none can run."""
@@ -94,7 +100,7 @@ class Executor:
         began, self._running = self._host.now(), session
         session.meter.wait_for(None, began)
         try:
-            session.run(began if self._is_stopping else began + TURN_S)
+            session.run(began if self._is_stopping else began + _TURN_S)
             if not session.is_ended:
                 session.report()
         except Exception as error:
@@ -137,8 +143,8 @@ class Executor:
                 self._abort(session, error)
         if self.is_waiting_for_room:
             self._host.room.serve()
-        is_asleep = self._running is not None and self._charge(self._running) < _COMPUTING_S_MIN
-        self._queue.tick(is_computing=not is_asleep)
+        cpu_s = self._charge(self._running) if self._running else 0
+        self._queue.tick(is_computing=cpu_s >= _COMPUTING_S_MIN)
         if now - self._pulsed_at >= orders.PULSE_S:
             self._pulsed_at = now
             self._pulse()

@@ -46,12 +46,15 @@ from farpoint.wire.limits import KIB, MIB, TICK_S
 _READ_BYTES = 512 * KIB
 _READS_A_TURN_MAX = 64
 _DISK_THREADS = 64
-_IDLE_S = 1.0
+_IDLE_S, _IDLE_IN_STEP_S = 1.0, 3.0
 _CACHED_BYTES_MIN = 16 * MIB
 _ROOM_POLL_S = 0.002
 _QUICK_POLLERS = 8
 """If more executors wait for room, each looks less often."""
-_LATE_TICK_S = 1.2 * TICK_S
+_CROWD = 16
+"""With more executors than this, ticks four times a second would take much of each one's share."""
+_CROWDED_TICK_S = orders.PULSE_S
+_LATE_S = TICK_S / 5
 _AUDIT_FLUSH_S, _AUDIT_FLUSH_S_MAX = 3.0, 60.0
 _AUDIT_FLUSHERS = 8
 """Flushes go to disk one at a time, so if there are more executors, each flushes less often."""
@@ -69,12 +72,11 @@ class _Process:
         self._wake = os.eventfd(0, os.EFD_NONBLOCK)
         self._disk = ThreadPoolExecutor(_DISK_THREADS, "disk")
         self._allocator = Allocator(has_kernel_threads=True)
-        self._ticked_at = self._worked_at = time.monotonic()
+        self._tick_due_at = self._worked_at = time.monotonic()
         self._is_tidy = True
         self._peak_bytes = 0
         """The most that a session has needed since memory was last given back."""
         self._late_tick = linux.Alarm()
-        self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
         self._growth = GrowthLimit(config.session_memory_bytes)
         ledger = Ledger.open(config.run_dir, config.memory_bytes)
         catalogue = Embedded.of(config)
@@ -118,6 +120,7 @@ class _Process:
         readable.register(self._wake, select.POLLIN)
         readable.register(self._doorbell, select.POLLIN)
         with self._lock, torch.inference_mode():
+            self._tick()
             while not self._executor.is_finished:
                 has_run = self._executor.run_turn()
                 if has_run:
@@ -154,7 +157,7 @@ class _Process:
         )
 
     def _rest_s(self) -> float:
-        rest_s = min(self._executor.rest_s(), max(self._ticked_at + TICK_S - time.monotonic(), 0))
+        rest_s = min(self._executor.rest_s(), max(self._tick_due_at - time.monotonic(), 0))
         if self._executor.is_waiting_for_room:
             return min(rest_s, _ROOM_POLL_S * max(self.host.room.length / _QUICK_POLLERS, 1))
         return rest_s
@@ -182,9 +185,12 @@ class _Process:
 
     def _tick(self) -> None:
         now = time.monotonic()
-        if now - self._ticked_at >= TICK_S:
-            self._ticked_at = now
-            self._late_tick.ring_every(TICK_S / 2, after_s=_LATE_TICK_S)
+        if now >= self._tick_due_at:
+            # Sessions that wait for memory need the others' claims back promptly.
+            is_slow = self._cores.executors > _CROWD and not self.host.room.is_contended
+            period_s = _CROWDED_TICK_S if is_slow else TICK_S
+            self._tick_due_at = now + period_s
+            self._late_tick.ring_every(TICK_S / 2, after_s=period_s + _LATE_S)
             needed_bytes = sum(heap.footprint_bytes for heap in self._heaps())
             self._executor.tick()
             self._allocator.tick(needed_bytes)
@@ -192,7 +198,8 @@ class _Process:
                 self._growth.renew()
 
     def _tidy_when_idle(self) -> None:
-        if not self._is_tidy and time.monotonic() - self._worked_at > _IDLE_S:
+        idle_s = _IDLE_IN_STEP_S if self._executor.is_in_step else _IDLE_S
+        if not self._is_tidy and time.monotonic() - self._worked_at > idle_s:
             self._is_tidy = True
             gc.collect()
             self._give_back_memory()
