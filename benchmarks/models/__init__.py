@@ -1,0 +1,1 @@
+"""Published architectures through one site, beside eager PyTorch and `torch.compile`."""

@@ -1,0 +1,96 @@
+"""`python -m benchmarks.models --help`."""
+
+import copy
+import statistics
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Annotated
+
+import torch
+import typer
+
+import farpoint as fp
+from benchmarks import harness
+from benchmarks.models import plain
+from benchmarks.models.architectures import ARCHITECTURES, FAMILIES, job_of
+
+ROUNDS = 3
+
+
+@dataclass
+class Settings:
+    is_large: bool
+    seed: int
+    threads: int
+    modes: list[str]
+    seconds: float
+
+
+def measure(cluster, workers, name: str, settings: Settings) -> float:
+    """Prints a line, and gives the site's speed over that of the fastest plain loop."""
+    which = name, settings.is_large, settings.seed
+    for worker in workers.values():
+        worker.submit(plain.load, settings.modes, settings.threads, *which).result()
+
+    def fastest(mode: str, steps: int) -> float:
+        pools = workers.values()
+        return min(each.submit(plain.step_seconds, mode, steps).result() for each in pools)
+
+    job, (site_name,) = job_of(*which), cluster.site_names
+    data, steps = job.data(), max(2, round(settings.seconds / fastest("eager", 1)))
+    cluster.add_dataset(site_name, name, data)
+    cluster.grant(site_name, name, release="aggregates")
+    times: defaultdict[str, list[float]] = defaultdict(list)
+    with cluster.connect(threads=settings.threads) as session:
+        site = session.sites[site_name]
+        site.manual_seed(1)
+        remote = plain.Training(job, copy.deepcopy(job.model).to(site.device), site.dataset(name))
+        remote.run = fp.plan(remote.run)
+        rounds = [plain.batches(job, count) for count in (2 * plain.WARM_UP, *[steps] * ROUNDS)]
+        harness.timed(remote.step, rounds[0], 0, session.synchronize)
+        for inputs in rounds[1:]:
+            for mode in settings.modes:
+                times[mode].append(fastest(mode, steps))
+            timing = harness.timed(remote.step, inputs, 0, session.synchronize, cluster)
+            times["site"].append(1 / timing.steps_s)
+            times["site's CPU"].append(timing.sites_cpu_ms / 1000)
+            times["client's CPU"].append(timing.client_cpu_ms / 1000)
+        times["library"].append(fastest("library", 0))
+        torch.manual_seed(1)
+        local = plain.Training(job, job.model, data)
+        harness.timed(local.step, [rows for inputs in rounds for rows in inputs], 0)
+        harness.check_equal(remote.results(), local.results())
+    best = map(min, zip(*(times[mode] for mode in settings.modes), strict=True))
+    ratios = [theirs / ours for theirs, ours in zip(best, times["site"], strict=True)]
+    listed = ", ".join(f"{key} {1000 * statistics.median(each):.1f}" for key, each in times.items())
+    ratio = statistics.median(ratios)
+    print(f"{name:15}{ratio:5.2f} x (worst {min(ratios):.2f}); ms: {listed}", flush=True)
+    return ratio
+
+
+def main(
+    names: Annotated[list[str] | None, typer.Argument(help=", ".join(ARCHITECTURES))] = None,
+    large: bool = False,
+    seed: int = 0,
+    threads: int = 1,
+    compiled: Annotated[bool, typer.Option(help="also time torch.compile")] = True,
+    seconds: Annotated[float, typer.Option(help="of eager steps in each round")] = 0.5,
+) -> None:
+    """Training steps through one site, against the faster of eager PyTorch and `torch.compile`.
+
+    All take turns for three rounds, and the plain loops count with their best allocator. A line
+    gives the median round's ratio, and the worst. "library" is an eager step's time inside
+    convolutions and products. Every loss, weight and buffer must have eager PyTorch's bits.
+    """
+    torch.set_num_threads(threads)
+    settings = Settings(large, seed, threads, ["eager", "compiled"][: 1 + compiled], seconds)
+    with plain.workers() as workers, fp.LocalCluster(sites=1, rtt_ms=0) as cluster:
+        print(f"Allocators: {', '.join(workers)}")
+        ratios = {name: measure(cluster, workers, name, settings) for name in names or ARCHITECTURES}
+    for family, members in (FAMILIES | {"All": ARCHITECTURES}).items():
+        if own := [ratios[name] for name in members if name in ratios]:
+            print(f"{family:15}{statistics.geometric_mean(own):5.2f} x, as a geometric mean")
+
+
+if __name__ == "__main__":
+    typer.run(main)
