@@ -86,7 +86,9 @@ def main(
     settings = Settings(large, seed, threads, ["eager", "compiled"][: 1 + compiled], seconds)
     with plain.workers() as workers, fp.LocalCluster(sites=1, rtt_ms=0) as cluster:
         print(f"Allocators: {', '.join(workers)}")
-        ratios = {name: measure(cluster, workers, name, settings) for name in names or ARCHITECTURES}
+        ratios = {
+            name: measure(cluster, workers, name, settings) for name in names or ARCHITECTURES
+        }
     for family, members in (FAMILIES | {"All": ARCHITECTURES}).items():
         if own := [ratios[name] for name in members if name in ratios]:
             print(f"{family:15}{statistics.geometric_mean(own):5.2f} x, as a geometric mean")

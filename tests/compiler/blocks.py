@@ -90,7 +90,7 @@ class Tracer(TorchDispatchMode):
         return Traced(block, list(self.inputs.values()), self.values)
 
 
-NOT_CALLS = ("_local_scalar_dense.", "_unsafe_view.", "unsafe_split.")
+NOT_CALLS = ("_local_scalar_dense.", "_unsafe_view.", "unsafe_split.", "transpose_.")
 
 
 def encode(value, tensors, scalars, lifts):

@@ -19,7 +19,7 @@ def differences(function, values):
     shape = tape.Map(len(values), tape.Form.FULL, 4, tape.routine(f"vms{function.title()}"))
     instruction = tape.Instruction(function, ((0, 0), (1, 0), (1, 0), (1, 0), (2, 0)), shape)
     bases = array("Q", [result.data_ptr(), values.data_ptr(), tape.address(zero)])
-    tape.Tape([instruction], len(values), 1).run(tape.address(bases), keeps_nan=True)
+    tape.Tape([instruction], 1).run(tape.address(bases), keeps_nan=True)
     differ = result.view(torch.int32) != getattr(values, function)().view(torch.int32)
     return int((differ & ~(values.isnan() & result.isnan())).sum())
 

@@ -66,7 +66,7 @@ def test_every_elementwise_operation_in_a_chain(dtype, count):
                 lent.update([operation.packet] if str(found[0]).startswith("lent") else [])
     finally:
         torch.set_num_threads(before)
-    assert lent >= {"sigmoid", "silu", "silu_", "elu", "clamp", "where", "gt", "leaky_relu"}
+    assert lent >= {"sigmoid", "silu", "silu_", "elu", "clamp", "where", "gt", "hardtanh"}
 
 
 def test_tails_fall_where_the_kernels_threads_put_them(threads):  # noqa: F811
@@ -133,7 +133,7 @@ def test_more_loans_than_one_stage_holds():
     def chain():
         value = torch.randn(ELEMENTS)
         for number in range(3 * stages.LOANS_MAX):
-            value = functional.leaky_relu(value, 0.9 + number / 1000)
+            value = functional.elu(value, 0.9 + number / 1000)
         return [value]
 
     assert opcodes(chain)[1:] == ["lent"] * 3 * stages.LOANS_MAX

@@ -69,7 +69,9 @@ def test_a_chain_does_not_read_a_broadcast_row_before_it_is_written(threads):  #
 
 
 @has_own_product
-@pytest.mark.parametrize("shape", [(32, 32, 32), (12, 250, 52), (524, 400, 36), (260, 7, 300)])
+@pytest.mark.parametrize(
+    "shape", [(32, 32, 32), (12, 250, 52), (524, 400, 36), (260, 7, 300), (17, 331, 17), (5, 2, 13)]
+)
 def test_products_in_every_order_are_ours(shape):
     rows, inner, columns = shape
     lefts = (torch.randn(rows, inner), torch.randn(inner, rows).t())
@@ -79,7 +81,7 @@ def test_products_in_every_order_are_ours(shape):
     try:
         for left, right in itertools.product(lefts, rights):
             found = opcodes(lambda a=left, b=right: [a @ b, torch.addmm(bias, a, b)])
-            assert found == ["product"] * 2
+            assert found == ["multiply"] * 2
     finally:
         torch.set_num_threads(count)
 
@@ -126,7 +128,99 @@ def awkward(*shape):
 def test_max_pooling_picks_among_equals_and_nans_as_pytorch_does(kernel, shape, threads):  # noqa: F811
     images, pool = awkward(*shape), getattr(torch.nn.functional, f"max_pool{len(kernel)}d")
     assert opcodes(lambda: pool(images, kernel, return_indices=True)) == ["max_pool"]
-    assert opcodes(lambda: pool(images, kernel, 7, return_indices=True)) == [None]
+    padding = [size // 2 for size in kernel]
+    for options in ((7,), (2, padding), (1, padding, 1, True), (2, 0, 1, True), (1, 0, 1)):
+        found = opcodes(lambda each=options: pool(images, kernel, *each, return_indices=True))
+        assert found == ["max_pool"]
+
+
+@pytest.mark.parametrize("has_nans", [False, True])
+def test_the_gradient_of_overlapping_pools(has_nans, threads):  # noqa: F811
+    images, options = awkward(3, 9, 61, 67), ([3], [2], [1], [2], False)
+    pooled, indices = torch.ops.aten.max_pool2d_with_indices(images, *options)
+    gradient = awkward(*pooled.shape) if has_nans else torch.randn_like(pooled)
+    backward = torch.ops.aten.max_pool2d_with_indices_backward
+    traced = blocks.trace(lambda: [backward(gradient, images, *options, indices)])
+    assert opcodes(lambda: [backward(gradient, images, *options, indices)]) == ["max_pool_backward"]
+    inputs = traced.fresh_inputs()
+    inputs[-1][2, 8, 5, 5] = 61 * 67
+    runner = compile_block(traced.block, traced.layouts, threads)
+    assert_faithful(runner, traced.block, inputs, [], [None])
+
+
+@pytest.mark.parametrize("slope", [0.01, 0.0, -0.3, 3])
+def test_leaky_activations(slope):
+    values, gradient = awkward(2, 1001).nan_to_num(2, 3, -3)
+    aten, weight = torch.ops.aten, torch.tensor([float(slope)])
+    assert (
+        opcodes(lambda: [aten.leaky_relu(values, slope), aten._prelu_kernel(values, weight)])
+        == ["leaky"] * 2
+    )
+    backward = aten.leaky_relu_backward
+    assert opcodes(lambda: [backward(gradient, values, slope, False)]) == ["leaky_backward"]
+    traced = blocks.trace(lambda: [backward(gradient, values, 0.5, True)], lambda: True)
+    runner = compile_block(traced.block, traced.layouts, torch.get_num_threads())
+    assert runner.native_steps == 1
+    assert_faithful(runner, traced.block, traced.fresh_inputs(), [float(slope)], [None])
+
+
+@pytest.mark.parametrize("number", [1, -5, 2**53 + 1, 2**63 - 1])
+def test_a_counter_adds_any_integer(number):
+    counter = torch.tensor(2**62 + 3)
+    assert opcodes(lambda: [counter.add_(number)]) == ["count"]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.int64, torch.bfloat16, torch.uint8])
+def test_copies_in_any_order_are_native(dtype):
+    data, aten = (
+        (awkward(4, 5, 6, 7) if dtype.is_floating_point else torch.randint(99, (4, 5, 6, 7))).to(
+            dtype
+        ),
+        torch.ops.aten,
+    )
+    part = data[1:, ::2, :, 2:5]
+
+    def copies():
+        return [
+            *(
+                each.contiguous()
+                for each in (data.permute(2, 0, 3, 1), part, part[:1].expand(9, -1, -1, -1))
+            ),
+            torch.cat([part, part.transpose(0, 1)], -2),
+            torch.stack([part, part.transpose(0, 1)], 2),
+            part.repeat(2, 1, 3, 1, 2),
+            aten.select_backward(part, (3, 3, 4, 6, 3), 2, -3),
+            aten.slice_backward(part, (3, 3, 20, 3), 2, -17, 2**62, 3),
+            data.new_empty(3, 0),
+            data.new_zeros(11),
+        ]
+
+    assert None not in opcodes(copies)
+
+
+def test_the_gates_of_a_gru_are_native_although_they_are_slices():
+    gates, other = awkward(2, 9, 39).nan_to_num(2, 3, -3)
+    reset, _, new = gates.unsafe_chunk(3, 1)
+    found = opcodes(lambda: [new.mul_(reset.add_(other[:, :13])) + other[0, 13:26]])
+    assert found == ["copy_axes", "copy_axes", "add"]
+    gates[4, 30] = torch.nan
+    opcodes(lambda: [new.mul_(reset.add_(other[:, :13])).neg()])
+    opcodes(lambda: [gates[:, 1:14].add_(reset).neg()])
+
+
+@pytest.mark.parametrize("chance", [0.0, 0.1, 0.9, 1.0])
+def test_masks_are_drawn_as_pytorch_draws_them(chance, threads):  # noqa: F811
+    def draws():
+        masks = [torch.zeros(size, 3).t().bernoulli_(chance) for size in (1, 103, 104, 50_000)]
+        return [
+            *masks,
+            torch.rand(1),
+            torch.randn(3),
+            masks[2].clone().bernoulli_(chance),
+            torch.randn(3),
+        ]
+
+    assert opcodes(draws).count("draw_mask") == 5
 
 
 @pytest.mark.parametrize("has_nans", [False, True])

@@ -1,6 +1,7 @@
-/* Two layers whose kernels in PyTorch branch on every element, and mispredict half of them. */
+/* Routines that a tape calls, where PyTorch's kernels take or branch on one element at a time. */
 #include <math.h>
 #include <stdatomic.h>
+#include <string.h>
 
 #include "_tape.h"
 
@@ -28,45 +29,62 @@ static int do_job(Job *job, const Pool *pool) {
     return job->nan;
 }
 
-/* Each row of results meets one tap of its windows at a time. The first of equal values stays.
- * The choice is made with masks, or the compiler would make it with a branch. */
-static inline void meet(float *restrict most, int64_t *restrict where, const float *restrict plane,
-                        int64_t at, int64_t count, int64_t stride, int is_first) {
-    for (int64_t i = 0; i < count; i++) {
-        union { float number; int32_t bits; } new = {plane[at + i * stride]}, old = {most[i]};
-        const int32_t wins = -(is_first | (new.number > old.number) | (new.number != new.number));
-        old.bits ^= (old.bits ^ new.bits) & wins;
-        most[i] = old.number;
-        where[i] ^= (where[i] ^ (at + i * stride)) & wins;
-    }
+/* Each axis has a size and two steps in bytes. After `count` of them comes the size of a run. */
+VECTORISED void copy_axes(char *restrict to, const char *restrict from, const int64_t *axes, int64_t count) {
+    const int64_t size = axes[0], to_step = axes[1], from_step = axes[2], run = axes[3];
+    if (count > 1) for (int64_t i = 0; i < size; i++) copy_axes(to + i * to_step, from + i * from_step, axes + 3, count - 1);
+    else if (run != 4) for (int64_t i = 0; i < size; i++) memcpy(to + i * to_step, from + i * from_step, run);
+    else if (to_step == 4 && !from_step) for (int64_t i = 0; i < size; i++) memcpy(to + i * 4, from, 4);
+    else for (int64_t i = 0; i < size; i++) memcpy(to + i * to_step, from + i * from_step, 4);
 }
 
+/* `places` has a row for each tap: where it lies in a plane, for each result. */
+typedef struct { int64_t planes, inputs, results, taps; const int32_t *places; } Windows;
+
+/* The first of equal values stays. Masks make the choice, or the compiler would branch. */
 VECTORISED static int pool_planes(const Job *job, int64_t first, int64_t end) {
-    const Window w = *(const Window *)job->shape;
-    const int64_t depth = w.depth / w.kernel_depth, height = w.height / w.kernel_height;
-    const int64_t width = w.width / w.kernel_width;
-    float *most = (float *)job->results[0] + first * depth * height * width;
-    int64_t *where = (int64_t *)job->results[1] + first * depth * height * width;
-    for (int64_t number = first; number < end; number++) {
-        const float *plane = job->sources[0] + number * w.depth * w.height * w.width;
-        for (int64_t z = 0; z < depth; z++)
-            for (int64_t y = 0; y < height; y++, most += width, where += width)
-                for (int64_t dz = 0; dz < w.kernel_depth; dz++)
-                    for (int64_t dy = 0; dy < w.kernel_height; dy++)
-                        for (int64_t dx = 0; dx < w.kernel_width; dx++) {
-                            const int64_t row = (z * w.kernel_depth + dz) * w.height + y * w.kernel_height + dy;
-                            const int64_t at = row * w.width + dx;
-                            if (w.kernel_width == 2) meet(most, where, plane, at, width, 2, !(dz | dy | dx));
-                            else meet(most, where, plane, at, width, w.kernel_width, !(dz | dy | dx));
-                        }
+    const Windows w = *(const Windows *)job->shape;
+    for (int64_t plane = first; plane < end; plane++) {
+        int32_t *most = (int32_t *)job->results[0] + plane * w.results;
+        int64_t *where = (int64_t *)job->results[1] + plane * w.results;
+        const float *from = job->sources[0] + plane * w.inputs;
+        for (int64_t tap = 0; tap < w.taps; tap++)
+#pragma GCC ivdep
+            for (int64_t i = 0; i < w.results; i++) {
+                const int32_t at = w.places[tap * w.results + i];
+                const union { float number; int32_t bits; } new = {from[at]}, old = {.bits = most[i]};
+                const int32_t wins = -(!tap | (new.number > old.number) | (new.number != new.number));
+                most[i] ^= (old.bits ^ new.bits) & wins;
+                where[i] ^= (where[i] ^ at) & wins;
+            }
     }
     return 0;
 }
 
-void max_pool(const Window *window, float *most, int64_t *where, const float *from, const Pool *pool) {
-    const int64_t share = SHARE_ELEMENTS / (window->depth * window->height * window->width) + 1;
-    do_job(&(Job){pool_planes, window->planes, share, window, {most, where}, {from}}, pool);
+void max_pool(const Windows *windows, float *most, int64_t *where, const float *from, const Pool *pool) {
+    do_job(&(Job){pool_planes, windows->planes, SHARE_ELEMENTS / windows->inputs + 1, windows, {most, where}, {from}}, pool);
 }
+
+/* Returns whether an index is out of range or a sum is NaN, which the kernel must then handle. */
+static int unpool_planes(const Job *job, int64_t first, int64_t end) {
+    const Windows w = *(const Windows *)job->shape;
+    for (int64_t plane = first; plane < end; plane++) {
+        const uint64_t *where = (const uint64_t *)job->sources[1] + plane * w.results;
+        const float *gradient = job->sources[0] + plane * w.results;
+        float *to = memset((float *)job->results[0] + plane * w.inputs, 0, w.inputs * sizeof(float));
+        for (int64_t i = 0; i < w.results; i++)
+            if (where[i] >= (uint64_t)w.inputs || isnan(to[where[i]] += gradient[i])) return 1;
+    }
+    return 0;
+}
+
+int max_pool_backward(const Windows *windows, float *to, const float *gradient, const void *where, const Pool *pool) {
+    const int64_t share = SHARE_ELEMENTS / windows->inputs + 1;
+    return do_job(&(Job){unpool_planes, windows->planes, share, windows, {to}, {gradient, where}}, pool);
+}
+
+/* The gradient's records lie `step` elements apart, as they do behind a skip connection. */
+typedef struct { int64_t count, length, step; } Records;
 
 VECTORISED static int prelu_elements(const Job *job, int64_t first, int64_t end) {
     const Records records = *(const Records *)job->shape;
@@ -87,9 +105,28 @@ VECTORISED static int prelu_elements(const Job *job, int64_t first, int64_t end)
     return nan;
 }
 
+/* For a single weight. Returns whether a result may be NaN. */
 int prelu_backward(const Records *records, float *for_input, float *for_weight,
                    const float *gradient, const float *input, const float *weight, const Pool *pool) {
     Job job = {prelu_elements, records->count * records->length, SHARE_ELEMENTS, records,
                {for_input, for_weight}, {gradient, input, weight}};
     return do_job(&job, pool);
+}
+
+/* Returns whether the number may have been rounded on its way here. */
+int count(uint64_t *counter, const double *number) {
+    return fabs(*number) < 0x1p53 ? *counter += (int64_t)*number, 0 : 1;
+}
+
+/* One generator's state as PyTorch keeps it, and as NumPy does behind its `bitgen_t`. */
+enum { WORDS = 624 };
+typedef struct { int32_t left; _Bool is_seeded; uint32_t next, words[WORDS]; } Twister;
+typedef struct { struct { uint32_t words[WORDS]; int next; } *state; uint64_t (*draw)(void *); } Bits;
+
+void draw_mask(float *mask, int64_t size, int64_t bound, Twister *own, const Bits *bits) {
+    memcpy(bits->state->words, own->words, sizeof own->words);
+    bits->state->next = WORDS + 1 - own->left;
+    for (int64_t i = 0; i < size; i++) mask[i] = (int64_t)(bits->draw(bits->state) << 11 >> 11) < bound;
+    memcpy(own->words, bits->state->words, sizeof own->words);
+    own->next = bits->state->next, own->left = WORDS + 1 - own->next;
 }

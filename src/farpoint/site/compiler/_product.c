@@ -8,6 +8,10 @@
 
 #include "_tape.h"
 
+/* Steps are in elements. One of a matrix's two is 1, and the result is contiguous. */
+typedef struct { int64_t batch, row, column; } Steps;
+typedef struct { int64_t batches, rows, columns, inner, run, adds; Steps a, b; } Product;
+
 #if defined(__x86_64__)
 #include <immintrin.h>
 
@@ -143,8 +147,9 @@ WIDE static int multiply_part(const Work *work, int64_t batch, int64_t top, int6
             if (!is_ready) fill_panel(panel, b, shape->b, run, columns);
             for (int row = 0; row < rows; row += TILE_ROWS) {
                 float *c = work->c + (batch * shape->rows + top + row) * width + column;
-                const float *earlier = k ? c : work->bias ? work->bias + column : zeros;
-                const Tile tile = {c, earlier, width, k ? width : 0, LEAST(TILE_ROWS, rows - row), columns, run};
+                const int adds = k || shape->adds;
+                const float *earlier = adds ? c : work->bias ? work->bias + column : zeros;
+                const Tile tile = {c, earlier, width, adds ? width : 0, LEAST(TILE_ROWS, rows - row), columns, run};
                 nan |= multiply_tile(tile, a + row * steps.row, steps, is_ready ? b : panel,
                                      is_ready ? shape->b.row : TILE_COLUMNS);
             }
@@ -163,6 +168,7 @@ static void multiply_parts(void *argument) {
     }
 }
 
+/* Returns whether a result is NaN. `bias` is one row, or null. */
 int multiply(const Product *shape, float *c, const float *a, const float *b, const float *bias,
              const Pool *pool) {
     const int64_t size = shape->batches * shape->rows * shape->columns * shape->inner;
@@ -190,9 +196,4 @@ int multiply(const Product *shape, float *c, const float *a, const float *b, con
 
 #else
 int has_own_product(void) { return 0; }
-
-int multiply(const Product *shape, float *c, const float *a, const float *b, const float *bias,
-             const Pool *pool) {
-    __builtin_trap();
-}
 #endif

@@ -32,14 +32,16 @@ enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
     X(abs, fabs(a))                                                          \
     X(relu, a < 0 ? 0 : a)                                                   \
     X(threshold_backward, b <= s ? 0 : a)                                    \
+    X(leaky, a > 0 ? a : a * b)                                              \
+    X(leaky_backward, b > 0 ? a : a * s)                                     \
     X(tanh_backward, a * fma(-b, b, (Real)1))                                \
     X(sigmoid_backward, a * (1 - b) * b)                                     \
     X(lerp, fma(fabs(s) < 0.5f ? s : s - 1, b - a, fabs(s) < 0.5f ? a : b))  \
     X(addcmul, fma(s * b, c, a))                                             \
     X(addcdiv, a + s * b / c)
 #define OTHERS(X) X(lent,) X(lent_in_place,) X(exp,) X(tanh,) X(vml,)        \
-    X(copy,) X(gather,) X(sum_rows,) X(nll,) X(nll_backward,)                \
-    X(log_softmax,) X(log_softmax_backward,) X(gemm,) X(product,) X(max_pool,) X(prelu_backward,)
+    X(call,) X(gather,) X(sum_rows,) X(nll,) X(nll_backward,)                \
+    X(log_softmax,) X(log_softmax_backward,) X(gemm,)
 
 #define AS_OPCODE(name, formula) OP_##name,
 enum { FORMULAS(AS_OPCODE) OTHERS(AS_OPCODE) };
@@ -48,21 +50,21 @@ static const char OPCODE_NAMES[] = FORMULAS(AS_NAME) OTHERS(AS_NAME);
 
 /* What a map's b is. These match `Form` in tape.py. */
 enum { FULL, SPREAD, ELEMENT, NUMBER, ROUNDED_NUMBER };
+/* What a called routine's result means. These match `Returns` in tape.py. */
+enum { NOTHING, STATUS, HAS_NAN };
 
+typedef struct { int64_t base, offset; } Place;
 typedef struct {
     int64_t opcode;
-    struct { int64_t base, offset; } places[5]; /* The destination comes first. */
+    Place places[5]; /* The destination comes first. */
     union {
         /* Element i of a spread b lies i / run % period * step elements from its start.
          * A chain's tiles start anew after each `share` of elements. */
         struct { int64_t elements, form, item_bytes, routine, run, period, step, share, chain_length; } map;
-        struct { int64_t rows, row_bytes, to_step, from_step; } copy;
+        struct { Place further[5]; int64_t routine, returns; } call;
         struct { int64_t rows, row_bytes, source_rows; } gather;
         struct { int64_t rows, columns, exp, log; } matrix;
         struct { int64_t routine, m, n, k, lda, ldb, transpose_a, transpose_b, beta; } gemm;
-        struct { Product shape; int64_t has_bias; } product;
-        Window window;
-        Records records;
     };
 } Instruction;
 
@@ -221,6 +223,7 @@ static int map_tile(const Machine *machine, const Instruction *in, int64_t first
     if (in->map.form >= NUMBER && !(fabs(*(const double *)b) < SCALAR_MAX)) return 0;
     /* There PyTorch's vector loop and its tail give zeros of opposite signs. */
     if (in->opcode == OP_lerp && (float)s == 1) return 0;
+    if (in->opcode == OP_leaky_backward && s < 0) return 0; /* PyTorch may refuse it. */
     a = whereabouts(aside, a), b = whereabouts(aside, b), c = whereabouts(aside, c);
     const int goes_aside = out == a || out == b || out == c;
     void *to = goes_aside ? aside->buffers[!aside->current] : out;
@@ -292,10 +295,15 @@ static int run_chain(const Machine *machine, const Instruction *in) {
     return !chain.declined;
 }
 
-static int copy(const Instruction *in, char *to, const char *from) {
-    for (int64_t row = 0; row < in->copy.rows; row++)
-        memcpy(to + row * in->copy.to_step, from + row * in->copy.from_step, in->copy.row_bytes);
-    return 1;
+typedef int Routine(void *, void *, void *, void *, void *, void *, void *, void *, void *, void *);
+
+/* Any function of up to ten addresses or integers. An integer is a place whose base is null. */
+static int call(const Machine *machine, const Instruction *in) {
+#define FURTHER(index) machine->bases[in->call.further[index].base] + in->call.further[index].offset
+    const int result = ((Routine *)in->call.routine)(
+        place(machine, in, 0), place(machine, in, 1), place(machine, in, 2), place(machine, in, 3),
+        place(machine, in, 4), FURTHER(0), FURTHER(1), FURTHER(2), FURTHER(3), FURTHER(4));
+    return !result || in->call.returns == NOTHING || (in->call.returns == HAS_NAN && machine->keeps_nan);
 }
 
 static int gather(const Instruction *in, char *to, const char *from, const int64_t *indices) {
@@ -431,7 +439,7 @@ static int execute(const Machine *machine, const Instruction *in) {
     if (in->opcode <= OP_vml) return run_chain(machine, in);
     void *to = place(machine, in, 0), *a = place(machine, in, 1), *b = place(machine, in, 2);
     switch (in->opcode) {
-    case OP_copy: return copy(in, to, a);
+    case OP_call: return call(machine, in);
     case OP_gather: return gather(in, to, a, b);
     case OP_sum_rows: return sum_rows(in, to, a, machine->keeps_nan);
     case OP_nll: return nll(in, to, a, b, machine->keeps_nan);
@@ -439,16 +447,6 @@ static int execute(const Machine *machine, const Instruction *in) {
         return nll_backward(in, to, a, b, place(machine, in, 3), machine->keeps_nan);
     case OP_log_softmax: return log_softmax(in, to, a, machine->keeps_nan);
     case OP_log_softmax_backward: return log_softmax_backward(in, to, a, b, machine->keeps_nan);
-    case OP_product: {
-        const float *bias = in->product.has_bias ? place(machine, in, 3) : 0;
-        return !multiply(&in->product.shape, to, a, b, bias, &machine->pool) || machine->keeps_nan;
-    }
-    case OP_max_pool:
-        max_pool(&in->window, to, a, b, &machine->pool);
-        return 1;
-    case OP_prelu_backward:
-        return !prelu_backward(&in->records, to, a, b, place(machine, in, 3), place(machine, in, 4),
-                               &machine->pool) || machine->keeps_nan;
     default: return gemm(in, to, a, b);
     }
 }

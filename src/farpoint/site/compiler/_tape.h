@@ -24,28 +24,11 @@ typedef struct {
     unsigned threads;
 } Pool;
 
-/* Steps are in elements. One of a matrix's two is 1, and the result is contiguous. */
-typedef struct { int64_t batch, row, column; } Steps;
-typedef struct { int64_t batches, rows, columns, inner, run; Steps a, b; } Product;
-
 void tanh_as(Vml *reference, int count, const float *from, float *out);
 int has_own_exp(void);
 void exp_as(Vml *reference, int count, const float *from, float *out);
 
 int has_own_product(void);
-/* Returns whether a result is NaN. `bias` is one row, or null. */
-int multiply(const Product *shape, float *c, const float *a, const float *b, const float *bias,
-             const Pool *pool);
-
-/* Windows that lie side by side, with no padding. */
-typedef struct { int64_t planes, depth, height, width, kernel_depth, kernel_height, kernel_width; } Window;
-void max_pool(const Window *window, float *most, int64_t *where, const float *from, const Pool *pool);
-
-/* The gradient's records lie `step` elements apart, as they do behind a skip connection. */
-typedef struct { int64_t count, length, step; } Records;
-/* For a single weight. Returns whether a result may be NaN. */
-int prelu_backward(const Records *records, float *for_input, float *for_weight,
-                   const float *gradient, const float *input, const float *weight, const Pool *pool);
 
 /* The inner loop of one of PyTorch's elementwise kernels. `loans.py` has the same fields. */
 enum { LOAN_OPERANDS = 3, LOAN_ARGUMENTS = 6 };

@@ -1,39 +1,68 @@
-"""Recipes for the layers in `_layers.c`, each of which has two results."""
+"""Recipes for the layers in `_layers.c`."""
 
 import math
 from collections.abc import Iterator
 
-from farpoint.site.compiler.recipe import LARGE_BYTES_MAX, SMALL_BYTES_MAX, Call, Recipe
-from farpoint.site.compiler.tape import Instruction
+import numpy as np
+
+from farpoint.site.compiler import tape
+from farpoint.site.compiler.recipe import Call, Recipe
+from farpoint.site.compiler.tape import Instruction, Returns
 
 _POOL_AXES = {"max_pool2d_with_indices": 2, "max_pool3d_with_indices": 3}
-PACKETS = (*_POOL_AXES, "_prelu_kernel_backward")
+PACKETS = (*_POOL_AXES, *(f"{name}_backward" for name in _POOL_AXES), "_prelu_kernel_backward")
+_TAPS_LISTED_MAX = 1 << 20
 
 
 def guesses(call: Call) -> Iterator[Recipe]:
-    size_bytes = call.largest_bytes
-    instruction = _max_pool(call) if call.packet in _POOL_AXES else _prelu_backward(call)
-    if instruction and size_bytes <= LARGE_BYTES_MAX:
-        yield call.recipe(instruction, stands_alone=size_bytes > SMALL_BYTES_MAX)
+    if axes := _POOL_AXES.get(call.packet):
+        instruction = _max_pool(call, axes)
+    elif axes := _POOL_AXES.get(call.packet.removesuffix("_backward")):
+        yield from _max_pool_backward(call, axes)
+        return
+    else:
+        instruction = _prelu_backward(call)
+    if instruction:
+        yield call.recipe(instruction)
 
 
-def _max_pool(call: Call) -> Instruction | None:
-    arguments, axes = call.arguments, _POOL_AXES[call.packet]
+def _max_pool_backward(call: Call, axes: int) -> Iterator[Recipe]:
+    gradient, indices = call.arguments["grad_output"], call.arguments["indices"]
+    whole = call.destination
+    is_contiguous = all(each.is_contiguous() for each in (gradient.layout, indices.layout, whole))
+    if is_contiguous and whole.dtype == "float32":
+        inputs, results = (math.prod(each.shape[-axes:]) for each in (whole, gradient.layout))
+        windows = call.table((whole.elements // inputs, inputs, results, 0, 0))
+        arguments = windows, call.to, gradient.place, indices.place, call.pool
+        instruction = tape.own("max_pool_backward", arguments, Returns.STATUS)
+        yield call.recipe(instruction, indices=(indices.index, inputs))
+
+
+def _max_pool(call: Call, axes: int) -> Instruction | None:
+    arguments = call.arguments
     source = arguments["self"]
-
-    def by_axis(option: list[int]) -> list[int]:
-        return option * axes if len(option) == 1 else option
-
-    kernel = by_axis(arguments["kernel_size"])
-    if by_axis(arguments["stride"]) not in ([], kernel) or arguments["ceil_mode"]:
-        return None
-    if any(arguments["padding"]) or set(arguments["dilation"]) != {1} or call.dtypes != {"float32"}:
-        return None
     if not all(layout.is_contiguous() for layout in (source.layout, *call.results)):
         return None
-    planes, sizes = math.prod(source.layout.shape[:-axes]), source.layout.shape[-axes:]
-    parameters = (planes, *(1, *sizes)[-3:], *(1, *kernel)[-3:])
-    return Instruction("max_pool", (call.to, call.second, source.place), parameters)
+    given = [arguments[name] for name in ("kernel_size", "stride", "padding", "dilation")]
+    given[1] = given[1] or given[0]
+    kernel, stride, padding, dilation = (np.broadcast_to(each, axes) for each in given)
+    sizes, pooled = source.layout.shape[-axes:], call.destination.shape[-axes:]
+    if call.dtypes != {"float32"} or math.prod((*kernel.tolist(), *pooled)) > _TAPS_LISTED_MAX:
+        return None
+    taps, results = (np.indices(each).reshape(axes, -1).T for each in (kernel.tolist(), pooled))
+    positions = taps[:, None] * dilation + results * stride - padding
+    is_inside = ((positions >= 0) & (positions < sizes)).all(axis=2)
+    if not is_inside.any(axis=0).all():
+        return None
+    # A tap in the padding repeats the last one inside, or else the first, which changes nothing.
+    numbers = np.where(is_inside, np.arange(len(taps))[:, None], is_inside.argmax(axis=0))
+    flat = np.ravel_multi_index(tuple(positions.transpose(2, 0, 1)), sizes, mode="clip")
+    places = np.take_along_axis(flat, np.maximum.accumulate(numbers), 0).astype(np.int32, order="C")
+    call.keep(places)
+    planes = math.prod(source.layout.shape[:-axes])
+    windows = call.table((planes, math.prod(sizes), len(results), len(taps), places.ctypes.data))
+    tensors = call.to, call.second, source.place
+    return tape.own("max_pool", (windows, *tensors, call.pool), Returns.NOTHING)
 
 
 def _prelu_backward(call: Call) -> Instruction | None:
@@ -43,12 +72,11 @@ def _prelu_backward(call: Call) -> Instruction | None:
         return None
     if not all(item.has_order_of(whole) for item in (source.layout, *call.results)):
         return None
-    places = (call.to, call.second, gradient.place, source.place, weight.place)
-    if gradient.layout.has_order_of(whole):
-        return Instruction("prelu_backward", places, (1, whole.elements, whole.elements))
-    inner = (gradient.layout.shape, gradient.layout.stride[1:])
-    if not whole.is_contiguous() or inner != (whole.shape, whole.stride[1:]):
-        return None
-    count = whole.shape[0]
-    parameters = (count, whole.elements // count, gradient.layout.stride[0])
-    return Instruction("prelu_backward", places, parameters)
+    records = (1, whole.elements, whole.elements)
+    if not gradient.layout.has_order_of(whole):
+        inner = (gradient.layout.shape, gradient.layout.stride[1:])
+        if not whole.is_contiguous() or inner != (whole.shape, whole.stride[1:]):
+            return None
+        records = (whole.shape[0], whole.elements // whole.shape[0], gradient.layout.stride[0])
+    places = (call.to, call.second, gradient.place, source.place, weight.place, call.pool)
+    return tape.own("prelu_backward", (call.table(records), *places), Returns.HAS_NAN)

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 import torch
 
 from farpoint.site.compiler import tape
-from farpoint.site.compiler.recipe import Call, Recipe, Source
+from farpoint.site.compiler.recipe import Call, Operand, Recipe, Source
 from farpoint.site.compiler.tape import Form, Instruction, Map, Place
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import memory
@@ -24,6 +24,9 @@ _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | int]] = {
     "abs": ("abs", ("self",), 0),
     "relu": ("relu", ("self",), 0),
     "threshold_backward": ("threshold_backward", ("grad_output", "self"), "threshold"),
+    "leaky_relu": ("leaky", ("self", "negative_slope"), 0),
+    "_prelu_kernel": ("leaky", ("self", "weight"), 0),
+    "leaky_relu_backward": ("leaky_backward", ("grad_output", "self"), "negative_slope"),
     "tanh_backward": ("tanh_backward", ("grad_output", "output"), 0),
     "sigmoid_backward": ("sigmoid_backward", ("grad_output", "output"), 0),
     "lerp": ("lerp", ("self", "end"), "weight"),
@@ -82,24 +85,26 @@ def guesses(call: Call) -> Iterator[Recipe]:
     opcode, names, scalar = _FORMULAS.get(call.packet, ("vml", ("self",), 0))
     given = [call.arguments.get(name) for name in names]
     given.append(call.arguments.get(scalar) if isinstance(scalar, str) else scalar)
-    takes_more = opcode != "fill" and call.arguments.keys() - {*names, scalar}
+    takes_more = opcode != "fill" and call.arguments.keys() - {*names, scalar, "self_is_result"}
     if takes_more or any(type(value) not in (Source, int, float) for value in given):
         return
-    rounds_once = opcode in _ARITHMETIC and call.arguments.get("alpha", 1) == 1
+    is_simple = rounds_once(call)
+    if call.dtypes == {"int64"}:
+        yield from _count(call)
     if call.dtypes != {whole.dtype} or whole.dtype not in DTYPES:
         return
-    if whole.dtype == "bfloat16" and not (rounds_once or opcode in _EXACT):
+    if whole.dtype == "bfloat16" and not (is_simple or opcode in _EXACT):
         return
 
     def is_full(source: Source) -> bool:
         return source.layout is not None and source.layout.has_order_of(whole)
 
     *sources, s = map(call.source, given)
-    if opcode in ("add", "mul") and rounds_once and not is_full(sources[0]):
+    if opcode in ("add", "mul") and is_simple and not is_full(sources[0]):
         sources.reverse()
     a, b, c = (*sources, sources[0], sources[0])[:3]
     # A compiler may lift a product of numbers out of a loop, and so round it apart from the rest.
-    if not (is_full(a) and is_full(c) and (is_full(b) or rounds_once)) or s.layout is not None:
+    if not (is_full(a) and is_full(c) and (is_full(b) or is_simple)) or s.layout is not None:
         return
     address = 0
     if opcode == "vml":
@@ -112,6 +117,31 @@ def guesses(call: Call) -> Iterator[Recipe]:
     for form, *spread in _forms(b.layout, whole):
         parameters = Map(whole.elements, form, whole.item_bytes, address, *spread)
         yield call.recipe(Instruction(opcode, places, parameters), elements=whole.elements)
+
+
+def rounds_once(call: Call) -> bool:
+    opcode = _FORMULAS.get(call.packet, ("vml",))[0]
+    return opcode in (*_ARITHMETIC, "leaky") and call.arguments.get("alpha", 1) == 1
+
+
+def _count(call: Call) -> Iterator[Recipe]:
+    """As a batch normalisation counts its batches."""
+    kernel, arguments = call.kernel, call.arguments
+    is_addition = (call.packet, kernel.written, kernel.scalar_kinds) == ("add", (0,), (int,))
+    if is_addition and arguments["alpha"] == call.destination.elements == len(kernel.operands) == 1:
+        places = call.to, arguments["other"].place
+        yield call.recipe(tape.own("count", places, tape.Returns.STATUS))
+
+
+def sum_of(
+    call: Call, to: Operand, one: Place, other: Place, form: Form = Form.FULL
+) -> Instruction:
+    places = (to.place, one, other, one, call.source(1).place)
+    return Instruction("add", places, Map(to.layout.elements, form, to.layout.item_bytes))
+
+
+def plus_zero(call: Call, to: Operand, source: Place) -> Instruction:
+    return sum_of(call, to, source, call.source(0).place, Form.NUMBER)
 
 
 def fill_one_float(to: Place, value: Source) -> Instruction:

@@ -5,6 +5,7 @@ input or a later output. It is written in full before anything reads it, so noth
 there can be seen. A kernel's result is PyTorch's own allocation, dropped at its last use.
 """
 
+import operator
 import threading
 from collections import defaultdict
 from collections.abc import Sequence
@@ -15,7 +16,7 @@ import torch
 from farpoint.site.compiler.recipe import Recipe
 from farpoint.site.compiler.tape import TILE_ELEMENTS
 from farpoint.site.kernels.block import Block, Step
-from farpoint.site.kernels.results import ALIGNMENT_BYTES
+from farpoint.site.kernels.results import aligned
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, view
 
@@ -30,6 +31,8 @@ class MemoryPlan:
     """Of the slots in the arena."""
     hosts: dict[int, int] = field(default_factory=dict)
     """For the slots that lie in the tensor of an input or an output, that other slot."""
+    scratch_offsets: dict[int, int] = field(default_factory=dict)
+    """In the arena, by the step's index."""
     arena_bytes: int = 0
     allocated_bytes_max: int = 0
 
@@ -128,17 +131,62 @@ def plan(
             allocated_bytes -= allocated.get(slot, 0)
             if slot in buffers.of and slot not in early:
                 buffers.free(slot)
+    sizes = {}
     for buffer in dict.fromkeys(buffers.of.values()):
         if buffer.host is None:
-            memory.offsets.update(dict.fromkeys(buffer.layouts, memory.arena_bytes))
-            memory.arena_bytes += buffer.size_bytes
+            sizes.update(dict.fromkeys(buffer.layouts, buffer.size_bytes))
         else:
             memory.hosts.update(dict.fromkeys(buffer.layouts.keys() - {buffer.host}, buffer.host))
+    space = _Space()
+    for index, (step, recipe, dead) in enumerate(zip(block.steps, recipes, dying, strict=True)):
+        ended = {
+            buffers.of[slot]: slot for slot in dead if slot in sizes and slot in memory.offsets
+        }
+        for slot in filter(sizes.__contains__, step.results):
+            heir_to = ended.pop(buffers.of[slot], None)
+            start = space.take(sizes[slot]) if heir_to is None else memory.offsets[heir_to]
+            memory.offsets[slot] = start
+            if slot in dead:
+                ended[buffers.of[slot]] = slot
+        if recipe and recipe.scratch_bytes:
+            memory.scratch_offsets[index] = space.take(recipe.scratch_bytes)
+            space.free(memory.scratch_offsets[index], recipe.scratch_bytes)
+        for slot in ended.values():
+            space.free(memory.offsets[slot], sizes[slot])
+    memory.arena_bytes = space.size_bytes
     return memory
 
 
+class _Space:
+    """Hands out offsets by best fit, and joins the holes that touch."""
+
+    def __init__(self) -> None:
+        self.size_bytes = 0
+        self._ends: dict[int, int] = {}
+        """Of the holes, by their starts, from the oldest to the newest."""
+        self._starts: dict[int, int] = {}
+
+    def take(self, size_bytes: int) -> int:
+        holes = ((end - start, start) for start, end in reversed(self._ends.items()))
+        fitting = (hole for hole in holes if hole[0] >= size_bytes)
+        last = (0, self._starts.get(self.size_bytes, self.size_bytes))
+        _, start = min(fitting, key=operator.itemgetter(0), default=last)
+        end = self._ends.pop(start, start)
+        self._starts.pop(end, None)
+        self.size_bytes = max(self.size_bytes, start + size_bytes)
+        self.free(start + size_bytes, end - start - size_bytes)
+        return start
+
+    def free(self, start: int, size_bytes: int) -> None:
+        if size_bytes > 0:
+            end = self._ends.pop(start + size_bytes, start + size_bytes)
+            start = self._starts.pop(start, start)
+            self._ends.pop(start, None)
+            self._ends[start], self._starts[end] = end, start
+
+
 def _aligned(layout: Layout) -> int:
-    return -(-layout.span_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
+    return aligned(layout.span_bytes)
 
 
 def _is_overwritable(step: Step, slot: int) -> bool:

@@ -19,9 +19,9 @@ import torch
 from numpy.random import default_rng
 from torch import Tensor
 
-from farpoint.site.compiler import loans, maps, recipes, tape
-from farpoint.site.compiler.recipe import LENT_OPCODES, Recipe, destinations
-from farpoint.site.compiler.tape import Form, Map
+from farpoint.site.compiler import gathered_maps, loans, maps, recipes, tape
+from farpoint.site.compiler.recipe import LARGE_BYTES_MAX, LENT_OPCODES, Recipe, destinations
+from farpoint.site.compiler.tape import Form, Instruction, Map, Returns
 from farpoint.site.kernels.kernels import KERNELS_CACHED_MAX, Kernel, prepare
 from farpoint.site.kernels.results import ALIGNMENT_BYTES
 from farpoint.wire.instructions import Input
@@ -43,14 +43,12 @@ PRODUCT_TRIALS = 5
 POOL_VALUES = 8191  # A prime, so that rows differ whatever their length.
 _SAMPLE_BYTES_COUNTED_MIN = 32 << 20
 
-# Their third place holds indices, which their last parameter bounds.
-_INDEXED = ("gather", "nll", "nll_backward")
-_NEVER_DECLINE_NAN = ("copy", "gather", "gemm", "max_pool", *LENT_OPCODES)
+# A primitive holds generated code, which no quota counts.
+_PRIMITIVES_CACHED_MAX = 256
+_NEVER_DECLINE_NAN = ("gather", "gemm", *LENT_OPCODES)
 
 _SPECIAL = (0, -0.0, 1, -1, np.inf, -np.inf, np.nan)
 _EXTREMES = {"float32": (1e-40, -1e-45, 3e38), "float64": (1e-310, -5e-324, 1e308)}
-# For a product's bias and its two factors. Each sum is a zero, whose sign shows how it began.
-_ZERO_SUMS = ((-0.0, 0.0, -1.0), (-0.0, 1e-30, -1e-30), (0.0, 1e-30, -1e-30))
 # Each kind has numbers that every narrower type must round, up and down. Its last lies so near a
 # tie in bfloat16 that rounding it once and rounding it through float32 differ.
 _SCALARS: dict[type, Sequence[int | float]] = {
@@ -61,7 +59,12 @@ _SCALARS: dict[type, Sequence[int | float]] = {
 
 def proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
     """The recipe for calls of `kernel` at these offsets. The thread count must be set."""
-    return _proven(kernel, tuple(offset % ALIGNMENT_BYTES for offset in offsets), threads)
+    cached = _proven_primitive if has_primitive(kernel) else _proven
+    return cached(kernel, tuple(offset % ALIGNMENT_BYTES for offset in offsets), threads)
+
+
+def has_primitive(kernel: Kernel) -> bool:
+    return kernel.operation.packet in recipes.PRIMITIVE_PACKETS
 
 
 def sample_bytes(kernel: Kernel) -> int:
@@ -69,6 +72,8 @@ def sample_bytes(kernel: Kernel) -> int:
     size_bytes = sum(each.span_bytes for each in kernel.operands) + 3 * kernel.result_bytes
     if size_bytes < _SAMPLE_BYTES_COUNTED_MIN or kernel.operation.elementwise:
         return 0
+    if has_primitive(kernel):
+        return 2 * size_bytes if kernel.result_bytes <= 3 * LARGE_BYTES_MAX else 0
     try:
         guesses = recipes.guesses(kernel)
     except Exception:  # Then there is nothing to prove.
@@ -77,17 +82,35 @@ def sample_bytes(kernel: Kernel) -> int:
     return size_bytes if any(_affordable(kernel, each) is kernel for each in own) else 0
 
 
-@functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
-def _proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
+def _first_that_holds(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
     try:
-        with torch.inference_mode():
+        with (
+            torch.inference_mode(),
+            torch.random.fork_rng([], kernel.operation.random, device_type="cpu"),
+        ):
             guesses = recipes.guesses(kernel) if tape.supports(threads) else []
             for choice, recipe in enumerate(guesses):
                 if _holds(kernel, recipe, choice, offsets, threads):
                     return recipe
-        return None
+            return _gathered(kernel, offsets, threads)
     except Exception:  # The kernel refuses this call, and will say why when the step runs.
         return None
+
+
+_proven = functools.lru_cache(KERNELS_CACHED_MAX)(_first_that_holds)
+_proven_primitive = functools.lru_cache(_PRIMITIVES_CACHED_MAX)(_first_that_holds)
+
+
+def _gathered(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
+    if not (layout := gathered_maps.dense_layout(kernel)):
+        return None
+    dense = _proven(
+        _reshaped(kernel, [layout] * len(offsets), layout), (0,) * len(offsets), threads
+    )
+    if not (dense and dense.elements and dense.instructions) or dense.is_lent:
+        return None
+    recipe = gathered_maps.around(dense, kernel, layout)
+    return recipe if _passes_trials(kernel, recipe, offsets, threads) else None
 
 
 def _holds(
@@ -100,7 +123,9 @@ def _holds(
         return recipes.guesses(short)[choice].is_lent and _agrees(short, choice, offsets, threads)
     if recipe.elements and not _formula_agrees(_flattened(kernel, recipe, GRID_ELEMENTS), choice):
         return False
-    return _agrees(_affordable(kernel, recipe), choice, offsets, threads)
+    if (affordable := _affordable(kernel, recipe)) is kernel:
+        return _passes_trials(kernel, recipe, offsets, threads)
+    return _agrees(affordable, choice, offsets, threads)
 
 
 def _out_form_agrees(kernel: Kernel, out_form: Callable[..., object], offset: int) -> bool:
@@ -152,29 +177,51 @@ def _affordable(kernel: Kernel, recipe: Recipe) -> Kernel:
 class _Trials:
     """Runs a kernel's recipe beside the kernel."""
 
-    def __init__(self, kernel: Kernel, choice: int, threads: int) -> None:
-        recipe = recipes.guesses(kernel)[choice]
-        self._kernel, self._literals = kernel, recipe.literals
+    def __init__(self, kernel: Kernel, recipe: Recipe, threads: int) -> None:
+        self._kernel, self._recipe = kernel, recipe
         instructions, self._loans = recipe.instructions, []
         if recipe.is_lent:
             self._loans = [loans.Loan(kernel, [*map(Input, range(len(kernel.scalar_kinds)))])]
             instructions = (self._loans[0].named_in(instructions[0]),)
-        self._tape = tape.Tape(instructions, recipe.elements, threads)
-        self.last = instructions[-1]
+        self._tape = tape.Tape(instructions, threads)
+        self._same = _same_numbers if any(map(_declines_nan, instructions)) else _same_bytes
 
     def compare(
         self, tensors: Sequence[Tensor], scalars: Sequence[int | float], expected: Sequence[Any]
     ) -> bool | None:
-        """None if the recipe declines these values. It may overwrite the first tensor."""
-        results = [allocate(layout) for layout in self._kernel.results or ()]
-        numbers = array("d", [*scalars, *self._literals])
-        bases = array("Q", [tensor.data_ptr() for tensor in (*tensors, *results)])
+        """None if the recipe declines these values. `expected` ends with the written operands."""
+        kernel, recipe = self._kernel, self._recipe
+        layouts = (Layout.contiguous("uint8", (recipe.scratch_bytes,)), *(kernel.results or ()))
+        scratch, *results = map(_junk, layouts)
+        numbers = array("d", [*scalars, *recipe.literals])
+        # The first two have the indices `SCRATCH` and `NULL`.
+        bases = array("Q", [scratch.data_ptr(), 0, *(x.data_ptr() for x in (*tensors, *results))])
         bases.extend(tape.address(numbers) + numbers.itemsize * i for i in range(len(numbers)))
-        run = functools.partial(self._tape.run, tape.address(bases), keeps_nan=True)
+        table = tape.address(bases) + 2 * bases.itemsize
+        run = functools.partial(self._tape.run, table, keeps_nan=True)
         if loans.holding(self._loans, scalars, run) >= 0:
             return None
-        same = _same_bytes if self.last.opcode in _NEVER_DECLINE_NAN else _same_numbers
-        return all(map(same, results or tensors, expected))
+        pairs = zip([*results, *(tensors[at] for at in kernel.written)], expected, strict=True)
+        return all(self._same(_storage(ours), _storage(theirs)) for ours, theirs in pairs)
+
+
+def _declines_nan(instruction: Instruction) -> bool:
+    if instruction.is_call:
+        return instruction.parameters[-1] == Returns.HAS_NAN
+    return instruction.opcode not in _NEVER_DECLINE_NAN
+
+
+def _storage(tensor: Tensor) -> Tensor:
+    """From the first element on, with any gaps."""
+    count = tensor.untyped_storage().nbytes() // tensor.element_size() - tensor.storage_offset()
+    return tensor.as_strided((count,), (1,))
+
+
+def _junk(layout: Layout) -> Tensor:
+    """NaNs, which show if a recipe reads or leaves what it has not written."""
+    tensor = allocate(layout)
+    np.asarray(memory(tensor)).fill(0xFF)
+    return tensor
 
 
 def _is_convincing(outcomes: Iterable[bool | None]) -> bool:
@@ -188,37 +235,63 @@ def _is_convincing(outcomes: Iterable[bool | None]) -> bool:
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
 def _agrees(kernel: Kernel, choice: int, offsets: tuple[int, ...], threads: int) -> bool:
-    trials = _Trials(kernel, choice, threads)
+    return _passes_trials(kernel, recipes.guesses(kernel)[choice], offsets, threads)
+
+
+def _passes_trials(kernel: Kernel, recipe: Recipe, offsets: tuple[int, ...], threads: int) -> bool:
+    trials = _Trials(kernel, recipe, threads)
 
     def trial(number: int, constants: Sequence[float] = ()) -> bool | None:
-        operands = list(enumerate(zip(kernel.operands, offsets, strict=True)))
-        tensors = [_sample(*operand, number, position) for position, operand in operands]
-        for tensor, constant in zip(reversed(tensors), reversed(constants), strict=False):
-            tensor.fill_(constant)
-        if trials.last.opcode in _INDEXED:
-            tensors[trials.last.places[2][0]].remainder_(trials.last.parameters[-1])
-        pools = [_SCALARS[kind] for kind in kernel.scalar_kinds]
-        scalars = [pool[(number + position) % len(pool)] for position, pool in enumerate(pools)]
-        # The kernel goes first: it refuses a false signature, whose recipe could write anywhere.
-        expected = kernel.run(tensors, scalars) or tensors[:1]
-        if kernel.written:
-            tensors[0] = _sample(kernel.operands[0], offsets[0], number, 0)
-        return trials.compare(tensors, scalars, expected)
+        def sample(position: int) -> Tensor:
+            layout, offset = kernel.operands[position], offsets[position]
+            tensor = _sample(layout, offset, number, position, recipe.sample_scale)
+            if (from_end := len(offsets) - position) <= len(constants):
+                _storage(tensor).fill_(constants[-from_end])
+            if recipe.indices and recipe.indices[0] == position:
+                tensor.remainder_(recipe.indices[1])
+            return tensor
 
-    if trials.last.opcode == "product":
-        short = destinations(kernel)[0].elements <= GRID_ELEMENTS
-        usual = map(trial, range(0, 2 * (PRODUCT_TRIALS if short else TRIALS_MIN), 2))
-        return _is_convincing(itertools.chain(usual, (trial(0, item) for item in _ZERO_SUMS)))
-    result = destinations(kernel)[0]
+        tensors = [*map(sample, range(len(offsets)))]
+        pools = _scalar_pools(kernel)
+        scalars = [pool[(number + position) % len(pool)] for position, pool in enumerate(pools)]
+        generator, states = torch.default_generator, []
+        if kernel.operation.random:
+            torch.rand(number * 311, generator=generator.manual_seed(number))
+            states.append(generator.get_state())
+        # The kernel goes first: it refuses a false signature, whose recipe could write anywhere.
+        expected: list[Any] = [
+            *kernel.run(tensors, scalars),
+            *(tensors[at] for at in kernel.written),
+        ]
+        if recipe.is_primitive and not all(np.isfinite(each.numpy()).all() for each in expected):
+            return None
+        for at in kernel.written:
+            tensors[at] = sample(at)
+        if states:
+            states.append(generator.get_state())
+            generator.set_state(states[0])
+        outcome = trials.compare(tensors, scalars, expected)
+        return outcome and (not states or torch.equal(states[1], generator.get_state()))
+
+    further = (trial(0, constants) for constants in recipe.constants)
+    return _is_convincing(itertools.chain(map(trial, _trial_numbers(kernel, recipe)), further))
+
+
+def _trial_numbers(kernel: Kernel, recipe: Recipe) -> range:
+    """Odd trials have special values, which would turn every long sum into a NaN."""
+    result, opcode = destinations(kernel)[0], recipe.instructions[-1].opcode
+    if recipe.is_product:
+        return range(0, 2 * (PRODUCT_TRIALS if result.elements <= GRID_ELEMENTS else TRIALS_MIN), 2)
     # A row's results share one sum, whose rounding seldom shows, so they count as one.
-    is_by_rows = trials.last.opcode.startswith("log_softmax")
-    count = RESULTS_COMPARED_MIN // (result.shape[0] if is_by_rows else result.elements)
-    return _is_convincing(map(trial, range(min(max(count, TRIALS_MIN), TRIALS_MAX))))
+    compared = result.shape[0] if opcode.startswith("log_softmax") else result.elements
+    count = min(RESULTS_COMPARED_MIN // compared, TRIALS_MAX) if compared else 0
+    return range(0, 2 * count + 1, 2) if recipe.is_primitive else range(max(count, TRIALS_MIN))
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
 def _formula_agrees(kernel: Kernel, choice: int) -> bool:
-    trials, dtype = _Trials(kernel, choice, threads=1), destinations(kernel)[0].dtype
+    trials = _Trials(kernel, recipes.guesses(kernel)[choice], threads=1)
+    dtype = destinations(kernel)[0].dtype
     full = [position for position, layout in enumerate(kernel.operands) if layout.shape]
     usual = _pool(dtype, special=False)
     # The scalars are among the values, for the formulas that compare the two.
@@ -240,8 +313,15 @@ def _formula_agrees(kernel: Kernel, choice: int) -> bool:
 
     singles = [*_SCALARS[float], *_special(dtype).tolist()]
     singles = singles if len(full) < len(kernel.operands) else [0]
-    scalars = itertools.product(*(_SCALARS[kind] for kind in kernel.scalar_kinds))
+    scalars = itertools.product(*_scalar_pools(kernel))
     return _is_convincing(itertools.starmap(trial, itertools.product(singles, scalars, (0, 1))))
+
+
+def _scalar_pools(kernel: Kernel) -> list[Sequence[int | float]]:
+    pools = [_SCALARS[kind] for kind in kernel.scalar_kinds]
+    if kernel.signature.arguments.get("self_is_result"):  # It then refuses a negative slope.
+        return [[each for each in pool if each >= 0] for pool in pools]
+    return pools
 
 
 def _as_tails(flat: Tensor) -> Tensor:
@@ -261,12 +341,12 @@ def _same_numbers(ours: Tensor, theirs: Tensor) -> bool:
     )
 
 
-def _sample(layout: Layout, offset: int, number: int, position: int) -> Tensor:
+def _sample(layout: Layout, offset: int, number: int, position: int, scale: float = 1) -> Tensor:
     """The same values for the same trial and position. Every second trial has special ones."""
     storage = allocate(Layout.contiguous("uint8", (offset + layout.span_bytes,)))
     pool = _pool(layout.dtype if layout.dtype in maps.DTYPES else "float32", number % 2 == 1)
     start = (number * 1009 + position * 3571) % POOL_VALUES
-    period = np.asarray(memory(pool[start : start + POOL_VALUES]))
+    period = np.asarray(memory(pool[start : start + POOL_VALUES] * scale))
     data = storage.numpy()[offset:]
     whole = len(data) - len(data) % len(period)
     data[:whole].reshape(-1, len(period))[:] = period

@@ -1,17 +1,25 @@
 """Guesses the native instructions that do what a kernel does. `proof` decides if they do."""
 
-import math
 from collections.abc import Callable, Sequence
 
 import torch
 
-from farpoint.site.compiler import layers, loans, maps, products, tape
+from farpoint.site.compiler import (
+    convolutions,
+    copies,
+    draws,
+    layers,
+    loans,
+    maps,
+    primitives,
+    products,
+    tape,
+)
 from farpoint.site.compiler.recipe import (
+    LARGE_BYTES_MAX,
     SMALL_BYTES_MAX,
     Call,
     Recipe,
-    Source,
-    copy_rows,
     destinations,
 )
 from farpoint.site.compiler.tape import Instruction
@@ -19,6 +27,8 @@ from farpoint.site.kernels.kernels import Kernel
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import MEAN
 
+PRIMITIVE_PACKETS = (*convolutions.PACKETS, *primitives.PACKETS)
+_INDEXED = ("gather", "nll", "nll_backward")
 SUM_ELEMENTS_MAX = 32_767
 SOFTMAX_COLUMNS_MAX = 7
 """PyTorch adds a row in order only while it is shorter than its shortest vector."""
@@ -27,15 +37,18 @@ SOFTMAX_COLUMNS_MAX = 7
 def guesses(kernel: Kernel) -> list[Recipe]:
     """The best first. They may be wrong, or this may raise, if the kernel would refuse the call."""
     operation, written = kernel.operation, destinations(kernel)
-    if (switches := kernel.signature.switches) and switches.flushes_denormals:
+    switches = kernel.signature.switches
+    if switches and (switches.flushes_denormals or operation.packet in PRIMITIVE_PACKETS):
         return []
-    count = 2 if operation.packet in ("nll_loss_forward", *layers.PACKETS) else 1
-    if (len(kernel.results or ()), kernel.written) not in ((count, ()), (0, (0,))):
+    if not written or any(item.is_out for item in operation.parameters):
         return []
-    layouts = (*kernel.operands, *written)
-    if any(item.conjugated or item.negated or not item.elements for item in layouts):
+    has_more = operation.packet in ("nll_loss_forward", *layers.PACKETS, *PRIMITIVE_PACKETS)
+    if not has_more and (len(kernel.results or ()), kernel.written) not in ((1, ()), (0, (0,))):
         return []
-    if not written[0].is_dense or any(item.is_out for item in operation.parameters):
+    layouts, may_be_empty = (*kernel.operands, *written), operation.packet in copies.BLANKS
+    if any(item.is_signed or not (item.elements or may_be_empty) for item in layouts):
+        return []
+    if not all(item.is_dense for item in written):
         return []
     call = Call(kernel)
     own = _own_guesses(call)
@@ -53,51 +66,34 @@ def _into_place(kernel: Kernel) -> list[Recipe]:
 
 
 def _own_guesses(call: Call) -> list[Recipe]:
-    for family in (layers, maps, products):
+    for family in (maps, convolutions, copies, draws, layers, primitives, products):
         if call.packet in family.PACKETS:
-            return list(family.guesses(call))
+            is_affordable = family is maps or call.largest_bytes <= LARGE_BYTES_MAX
+            return list(family.guesses(call)) if is_affordable else []
     # Copying a bool may normalise its byte.
     if call.packet not in _SMALL_RULES or call.destination.dtype == "bool":
         return []
     if call.destination.span_bytes > SMALL_BYTES_MAX:
         return []
-    instructions = _SMALL_RULES[call.packet](call)
-    return [call.recipe(*instructions)] if instructions else []
+    if not (instructions := _SMALL_RULES[call.packet](call)):
+        return []
+    last = instructions[-1]
+    # Their third place holds indices, which their last parameter bounds.
+    indices = (last.places[2][0], last.parameters[-1]) if last.opcode in _INDEXED else None
+    return [call.recipe(*instructions, indices=indices)]
 
 
 def _are_contiguous(*layouts: Layout) -> bool:
     return all(layout.is_contiguous() for layout in layouts)
 
 
-def _copy(call: Call) -> Sequence[Instruction]:
-    source = call.arguments.get("src", call.arguments["self"])
-    if type(source) is not Source or source.layout is None:
-        return ()
-    if source.layout.dtype != call.destination.dtype:
-        return ()
-    if not source.layout.has_order_of(call.destination):
-        return ()
-    return [copy_rows(call.to, source, 1, call.destination.span_bytes, (0, 0))]
-
-
-def _join(call: Call) -> Sequence[Instruction]:
-    whole, parts = call.destination, call.arguments["tensors"]
-    if not whole.shape or not _are_contiguous(whole, *(part.layout for part in parts)):
-        return ()
-    if any(part.layout.dtype != whole.dtype for part in parts):
-        return ()
-    rows = math.prod(whole.shape[: call.arguments["dim"] % len(whole.shape)])
-    instructions, offset = [], 0
-    for part in parts:
-        size = part.layout.span_bytes // rows
-        steps = (whole.span_bytes // rows, size)
-        instructions.append(copy_rows((call.to[0], offset), part, rows, size, steps))
-        offset += size
-    return instructions if offset * rows == whole.span_bytes else ()
-
-
 def _gather(call: Call) -> Sequence[Instruction]:
-    table, indices = call.arguments["self"], call.arguments.get("indices")
+    table, indices = (
+        call.arguments.get("weight") or call.arguments["self"],
+        call.arguments.get("indices"),
+    )
+    if call.packet == "embedding":
+        indices = [indices]
     if call.packet == "index_select" and call.arguments["dim"] == 0:
         indices = [call.arguments["index"]]
     if not indices or len(indices) != 1 or indices[0] is None or table.index != 0:
@@ -170,13 +166,10 @@ def _log_softmax(call: Call) -> Sequence[Instruction]:
 _SMALL_RULES: dict[str, Callable[[Call], Sequence[Instruction]]] = {
     "_log_softmax": _log_softmax,
     "_log_softmax_backward_data": _log_softmax,
-    "cat": _join,
-    "clone": _copy,
-    "copy": _copy,
+    "embedding": _gather,
     "index": _gather,
     "index_select": _gather,
     "nll_loss_backward": _nll,
     "nll_loss_forward": _nll,
-    "stack": _join,
     "sum": _sum_rows,
 }

@@ -1,5 +1,6 @@
 """Lays a block out as stages: native tapes, with kernel calls for the steps in between."""
 
+import dataclasses
 import functools
 import math
 from array import array
@@ -31,8 +32,8 @@ from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 
 # The arena is held for a whole run, so it can raise the peak above that of a plain program.
-# These are tried in turn as the largest result that stays in it.
-PLANNED_BYTES_MAX = (math.inf, 1 << 16, 0)
+# These are tried in turn as the largest results that stay in it: elementwise ones, and others.
+PLANNED_BYTES_MAX = ((math.inf, math.inf), (math.inf, 1 << 20), (1 << 16, 1 << 16), (0, 0))
 PEAK_RATIO_MAX = 1.05
 PEAK_SLACK_BYTES = 1 << 20
 # A step that declines costs several times its kernel, and data with NaNs tends to keep them.
@@ -64,7 +65,7 @@ class Runner:
         self._block, self._homes = block, homes
         self._guests = plan.hosts.keys() - block.outputs
         self._literals = array("d")
-        self._stages = _stages(block, dying, recipes, homes, self._literals, threads)
+        self._stages = _stages(block, dying, recipes, homes, plan, self._literals, threads)
         scalars = (item for step in block.steps for item in step.scalars)
         self._values_min = 1 + max((s.index for s in scalars if isinstance(s, Input)), default=-1)
         self._base_count = base_count
@@ -202,23 +203,24 @@ def _stages(
     dying: Sequence[Sequence[int]],
     recipes: Sequence[Recipe | None],
     homes: dict[int, Home],
+    plan: MemoryPlan,
     literals: "array[float]",
     threads: int,
 ) -> list[KernelStage | NativeStage]:
     stages: list[KernelStage | NativeStage] = []
     lasting = {ARENA, *(homes[slot].base for slot in (*block.inputs, *block.outputs))}
     for index, (step, recipe) in enumerate(zip(block.steps, recipes, strict=True)):
-        last = stages[-1] if stages else None
+        last, scratch = stages[-1] if stages else None, plan.scratch_offsets.get(index, 0)
         if recipe is None:
             stages.append(KernelStage(index, step, homes))
         elif recipe.out_form:
             stages.append(InPlaceStage(index, step, homes, recipe.out_form))
         elif recipe.stands_alone:
-            stages.append(LoneStage(homes, literals, index, step, recipe))
+            stages.append(LoneStage(homes, literals, index, step, recipe, scratch))
         else:
             if type(last) is not NativeStage or last.is_full:
                 stages.append(last := NativeStage(homes, literals))
-            last.add(index, step, recipe)
+            last.add(index, step, recipe, scratch)
         bases = (homes[slot].base for slot in dying[index])
         stages[-1].dying.extend(base for base in bases if base not in lasting)
     for stage in stages:
@@ -239,18 +241,25 @@ def _recipes(block: Block, threads: int) -> list[Recipe | None]:
 
 def _recipe(step: Step, threads: int) -> Recipe | None:
     recipe = proof.proven(step.kernel, step.offsets, threads)
-    if recipe is None or not step.kernel.written:
-        return recipe
+    if recipe is None:
+        return None
     # Leave it to the kernel to refuse, or to define, a write that overlaps what it reads.
-    written, start = step.kernel.operands[0], step.offsets[0]
     operands = list(zip(step.operands, step.kernel.operands, step.offsets, strict=True))
-    for slot, layout, offset in operands[1:]:
-        apart = offset >= start + written.span_bytes or offset + layout.span_bytes <= start
-        same = bool(recipe.elements) and (layout, offset) == (written, start)
-        same = same and not recipe.is_lent
-        if slot == step.operands[0] and not (apart or same):
-            return None
+    for at in step.kernel.written:
+        own, written, start = operands[at]
+        for slot, layout, offset in operands[:at] + operands[at + 1 :]:
+            apart = offset >= start + written.span_bytes or offset + layout.span_bytes <= start
+            same = (layout, offset) == (written, start) and recipe.elements and not recipe.is_lent
+            if slot == own and not (apart or same or _interleave(written, layout, offset - start)):
+                return None
     return recipe
+
+
+def _interleave(one: Layout, other: Layout, distance_bytes: int) -> bool:
+    """Whether these are columns of one matrix, and none is in both, as a GRU's gates are."""
+    if one != other or one.stride[1:] != (1,):
+        return False
+    return one.shape[1] <= abs(distance_bytes) / one.item_bytes <= one.stride[0] - one.shape[1]
 
 
 def _fit(
@@ -259,16 +268,22 @@ def _fit(
     dying: Sequence[Sequence[int]],
     recipes: list[Recipe | None],
 ) -> tuple[list[Recipe | None], MemoryPlan]:
-    plain = memory.plan(block, layouts, dying, [None] * len(recipes))
-    for size_max in PLANNED_BYTES_MAX:
-        recipes = [
-            None if is_planned(recipe) and step.kernel.result_bytes > size_max else recipe
-            for step, recipe in zip(block.steps, recipes, strict=True)
-        ]
+    # A kernel takes about as much for its workspace as its recipe takes for scratch.
+    plain_bytes = memory.plan(block, layouts, dying, [None] * len(recipes)).peak_bytes
+    plain_bytes += max((recipe.scratch_bytes for recipe in recipes if recipe), default=0)
+    for limits in PLANNED_BYTES_MAX:
+        pairs = zip(block.steps, recipes, strict=True)
+        recipes = [recipe and _limited(step, recipe, *limits) for step, recipe in pairs]
         plan = memory.plan(block, layouts, dying, recipes)
-        if plan.peak_bytes <= plain.peak_bytes * PEAK_RATIO_MAX + PEAK_SLACK_BYTES:
+        if plan.peak_bytes <= plain_bytes * PEAK_RATIO_MAX + PEAK_SLACK_BYTES:
             break
     return recipes, plan
+
+
+def _limited(step: Step, recipe: Recipe, elementwise_max: float, other_max: float) -> Recipe | None:
+    if step.kernel.result_bytes <= (elementwise_max if recipe.elements else other_max):
+        return recipe
+    return None if recipe.elements else dataclasses.replace(recipe, stands_alone=True)
 
 
 def _homes(

@@ -1,5 +1,6 @@
 """The stages that a runner alternates between: kernel calls, and native tapes."""
 
+import bisect
 import functools
 import operator
 from array import array
@@ -21,7 +22,7 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, memory, view
 
 # The first bases of every run. The tensors that it holds follow.
-ARENA, VALUES, LITERALS, FIRST_TENSOR = range(4)
+ARENA, VALUES, LITERALS, NOWHERE, FIRST_TENSOR = range(5)
 CHAIN_TENSORS_MAX = 64
 LOANS_MAX = 16
 """In one stage. Each is a call within the one before."""
@@ -147,8 +148,8 @@ class NativeStage:
     def __init__(self, homes: dict[int, Home], literals: "array[float]") -> None:
         self._homes, self._literals = homes, literals
         self._instructions: list[Instruction] = []
-        self._steps: dict[int, tuple[int, Step, Recipe]] = {}
-        """By the position of their last instruction, which is the only one that can decline."""
+        self._steps: list[tuple[int, Step, Recipe]] = []
+        """For each instruction. A step writes its operands only where it can no longer decline."""
         self._chain: _Chain | None = None
         self._chains: list[_Chain] = []
         self._chain_shapes: dict[int, tuple[int, int]] = {}
@@ -160,16 +161,17 @@ class NativeStage:
     def is_full(self) -> bool:
         return len(self._loans) >= LOANS_MAX
 
-    def add(self, index: int, step: Step, recipe: Recipe) -> None:
+    def add(self, index: int, step: Step, recipe: Recipe, scratch_offset: int) -> None:
         homes = self._homes
         operands = zip(step.operands, step.offsets, strict=True)
         sources = [(homes[slot].base, homes[slot].offset + offset) for slot, offset in operands]
         sources.extend((homes[slot].base, homes[slot].offset) for slot in step.results)
         sources.extend(map(self._number, (*step.scalars, *recipe.literals)))
+        sources += [(ARENA, scratch_offset), (NOWHERE, 0)]
         for opcode, places, parameters in recipe.instructions:
             resolved = tuple((sources[i][0], sources[i][1] + offset) for i, offset in places)
             self._instructions.append(Instruction(opcode, resolved, parameters))
-        self._steps[len(self._instructions) - 1] = (index, step, recipe)
+        self._steps += [(index, step, recipe)] * len(recipe.instructions)
         if recipe.is_lent:
             key = (step.kernel, exactly(step.scalars))
             loan = self._loans.setdefault(key, loans.Loan(step.kernel, step.scalars))
@@ -201,8 +203,7 @@ class NativeStage:
             shape = Map(*first.parameters)._replace(share=chain.share, chain_length=chain.length)
             self._instructions[chain.start] = first._replace(parameters=shape)
             self._chain_shapes[chain.start] = (chain.length, chain.share)
-        elements_max = max(recipe.elements for _, _, recipe in self._steps.values())
-        self._tape = tape.Tape(self._instructions, elements_max, threads)
+        self._tape = tape.Tape(self._instructions, threads)
         self._instructions, self._chain, self._chains = [], None, []
 
     def run(self, held: Held, bases: "array[int]", values: Values) -> int:
@@ -218,7 +219,9 @@ class NativeStage:
                 spans = _spans(edges, progress <= link) if is_partly_done else None
                 self._complete(position + link, spans, held, values)
                 redone += 1
-            position = self._run_from(position + length, table, values)
+            last = self._steps[position + length - 1][0]
+            after = bisect.bisect(self._steps, last, key=operator.itemgetter(0))
+            position = self._run_from(after, table, values)
         return redone
 
     def _run_from(self, position: int, table: int, values: Values) -> int:
@@ -232,7 +235,9 @@ class NativeStage:
         index, step, _ = self._steps[position]
         starts = (0,) * len(step.results) or step.offsets
         layouts = destinations(step.kernel)
-        targets = zip(step.results or step.operands, layouts, starts, strict=False)
+        # A kernel that works in place needs help only if some tiles are past it.
+        slots = step.results or (step.operands if spans else ())
+        targets = zip(slots, layouts, starts, strict=False)
         written = [
             memory(self._homes[slot].viewer(layout, start)(held)) for slot, layout, start in targets
         ]
@@ -272,9 +277,10 @@ class LoneStage(NativeStage):
         index: int,
         step: Step,
         recipe: Recipe,
+        scratch_offset: int,
     ) -> None:
         super().__init__(homes, literals)
-        self.add(index, step, recipe)
+        self.add(index, step, recipe, scratch_offset)
         self._index, self._results = index, [homes[slot] for slot in step.results]
 
     def run(self, held: Held, bases: "array[int]", values: Values) -> int:

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from farpoint.site.kernels.internals import library
 
 T = TypeVar("T")
-PLACES, PARAMETERS = 5, 12
+PLACES, PARAMETERS, ARGUMENTS = 5, 12, 10
 _FORMAT = struct.Struct(f"={1 + 2 * PLACES + PARAMETERS}q")
 _EDGES_CACHED_MAX = 64
 _OPENMP_ROUTINES = ("GOMP_parallel", "omp_get_thread_num", "omp_get_num_threads")
@@ -34,7 +34,8 @@ _OPCODES = {name: code for code, name in enumerate(_native.OPCODE_NAMES.split())
 
 Place = tuple[int, int]
 """An index into a table of addresses, and a byte offset from that address."""
-
+NULL, SCRATCH = -1, -2
+"""In a recipe: the address 0, so that a place there is an integer, and the step's own memory."""
 
 NUMBER_BYTES = 8
 """Scalars are read as doubles, from an `array("d")`."""
@@ -48,6 +49,14 @@ class Form(enum.IntEnum):
     ELEMENT = 2
     NUMBER = 3
     ROUNDED_NUMBER = 4
+
+
+class Returns(enum.IntEnum):
+    """What a called routine's result means. The call declines on a fault or a NaN."""
+
+    NOTHING = 0
+    STATUS = 1
+    HAS_NAN = 2
 
 
 class Map(NamedTuple):
@@ -67,17 +76,48 @@ class Map(NamedTuple):
 
 class Instruction(NamedTuple):
     opcode: str
+    """One of `_tape.c`, or else any name for a call."""
     places: tuple[Place, ...]
     """The destination, then the sources."""
     parameters: tuple[int, ...]
     """The members of this opcode's part of the union in `_tape.c`."""
 
+    @property
+    def is_call(self) -> bool:
+        return self.opcode not in _OPCODES
+
+    @property
+    def is_map(self) -> bool:
+        return not self.is_call and _OPCODES[self.opcode] <= _OPCODES["vml"]
+
+
+def call(
+    name: str, function: int, arguments: Sequence[int | Place], returns: Returns = Returns.NOTHING
+) -> Instruction:
+    places = tuple(each if isinstance(each, tuple) else (NULL, each) for each in arguments)
+    assert function and name not in _OPCODES
+    return Instruction(name, places, (function, returns))
+
+
+def own(name: str, arguments: Sequence[int | Place], returns: Returns) -> Instruction:
+    """A call of one of the native module's routines."""
+    return call(name, _address_in(_own_library(), name), arguments, returns)
+
+
+@functools.cache
+def _own_library() -> ctypes.CDLL:
+    return ctypes.CDLL(_native.__file__)
+
+
+def _address_in(loaded: ctypes.CDLL, name: str) -> int:
+    function = getattr(loaded, name, None)
+    return ctypes.cast(function, ctypes.c_void_p).value or 0 if function else 0
+
 
 @functools.cache
 def routine(name: str) -> int:
     """The address of a function that PyTorch's CPU library holds or links to, or 0."""
-    function = getattr(library("libtorch_cpu"), name, None)
-    return ctypes.cast(function, ctypes.c_void_p).value or 0 if function else 0
+    return _address_in(library("libtorch_cpu"), name)
 
 
 def supports(threads: int) -> bool:
@@ -120,13 +160,13 @@ def address(numbers: "array[Any]") -> int:
 class Tape:
     """Instructions that are ready to run. The caller vouches for every address."""
 
-    def __init__(
-        self, instructions: Sequence[Instruction], elements_max: int, threads: int
-    ) -> None:
+    def __init__(self, instructions: Sequence[Instruction], threads: int) -> None:
+        maps = (item for item in instructions if item.is_map)
+        elements_max = max((Map(*item.parameters).elements for item in maps), default=0)
         self._code = b"".join(map(_encode, instructions))
         self.progress = array("i", [0]) * (elements_max // TILE_ELEMENTS + threads)
         """After a chain declines: for each tile, how many of the chain's instructions are done."""
-        self._machine = (address(self.progress), *map(routine, _OPENMP_ROUTINES), threads)
+        self._machine = (address(self.progress), *pool(threads))
 
     def run(self, bases: int, start: int = 0, keeps_nan: bool = False) -> int:
         """Runs over the table of addresses at `bases`. Gives the position that declined, or -1."""
@@ -134,12 +174,14 @@ class Tape:
         return position
 
 
+def pool(threads: int) -> list[int]:
+    """The members of a `Pool` in `_tape.h`."""
+    return [*map(routine, _OPENMP_ROUTINES), threads]
+
+
 def _encode(instruction: Instruction) -> bytes:
     opcode, places, parameters = instruction
-    return _FORMAT.pack(
-        _OPCODES[opcode],
-        *sum(places, ()),
-        *(0, 0) * (PLACES - len(places)),
-        *parameters,
-        *(0,) * (PARAMETERS - len(parameters)),
-    )
+    count = ARGUMENTS if instruction.is_call else PLACES
+    words = (*sum(places, ()), *(0, 0) * (count - len(places)), *parameters)
+    padding = (0,) * (2 * PLACES + PARAMETERS - len(words))
+    return _FORMAT.pack(_OPCODES.get(opcode, _OPCODES["call"]), *words, *padding)

@@ -13,6 +13,10 @@ from farpoint.wire.tensors import allocate, layout_of, view
 ALIGNMENT_BYTES = 64
 
 
+def aligned(size_bytes: int) -> int:
+    return -(-size_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
+
+
 def settle(
     name: str,
     returned: Sequence[Tensor | None],
