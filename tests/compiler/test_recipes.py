@@ -208,6 +208,12 @@ def test_the_gates_of_a_gru_are_native_although_they_are_slices():
     opcodes(lambda: [gates[:, 1:14].add_(reset).neg()])
 
 
+def test_a_nan_in_a_later_tile_of_a_slice_does_not_apply_a_write_twice():
+    data, other = torch.ones(70, 96), torch.ones(96, 70)
+    other[5, 60] = torch.nan
+    assert None not in opcodes(lambda: [data.sub_(other.t())])
+
+
 @pytest.mark.parametrize("chance", [0.0, 0.1, 0.9, 1.0])
 def test_masks_are_drawn_as_pytorch_draws_them(chance, threads):  # noqa: F811
     def draws():

@@ -32,7 +32,8 @@ def around(dense: Recipe, kernel: Kernel, layout: Layout) -> Recipe:
     moved: dict[Place, Place] = {}
     before, after = [], []
     for index, own in enumerate(kernel.operands):
-        if not own.has_order_of(layout):
+        # A step that declines must have changed nothing, although some of its tiles are done.
+        if not own.has_order_of(layout) or index in kernel.written:
             given, copy = Operand((index, 0), own), Operand(call.scratch(layout.span_bytes), layout)
             moved[given.place] = copy.place
             before.append(copies.strided(call, copy, given))
