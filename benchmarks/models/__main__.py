@@ -30,7 +30,7 @@ def measure(cluster, workers, name: str, settings: Settings) -> float:
     """Prints a line, and gives the site's speed over that of the fastest plain loop."""
     which = name, settings.is_large, settings.seed
     for worker in workers.values():
-        worker.submit(plain.load, settings.modes, settings.threads, *which).result()
+        modes = worker.submit(plain.load, settings.modes, settings.threads, *which).result()
 
     def fastest(mode: str, steps: int) -> float:
         pools = workers.values()
@@ -49,7 +49,7 @@ def measure(cluster, workers, name: str, settings: Settings) -> float:
         rounds = [plain.batches(job, count) for count in (2 * plain.WARM_UP, *[steps] * ROUNDS)]
         harness.timed(remote.step, rounds[0], 0, session.synchronize)
         for inputs in rounds[1:]:
-            for mode in settings.modes:
+            for mode in modes:
                 times[mode].append(fastest(mode, steps))
             timing = harness.timed(remote.step, inputs, 0, session.synchronize, cluster)
             times["site"].append(1 / timing.steps_s)
@@ -60,7 +60,7 @@ def measure(cluster, workers, name: str, settings: Settings) -> float:
         local = plain.Training(job, job.model, data)
         harness.timed(local.step, [rows for inputs in rounds for rows in inputs], 0)
         harness.check_equal(remote.results(), local.results())
-    best = map(min, zip(*(times[mode] for mode in settings.modes), strict=True))
+    best = map(min, zip(*(times[mode] for mode in modes), strict=True))
     ratios = [theirs / ours for theirs, ours in zip(best, times["site"], strict=True)]
     listed = ", ".join(f"{key} {1000 * statistics.median(each):.1f}" for key, each in times.items())
     ratio = statistics.median(ratios)

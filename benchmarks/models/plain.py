@@ -6,7 +6,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from unittest import mock
 
 import torch
@@ -70,13 +70,18 @@ _loops: dict[str, tuple[Job, Training]] = {}
 """In a worker, by mode."""
 
 
-def load(modes: list[str], threads: int, *which) -> None:
+def load(modes: list[str], threads: int, *which) -> list[str]:
+    """Gives the modes that work, since `torch.compile` fails on some models."""
+    _loops.clear()
     torch.set_num_threads(threads)
     torch.compiler.reset()
     for mode in modes:
         job = job_of(*which)
-        _loops[mode] = job, Training(job, job.model, job.data(), mode)
-        harness.timed(_loops[mode][1].step, batches(job, WARM_UP), 0)
+        loop = Training(job, job.model, job.data(), mode)
+        with suppress(*[AssertionError] * (mode == "compiled")):
+            harness.timed(loop.step, batches(job, WARM_UP), 0)
+            _loops[mode] = job, loop
+    return list(_loops)
 
 
 def step_seconds(mode: str, steps: int) -> float:
