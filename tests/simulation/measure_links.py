@@ -128,7 +128,7 @@ class Researcher(Host):
         to = [orders.Destination(n, self._callers[n].id, ticket) for n in targets if n != site]
         for start in range(0, size_bytes if to else 0, len(_ZEROS)):
             data = memoryview(_ZEROS)[: size_bytes - start]
-            parcel = frames.Parcel(self.name, stream, stream, ticket, bytes(20), None, start, data)
+            parcel = frames.Parcel(self.name, stream, stream, ticket, b"", None, start, 0, data)
             self._sites[site].door.report(orders.Transfer(stream, to, frames.encode(parcel)))
         if site in targets:
             self.arrive(site, ticket, size_bytes)
@@ -163,7 +163,7 @@ def measure(sites, researchers, seconds, seed, verbose):
         crowd[job.name] = researcher = Researcher(network, job, step_s, doors, route)
         researcher.after(source.uniform(0, 3), researcher.start)
         job = msgspec.structs.replace(job, reads_loss=False)
-        owed = shares.demand(job, mix, step_s, range(sites))
+        owed = shares.demand(job, mix, range(sites), step_s)
         links = [use for use in owed.uses if isinstance(use[0], tuple)]
         demands.append(shares.Demand(owed.alone, links, range(1), range(1)))
     network.clock.run(_SETTLE_S)

@@ -14,7 +14,7 @@ from farpoint.client.transport import stream
 from farpoint.site import orders
 from farpoint.site.door import link_shares, peers, site_link
 from farpoint.site.executor import replies
-from farpoint.wire import channel, limits, window
+from farpoint.wire import channel, compression, limits, window
 from tests.simulation import checkers, held, program
 from tests.simulation.client import Died
 from tests.simulation.disk_faults import DiskFaults
@@ -96,6 +96,9 @@ def _crowd_links(world, rng):
     world.patch(link_shares, "_TINY_BYTES", 30)
     world.patch(site_link.SiteLink, "_allowance_bytes", lambda _: rng.choice(allowances))
     world.patch(peers, "_SIZE_CLASSES_BYTES", (16, 40))
+    world.patch(site_link.SiteLink, "thinness", rng.choice((1, 10)))
+    world.patch(compression, "_BYTES_MIN", 1)
+    world.patch(compression, "_KEPT_MAX", rng.choice((1, 10)))
 
 
 def _play(world, programs, faults, rng, uses_disk, holds):

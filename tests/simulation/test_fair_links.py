@@ -10,7 +10,10 @@ from tests.simulation.scenes import ones
 from tests.simulation.world import World
 
 LINE_BYTES_S = 2.5e6
-ELEMENTS = 100_000
+NOISE = torch.randint(
+    256, (400_000,), dtype=torch.uint8, generator=torch.Generator().manual_seed(0)
+)
+"""It cannot be compressed."""
 
 
 @pytest.fixture
@@ -26,14 +29,15 @@ class Load:
     def __init__(self, world, name, source, target):
         self.client, self.done_bytes, self._pending = world.connect(name), 0, []
         self._target = self.client.device(target) if target else None
-        self._value = ones(self.client, source, ELEMENTS) if source else torch.ones(ELEMENTS)
+        self._value = NOISE.to(self.client.device(source)) if source else NOISE
 
     def top_up(self):
         while self._pending and self._pending[0].done():
-            assert (self._pending.pop(0).result() == 1).all()
-            self.done_bytes += 4 * ELEMENTS
+            expected = NOISE.sum() if self._target else NOISE
+            assert torch.equal(self._pending.pop(0).result(), expected)
+            self.done_bytes += NOISE.nbytes
         while len(self._pending) < 3:
-            value = self._value.to(self._target).amin() if self._target else self._value
+            value = self._value.to(self._target).sum() if self._target else self._value
             self._pending.append(fp.fetch(value))
 
 
@@ -107,7 +111,7 @@ def test_what_is_left_over_goes_to_the_fewest_steps(world):
 def test_a_session_that_ends_leaves_no_backlog_for_the_link(world):
     ada, bob = world.connect("ada"), world.connect("bob")
     ones(bob)
-    copy = ones(ada, "a", 10 * MIB).to(ada.device("b"))
+    copy = torch.rand(10 * MIB, device=ada.device("a")).to(ada.device("b"))
     fp.fetch(copy[0])
     world.run(3)
     assert world.sites["a"].door.peers.undelivered > 20

@@ -72,7 +72,10 @@ SAMPLES = {
     "beat": (frames.SiteFrame, frames.Beat(1.0, 2, 28.0, "run")),
     "refusal": (frames.SiteFrame, frames.Refusal(_FAILURE)),
     "opening": (frames.Opening, _OPENING),
-    "parcel": (frames.Parcel, frames.Parcel("ada", "s", "t", 1, b"form", _FAILURE, 0, bytes(24))),
+    "parcel": (
+        frames.Parcel,
+        frames.Parcel("ada", "s", "t", 1, b"form", _FAILURE, 0, 0, bytes(24)),
+    ),
     "command": (ins.Command, ins.Batch(frames.raw([1, _CALL]))),
     "replies": (list[Reply], [Done(1), Answer(2, _FAILURE, [bytes(3)], [_LAYOUT, None], ["x"])]),
     "instructions": (

@@ -58,6 +58,13 @@ class Drained(_Message, tag=3):
     size_bytes: int
 
 
+class Compress(_Message, tag=20):
+    """A link bounds the session's transfers, so it should compress them for a while."""
+
+    stream: str
+    until: float
+
+
 class End(_Message, tag=4):
     stream: str
 
@@ -113,7 +120,8 @@ class Pulse(_Message, tag=30):
     """What each researcher has added since the last pulse."""
 
 
-Order = Begin | Deliver | Arrive | Drained | End | Stop
+SessionOrder = Deliver | Arrive | Drained | Compress | End
+Order = Begin | SessionOrder | Stop
 Report = Ready | Pulse | Output | Transfer | Ended
 decode_order: Decoder[Order] = Decoder(Order)
 decode_report: Decoder[Report] = Decoder(Report)

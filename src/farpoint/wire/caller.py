@@ -75,6 +75,7 @@ class Caller:
         self.clock_lead_s = -math.inf
         """How far the site's clock is ahead of ours, less the delay of the quickest recent beat."""
         self.link_sharers = 1
+        self.is_link_scarce = False
         self.activity: Activity | None = None
         self.incarnation: str | None = None
         """The run of the site that accepted the stream."""
@@ -271,7 +272,7 @@ class Caller:
         drift_s = (now - self._beaten_at) * CLOCK_DRIFT_MAX
         self.clock_lead_s = max(self.clock_lead_s - drift_s, beat.stamp - now)
         self._beaten_at, self.stamp, self.link_sharers = now, beat.stamp, beat.link_sharers
-        self.activity = beat.activity
+        self.activity, self.is_link_scarce = beat.activity, beat.is_link_scarce
         # While dials are pending, a cut may have held this beat for most of the lease.
         if not self._dials:
             self._renewed_at = now + beat.lease_left_s - LEASE_S

@@ -70,6 +70,8 @@ class Beat(_Frame, tag=2):
     """The researcher's. A peer gets none."""
     allowance_bytes: Count | None = None
     """While the site's link is full: the longest message that may come without a grant."""
+    is_link_scarce: bool = False
+    """Whether parcels for the site are worth compressing."""
 
 
 class Renew(_Frame, tag=3):
@@ -145,6 +147,8 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
     """An encoded `Layout`. It is only compared with the one that the receiver expects."""
     failure: Failure | None
     start: int
+    planes: Annotated[int, msgspec.Meta(ge=0, le=16)]
+    """How many byte planes the data was compressed in. With none it is as it was."""
     data: memoryview
 
 

@@ -27,6 +27,8 @@ _HELLO_TIMEOUT_S = 20.0
 _ENDINGS_REMEMBERED = 65_536
 _PEER_LINKS_MAX = 16_384
 _STALL_S = 1.0
+_COMPRESSING_S = 60.0
+"""After a session last sent over a scarce link. It outlasts the steps between two means."""
 
 _log = logging.getLogger(__name__)
 
@@ -45,6 +47,7 @@ class Tenancy:
     ending: Failure | None = None
     """Set once it is over, while the executor is still freeing its objects."""
     usage: orders.Output | None = None
+    compresses_until: float = float("-inf")
     forwarded_bytes: int = 0
     drained_bytes: int = 0
     reply_sizes: deque[int] = field(default_factory=deque)
@@ -155,6 +158,7 @@ class Door:
         self.accounts.tick(session.identity.name for session in self.sessions.values())
         self.link.tick(len(self.sessions))
         self.peers.tick()
+        self._order_compression(now)
         self.parking.tick(now)
         if self._shutdown is None:
             self.pool.tick(now)
@@ -220,6 +224,13 @@ class Door:
         )
         for stream in sorted(worker.streams):
             self._end(self.sessions[stream], Failure.of(errors.ObjectLost, message))
+
+    def _order_compression(self, now: float) -> None:
+        for stream in self.peers.sources_on_scarce_links():
+            session = self.sessions.get(stream)
+            if session and session.worker and now > session.compresses_until - _COMPRESSING_S / 2:
+                session.compresses_until = now + _COMPRESSING_S
+                session.worker.pipe.send(orders.Compress(stream, session.compresses_until))
 
     def _has_expired(self, lease: Lease, now: float) -> bool:
         has_just_stalled = now - self._stalled_at < limits.STALL_GRACE_S

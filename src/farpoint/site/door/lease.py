@@ -55,8 +55,10 @@ class Lease:
         if self.connection:
             self._beaten_at = now
             ack, left_s = self.flows.channel.received, self.expires_at - now
-            link = (self._link_sharers, self.activity(), self._link.allowance_bytes)
-            self._write(frames.Beat(now, ack, left_s, self._incarnation, *link))
+            beat = frames.Beat(now, ack, left_s, self._incarnation, self._link_sharers)
+            beat.activity, beat.allowance_bytes = self.activity(), self._link.allowance_bytes
+            beat.is_link_scarce = self._link.is_scarce
+            self._write(beat)
 
     def _write(self, frame: frames.SiteFrame) -> None:
         if self.connection:

@@ -4,8 +4,9 @@ Whoever has had less than an equal share goes first. What they leave goes to the
 the fewest steps a second. Bytes are handed out evenly in time, at the rate that the link can carry.
 """
 
+import heapq
+import itertools
 import math
-from collections import deque
 from typing import Protocol
 
 from farpoint.site.door.link_rate import LinkRate
@@ -19,6 +20,8 @@ _SLACK_S = 0.003
 """A late timer may catch up this much, and a new flow may start this early."""
 _SAVED_S = 3.0
 """A researcher who computes between means keeps this much of their unused share."""
+_HEAD_START_S = 0.1
+"""For a short message, so that it does not wait for a round of its researcher's long ones."""
 _TINY_BYTES = 2 * KIB
 _OVERDRAFT_S = 0.5
 """A tiny message needs no turn until its researcher is this far past their share."""
@@ -27,8 +30,11 @@ _OVERDRAFT_S = 0.5
 class Claim(Protocol):
     """Bytes that wait to be sent, or to be granted."""
 
+    waiting_bytes: int
+
     @property
-    def ready_bytes(self) -> int: ...
+    def ready_bytes(self) -> int:
+        """Those of them that could go now."""
 
     def take(self, bytes_max: int) -> int:
         """Gives how many went. A claim that gives none must ask for a turn again."""
@@ -36,7 +42,8 @@ class Claim(Protocol):
 
 class ResearcherShare:
     def __init__(self, link: "LinkShares") -> None:
-        self.claims: deque[Claim] = deque()
+        self.claims: list[tuple[float, int, Claim]] = []
+        """A heap, with the one that has waited longest first."""
         self.paid_until = -math.inf
         """The time by which an equal share would have carried their bytes."""
         self.speed_class = 0
@@ -63,6 +70,7 @@ class LinkShares:
         self._network = network
         self._waiting: dict[ResearcherShare, None] = {}
         self._queued: set[Claim] = set()
+        self._order = itertools.count()
         self._free_at = 0.0
         self._surplus_bytes = 0
         """That of the last researcher to be given any, so that none can save it up."""
@@ -85,12 +93,19 @@ class LinkShares:
             self._waiting[share], share.waiting_since = None, now
             share.surplus_bytes = max(share.surplus_bytes, self._surplus_bytes)
         self._queued.add(claim)
-        # First, so that a short message does not wait for a round of its researcher's long ones.
-        share.claims.appendleft(claim)
+        is_short = claim.waiting_bytes <= self._turn_bytes()
+        self._line_up(share, claim, now - is_short * _HEAD_START_S)
         if self._free_at <= now + _SLACK_S and share.paid_until <= now:
             self._serve(share, now)
         self._serve_all()
         return True
+
+    def _turn_bytes(self) -> int:
+        least, most = _TURN_BYTES
+        return int(min(max(self.bytes_s * _TURN_S, least), most))
+
+    def _line_up(self, share: ResearcherShare, claim: Claim, since: float) -> None:
+        heapq.heappush(share.claims, (since, next(self._order), claim))
 
     def _ring(self) -> None:
         self._is_timer_set = False
@@ -110,12 +125,12 @@ class LinkShares:
                 self._network.later(self._free_at - now, self._ring)
 
     def _serve(self, share: ResearcherShare, now: float) -> None:
-        claim, (least, most) = share.claims.popleft(), _TURN_BYTES
-        size_bytes = claim.take(int(min(max(self.bytes_s * _TURN_S, least), most)))
+        claim = heapq.heappop(share.claims)[-1]
+        size_bytes = claim.take(self._turn_bytes())
         self._charge(share, size_bytes, now, is_owed=share.paid_until <= now)
         share.waited(share.waiting_since)
         if size_bytes and claim.ready_bytes > 0:
-            share.claims.append(claim)
+            self._line_up(share, claim, now)
         else:
             self._queued.remove(claim)
             if not share.claims:

@@ -169,6 +169,15 @@ class Peers:
             delivery = Delivery(source, researcher, to, lead, data, counted_bytes, is_first)
             self._deliver(delivery, is_paced)
 
+    def sources_on_scarce_links(self) -> set[str]:
+        """The sessions that have lately sent over a scarce link, this site's or a peer's."""
+        is_own_scarce = self._site_link.is_scarce
+        return {
+            source
+            for (source, _), flow in self._flows.items()
+            if is_own_scarce or flow.link.caller.is_link_scarce
+        }
+
     def drop(self, source: str) -> None:
         """The session has ended, so its client has cancelled what it was still to receive."""
         for link in self._every_link():

@@ -24,6 +24,9 @@ _QUEUE_S = 0.005
 _ALLOWANCE_S = (0.002, 0.1)
 _ALLOWANCE_BYTES_MIN = 8 * KIB
 _GIGABIT_BYTES_S = 125e6
+_FULL_LOAD = 0.7
+_COMPRESSED_BYTES_S_MAX = 2 * _GIGABIT_BYTES_S
+"""Compressing and expanding this much takes about half a core."""
 _JITTER_S = 0.003
 _INFLOWS_MAX = 16_384
 _STRANGERS = ""
@@ -92,15 +95,19 @@ class _Inflow:
     """What one flow of a caller has asked for, and not yet been granted."""
 
     def __init__(self, number: int, grant: Callable[[frames.Grant], None]) -> None:
-        self.ready_bytes = 0
+        self.waiting_bytes = 0
         self._number = number
         self._grant = grant
 
+    @property
+    def ready_bytes(self) -> int:
+        return self.waiting_bytes
+
     def take(self, bytes_max: int) -> int:
         # A short rest goes with this grant, which saves a frame.
-        size_bytes = self.ready_bytes if 2 * self.ready_bytes < 3 * bytes_max else bytes_max
+        size_bytes = self.waiting_bytes if 2 * self.waiting_bytes < 3 * bytes_max else bytes_max
         if size_bytes:
-            self.ready_bytes -= size_bytes
+            self.waiting_bytes -= size_bytes
             self._grant(frames.Grant(self._number, size_bytes))
         return size_bytes
 
@@ -118,20 +125,20 @@ class Inflows:
                 raise ProtocolError(f"over {_INFLOWS_MAX} flows wait for grants")
             flow = _Inflow(want.flow, self._grant)
         if not want.size_bytes:
-            flow.ready_bytes = 0
+            flow.waiting_bytes = 0
             self._flows.pop(want.flow, None)
             return
         self._flows[want.flow] = flow
-        flow.ready_bytes += want.size_bytes
+        flow.waiting_bytes += want.size_bytes
         if not user.incoming.defers(flow):
-            flow.take(flow.ready_bytes)
+            flow.take(flow.waiting_bytes)
 
     def clear(self) -> None:
         while self._flows:
-            self._flows.popitem()[1].ready_bytes = 0
+            self._flows.popitem()[1].waiting_bytes = 0
 
     def _grant(self, grant: frames.Grant) -> None:
-        if not self._flows[grant.flow].ready_bytes:
+        if not self._flows[grant.flow].waiting_bytes:
             del self._flows[grant.flow]
         self._write(grant)
 
@@ -142,6 +149,8 @@ class SiteLink:
         self.incoming, self.outgoing = LinkShares(network), LinkShares(network)
         self.allowance_bytes: int | None = None
         """The longest message that may come without a grant, if there is a limit."""
+        self.is_scarce = False
+        """Whether the link is worth more than the processor time that compression takes."""
         self._accounts = accounts
         self._users: dict[str, LinkUser] = {}
         self._strangers = LinkUser(self, _STRANGERS, Account(network.now))
@@ -195,6 +204,7 @@ class SiteLink:
             direction.researchers, direction.is_contended = max(active, 1), sessions > 1
             direction.rate.advance(now)
         self.allowance_bytes = self._allowance_bytes()
+        self.is_scarce = self.thinness > 1 or any(map(_is_full, (self.incoming, self.outgoing)))
 
     def _allowance_bytes(self) -> int | None:
         """Messages that take s of the link's time at a load of u wait s*u/(1-u)/2 on average."""
@@ -203,3 +213,8 @@ class SiteLink:
         load, (least_s, most_s) = self.incoming.rate.load_bytes_s / bytes_s, _ALLOWANCE_S
         link_s = min(max(2 * _QUEUE_S * (1 - load) / load, least_s), most_s) if load else most_s
         return max(int(link_s * bytes_s), _ALLOWANCE_BYTES_MIN)
+
+
+def _is_full(direction: LinkShares) -> bool:
+    load_bytes_s = direction.rate.load_bytes_s
+    return _FULL_LOAD * direction.bytes_s < load_bytes_s < _COMPRESSED_BYTES_S_MAX

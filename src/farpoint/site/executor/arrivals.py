@@ -15,7 +15,7 @@ from farpoint.site.executor.heap import Cell, Heap
 from farpoint.site.executor.program import Intake
 from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.policy.labels import OPEN
-from farpoint.wire import tensors
+from farpoint.wire import compression, tensors
 from farpoint.wire.frames import NO_BYTES, Parcel
 from farpoint.wire.instructions import Cancel
 from farpoint.wire.limits import CREDIT_BYTES, OBJECTS_MAX
@@ -124,6 +124,12 @@ class Arrivals:
     def _fill(self, awaited: _Awaited, parcel: Parcel) -> None:
         cell, intake, data = awaited.cell, awaited.intake, parcel.data
         layout = intake.layout
+        if parcel.planes:
+            try:
+                data = compression.decompress(data, parcel.planes)
+            except errors.ProtocolError as error:
+                self._fail(parcel.ticket, Failure.of(errors.OperationFailed, str(error)))
+                return
         end = awaited.filled_bytes = parcel.start + len(data)
         is_expected = parcel.source == intake.source and parcel.layout == intake.description
         if not is_expected or end > layout.span_bytes:

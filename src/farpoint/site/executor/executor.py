@@ -164,9 +164,7 @@ class Executor:
         earlier = self._unreported.get(session.researcher, Activity())
         self._unreported[session.researcher] = earlier + session.meter.take(self._host.now())
 
-    def _pass_on(
-        self, session: Session, order: orders.Deliver | orders.Arrive | orders.Drained | orders.End
-    ) -> None:
+    def _pass_on(self, session: Session, order: orders.SessionOrder) -> None:
         match order:
             case orders.Arrive():
                 session.arrivals.arrive(frames.decode_parcel(order.parcel))
@@ -174,6 +172,8 @@ class Executor:
                 session.deliver(order.command, order.received_at)
             case orders.Drained():
                 session.replies.undrained_bytes -= order.size_bytes
+            case orders.Compress():
+                session.replies.compresses_until = order.until
             case orders.End():
                 self._end(session, None)
                 return

@@ -6,18 +6,21 @@ import msgspec
 
 from farpoint.site import orders
 from farpoint.site.executor.host import Host
-from farpoint.wire import frames
+from farpoint.wire import compression, frames
+from farpoint.wire.layout import Layout
 from farpoint.wire.limits import CREDIT_BYTES, VALUE_PIECE_BYTES
 from farpoint.wire.replies import Answer, Done, Failure, Piece, Reply
 
 _PROGRESS_S = 0.05
 """How often a busy session with nothing else to say reports its position."""
+_decode_layout: frames.Decoder[Layout] = frames.Decoder(Layout)
 
 
 class Replies:
     def __init__(self, host: Host, begin: orders.Begin) -> None:
         self.undrained_bytes = 0
         """Handed to the door, and not known to have left it."""
+        self.compresses_until = float("-inf")
         self._host = host
         self._stream, self._researcher = begin.stream, begin.researcher
         self._pending: list[msgspec.Raw] = []
@@ -55,6 +58,7 @@ class Replies:
             description,
             failure,
             0,
+            0,
             frames.NO_BYTES,
         )
         transfer = orders.Transfer(stream, destinations, frames.NO_BYTES)
@@ -62,6 +66,11 @@ class Replies:
             if start:
                 yield self._has_room
             parcel.start, piece = start, data[start : start + VALUE_PIECE_BYTES]
+            parcel.planes = 0
+            if self._host.now() < self.compresses_until:
+                planes = _decode_layout(description).item_bytes
+                if compressed := compression.compress(piece, planes):
+                    parcel.planes, piece = planes, memoryview(compressed)
             lead = frames.lead(parcel, len(piece))
             self.undrained_bytes += (len(lead) + len(piece)) * len(destinations)
             self._host.report(transfer, lead, piece)
