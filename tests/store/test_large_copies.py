@@ -20,10 +20,12 @@ needs_paging = pytest.mark.skipif(not can_page(), reason="userfaultfd is not all
 def test_any_bytes_of_a_converted_view_are_those_of_its_copy(seed, monkeypatch):
     draw = random.Random(seed)
     monkeypatch.setattr("farpoint.site.store.derived._SOURCE_BYTES_MAX", draw.choice([8, 300]))
+    monkeypatch.setattr("farpoint.site.store.derived._GATHERED_ELEMENTS_MAX", 200)
     whole = torch.arange(-1000, 1520, dtype=torch.int16).view(5, 7, 8, 9)
     cuts = [slice(draw.randrange(3), draw.randint(3, 9), draw.randint(1, 2)) for _ in range(4)]
     view = whole[tuple(cuts)].permute(draw.sample(range(4), 4))
-    copy = view.to(draw.choice([torch.int64, torch.float32, torch.bfloat16, torch.bool]))
+    dtype = draw.choice([torch.int64, torch.float32, torch.bfloat16, torch.bool])
+    copy = view.to(dtype).contiguous() if seed % 2 else view.to(dtype)
     source = MemoryReader(whole, whole.nbytes), tensors.layout_of(view), 2 * view.storage_offset()
     reader = ConvertedReader(StoredView(*source), tensors.layout_of(copy))
     for _ in range(10):

@@ -6,6 +6,8 @@ Plans       `plans` have a `program`, whose blocks `fusing` makes within the `co
             a `binding` keeps a block's cells, and `frugal` replays near the quota
 A call      `definitions`, then the `interpreter`, with the `generator` and a `workspace`
 A sum       `sums` takes a `record_function` through its `summation`, for the private grant
-Objects     a session's `heap`, less what `revocations` and `withdrawn_values` take
-Datasets    `opened_datasets` get their bytes through `disk_reads`, started early by `read_ahead`
+Objects     a session's `heap`, less what `revocations` and `withdrawn_values` take, and
+            the `failed_ids` that it has no room for
+Datasets    `opened_datasets` get their bytes through `disk_reads`, started early by `read_ahead`;
+            `conversions` stand in for copies that fit nowhere, and both use `lending`
 """

@@ -57,7 +57,8 @@ class Conversions:
             reader = self._derived(kernel, call, cells, kernel.results[0])
             return self._as_field(frame, defined, call, cells, reader) if reader else None
         has_asked = workspace and workspace.least_bytes >= kernel.operands[0].elements
-        if has_asked and len(cells) == 1 and (copy := _copy_inside(kernel, kernel.results[0])):
+        copy = has_asked and len(cells) == 1 and _copy_inside(kernel, kernel.results[0])
+        if copy and _runs_alike(kernel.operands[0], copy.layout):
             return self._reduction(defined, call, cells, copy)
         return None
 
@@ -68,8 +69,8 @@ class Conversions:
         source = self._source(kernel, call, cells[0])
         if source.reader.depth >= _DEPTH_MAX or not result.is_dense or result.is_signed:
             return None
-        if kernel.operation.packet == "_to_copy" and result.shape == source.layout.shape:
-            return ConvertedReader(source, result)
+        if kernel.operation.packet == "_to_copy":
+            return ConvertedReader(source, result) if _runs_alike(source.layout, result) else None
         gather = gather_of(kernel, call.scalars)
         if not (gather and gather.is_end_to_end) or self._heap.on_disk.keys() & cells[1:]:
             return None
@@ -155,6 +156,14 @@ def _is_large_and_plain(layout: Layout) -> bool:
     """An expanded operand is left out, since nothing bounds the size of its copy."""
     most = layout.span_bytes // layout.item_bytes
     return RULE_ELEMENTS_MAX < layout.elements <= most and not layout.is_signed
+
+
+def _runs_alike(source: Layout, copy: Layout) -> bool:
+    """With another outermost axis, each piece of the copy would read all of the source."""
+    if source.shape != copy.shape:
+        return False
+    axes = [axis for axis, size in enumerate(source.shape) if size > 1]
+    return max(axes, key=source.stride.__getitem__) == max(axes, key=copy.stride.__getitem__)
 
 
 def _dense_like(layout: Layout, dtype: str) -> Layout:

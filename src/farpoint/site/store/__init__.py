@@ -7,6 +7,7 @@ copies, entries, folder  the rules that keep the folders and the catalogue alike
 erasure, migration       withdrawing bytes; leaving format 1
 repair, scrub            mending copies from each other
 reader, cache, pager     an open dataset. `reader` is public, and apart because it loads PyTorch
+direct, derived          reading past the page cache; readers of casts and cohorts, public too
 """
 
 from farpoint.site.store._entries import Entry

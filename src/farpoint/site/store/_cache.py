@@ -53,7 +53,8 @@ class Cache:
                 os.ftruncate(claimed, size_bytes)
                 fill(claimed)
                 linux.seal(claimed)
-            flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
+            # Not populated, which would hold up the process's other sessions for 0.2 s a gigabyte.
+            flags = mmap.MAP_PRIVATE
             image = self._images[key] = Image(claimed, size_bytes, flags, mmap.PROT_READ)
         except BaseException:
             os.close(claimed)

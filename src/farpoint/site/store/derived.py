@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
+import numpy.typing as npt
 import torch
 from msgspec.structs import replace
 
@@ -12,6 +13,7 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB
 
 _SOURCE_BYTES_MAX = MIB
+_GATHERED_ELEMENTS_MAX = 1 << 20
 _SERIAL_ELEMENTS_MAX = 1 << 15
 """PyTorch copies more on OpenMP's threads, and ends the process if it has no memory for those."""
 
@@ -62,38 +64,56 @@ class ConvertedReader(Reader):
             self.read(start - before, whole)
             into[:] = whole[before : before + len(into)]
             return
-        left = torch.frombuffer(into, dtype=tensors.DTYPES[self.layout.dtype])
-        for box in _boxes(self._source, start // item_bytes, len(left)):
-            parts = _flat(box).split(_SERIAL_ELEMENTS_MAX)
+        first, source = start // item_bytes, self._source.layout
+        places = torch.frombuffer(into, dtype=tensors.DTYPES[self.layout.dtype])
+        for place in places.split(_GATHERED_ELEMENTS_MAX):
+            # NumPy gathers the elements, since it never starts threads.
+            gathered = left = np.empty(len(place), f"V{source.item_bytes}")
+            for box in _boxes(self._source, first, len(place)):
+                _gather(box, left[: box.layout.elements].reshape(box.layout.shape))
+                left = left[box.layout.elements :]
+            values = torch.from_numpy(gathered.view(np.uint8)).view(tensors.DTYPES[source.dtype])
+            parts = values.split(_SERIAL_ELEMENTS_MAX)
             if self._through:
                 parts = [each.to(tensors.DTYPES[self._through]) for each in parts]
-            place, left = left[: box.layout.elements], left[box.layout.elements :]
             torch._foreach_copy_(place.split(_SERIAL_ELEMENTS_MAX), parts)
+            first += len(place)
 
 
 def _boxes(view: StoredView, first: int, count: int) -> Iterator[StoredView]:
-    """Views with short spans that cover so many elements from `first`, in row-major order."""
+    """Views that cover so many elements from `first`, in row-major order."""
     layout = view.layout
     row = replace(layout, shape=layout.shape[1:], stride=layout.stride[1:])
-    step_bytes = layout.stride[0] * layout.item_bytes
-    fitting = (_SOURCE_BYTES_MAX - row.span_bytes) // max(step_bytes, 1) + 1
     while count:
         at, within = divmod(first, row.elements)
-        offset = view.offset + at * step_bytes
-        if not within and (rows := min(count // row.elements, fitting)) > 0:
+        if not within and (rows := count // row.elements):
             taken = rows * row.elements
-            yield StoredView(view.reader, replace(layout, shape=(rows, *row.shape)), offset)
+            yield _narrowed(view, 0, at, rows)
         else:
             taken = min(row.elements - within, count)
+            offset = _narrowed(view, 0, at, 1).offset
             yield from _boxes(StoredView(view.reader, row, offset), within, taken)
         first, count = first + taken, count - taken
 
 
-def _flat(box: StoredView) -> torch.Tensor:
-    """NumPy gathers the elements, since it never starts threads."""
-    layout, size_bytes = box.layout, box.layout.item_bytes
-    span = np.empty(layout.span_bytes, np.uint8)
-    box.reader.read(box.offset, span.data)
-    strides = [each * size_bytes for each in layout.stride]
-    elements = np.ndarray(layout.shape, f"V{size_bytes}", span, 0, strides).ravel()
-    return torch.from_numpy(elements.view(np.uint8)).view(tensors.DTYPES[layout.dtype])
+def _gather(box: StoredView, into: npt.NDArray[np.void]) -> None:
+    layout = box.layout
+    if layout.is_contiguous() and into.flags.c_contiguous:
+        box.reader.read(box.offset, into.reshape(-1).view(np.uint8).data)
+    elif layout.span_bytes <= _SOURCE_BYTES_MAX:
+        span = np.empty(layout.span_bytes, np.uint8)
+        box.reader.read(box.offset, span.data)
+        strides = [each * layout.item_bytes for each in layout.stride]
+        into[...] = np.ndarray(layout.shape, into.dtype, span, 0, strides)
+    else:
+        axis = int(np.argmax(np.multiply(layout.stride, np.greater(layout.shape, 1))))
+        half = layout.shape[axis] // 2
+        for first, part in zip((0, half), np.split(into, [half], axis), strict=True):
+            _gather(_narrowed(box, axis, first, part.shape[axis]), part)
+
+
+def _narrowed(view: StoredView, axis: int, first: int, size: int) -> StoredView:
+    layout = view.layout
+    shape = (*layout.shape[:axis], size, *layout.shape[axis + 1 :])
+    offset = view.offset + first * layout.stride[axis] * layout.item_bytes
+    return StoredView(view.reader, replace(layout, shape=shape), offset)
