@@ -49,10 +49,15 @@ began on an empty site and frees nothing for 25 s. Tensors from other sites cann
 
 ## The other holes in the books
 
-- An object costs about 600 bytes beside its elements, so 500,000 scalars took 301 MB and were charged 2. The first 1,024
-  objects stay free, so that a small session's usage is still the sum of its tensors.
-- A refused result still needs a cell for its poison, about 190 bytes, which cannot be refused. Those 500,000 scalars now
-  take 138 MB under a quota of 64. The session ends if such cells alone pass its quota by 256 MiB.
+- An object was charged only its elements, so 500,000 scalars took 301 MB and were charged 2. The first 1,024 objects stay
+  free, so that a small session's usage is still the sum of its tensors.
+- A failed result needs a cell for its poison, which cannot be refused. With 600 bytes charged for each object, those scalars
+  took 138 MB under a quota of 64. Keeping only runs of ids for refused calls and uploads brought that to 91.
+- We blamed the rest on poison, wrongly. 100,000 live scalars took 63 MB and were charged 57, and a dictionary whose keys keep
+  changing is rebuilt at several times its size. At 800 bytes an object, the 500,000 peak at 61 MB.
+- Replays' outputs, transfers and other errors still kept their cells, because each place that poisons had to remember to shed.
+  Nothing else is made past the quota, so the excess is always the newest cells, and one look at them after each batch covers
+  every kind. The errors of the latest 256 runs are kept, and older ids raise `QuotaExceeded`.
 - Early parcels could fill what was left of a session's quota, and its objects could then fill it again. The latest parcels
   now give way. Failing the operation would have been simpler, but would blame it for another site's timing.
 - A closed session's shares were charged to the site alone, so a researcher could fill it by reconnecting.

@@ -15,7 +15,7 @@ The quota covered a kernel's results only. The sum of an int16 dataset first cop
 | Limit the process's growth during a signature's first call, and raise the charge when an allocation fails | Chosen (8a04cee) |
 
 `RLIMIT_DATA` sees every allocator and thread, refuses nothing that fits, and costs later calls nothing. Those three sums
-now raise `QuotaExceeded` and take no memory. A kernel that writes or draws cannot be repeated, so it is limited by what is
+then raised `QuotaExceeded` and took no memory, and they now [page their copy in](large-copies.md). A kernel that writes or draws cannot be repeated, so it is limited by what is
 left of its session's quota, and is charged ahead only for converted operands.
 
 Seven such kernels were run 532 times at random sizes around a quota of 64 MB, on 1 and 4 threads. Of those, 99 were refused,
@@ -33,6 +33,9 @@ limit: one with a signature that has not been probed goes one by one, once.
 growth. A test's 80 MB went unseen that way. Large probes now trim first, and a size that has once failed is remembered.
 Holes between live tensors stay mapped, so a probe can still miss up to their size. Trimming before every probe would
 make a model with changing shapes fault in its working set at each operation.
+
+**The size that failed was never read.** One pattern had alternatives for the size and for "allocate memory", which comes earlier
+in PyTorch's message. Refusals were right but slow, and no test noticed until something depended on the size.
 
 Other things run while a probe does. The thread that reads orders lifts the limit for its own work. OpenMP ends the process
 if it cannot make a thread, so its threads are started first. A convolution's trial runs first too, since its process would
