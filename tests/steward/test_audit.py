@@ -179,6 +179,23 @@ def test_repeats_are_summed_until_flushed_and_an_idle_allowance_closes(tmp_path,
     assert sums(tmp_path) == [(1, 4), (1, 4), (1, 4), (3, 12)]
 
 
+@pytest.mark.parametrize(("idle_s", "waits_a_round"), [(60, 0), (0, 1)], ids=["steady", "pausing"])
+def test_rounds_of_one_size_stop_waiting_for_the_disk(tmp_path, monkeypatch, idle_s, waits_a_round):
+    monkeypatch.setattr(audit_module, "IDLE_S", idle_s)
+    log, kind = audit_in(tmp_path), audit_module.EventKind("release", ("ada", ("chest",), "s"))
+    waits = []
+    for _ in range(6):
+        waits.append(0)
+        for _ in range(33):
+            if not log.try_tally(kind, 4):
+                log.write(kind, 4)
+                waits[-1] += 1
+        log.flush()
+    assert waits[1:] == [waits_a_round] * 5
+    log.end_stream("s")
+    assert [sum(column) for column in zip(*sums(tmp_path), strict=True)] == [6 * 33, 6 * 33 * 4]
+
+
 def test_past_the_limit_tallies_are_written_and_not_kept(tmp_path, monkeypatch):
     monkeypatch.setattr(audit_module, "TALLIES_MAX", 2)
     log = audit_in(tmp_path)

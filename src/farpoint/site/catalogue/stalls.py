@@ -14,8 +14,8 @@ import os
 import struct
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, wait
 from pathlib import Path
+from queue import Empty, SimpleQueue
 
 from farpoint.site.durable import opened
 
@@ -24,6 +24,12 @@ PATIENCE_S = 1.0
 STALLED, OVERTAKING = 0, 1
 _F_OFD_GETLK, _F_OFD_SETLK = 36, 37
 _LOCK = struct.Struct("hhqqi4x")
+_LINGER_S = 0.1
+"""A commit makes several calls for each mirror, and starting a thread costs more than most."""
+
+_Inbox = SimpleQueue[tuple[Callable[[], BaseException | None], SimpleQueue[BaseException | None]]]
+_idle: list[_Inbox] = []
+os.register_at_fork(after_in_child=_idle.clear)
 
 
 def stalled_error() -> OSError:
@@ -46,28 +52,57 @@ def is_marked(descriptor: int, mark: int) -> bool:
 
 def call(directory: Path, work: Callable[[], None], must_go_on: Callable[[], bool]) -> None:
     """Do work on the mirror in this directory. Raises `OSError` if it is left behind."""
-    outcome: Future[None] = Future()
+    outcomes: SimpleQueue[BaseException | None] = SimpleQueue()
     mark = contextlib.ExitStack()
     mark.enter_context(marking(directory, STALLED))
 
-    def run() -> None:
+    def run() -> BaseException | None:
         try:
             with mark:
                 work()
         except BaseException as error:
-            outcome.set_exception(error)
-        else:
-            outcome.set_result(None)
+            return error
+        return None
 
     try:
-        threading.Thread(target=run, name="catalogue", daemon=True).start()
+        _idle_or_new_thread().put((run, outcomes))
     except RuntimeError:
         # While a kernel's memory is limited, an executor may have no room for another stack.
-        run()
-    while not wait([outcome], PATIENCE_S).done:
-        if must_go_on():
-            raise stalled_error()
-    outcome.result()
+        outcomes.put(run())
+    while True:
+        try:
+            failure = outcomes.get(timeout=PATIENCE_S)
+            break
+        except Empty:
+            if must_go_on():
+                raise stalled_error() from None
+    if failure:
+        raise failure
+
+
+def _idle_or_new_thread() -> _Inbox:
+    try:
+        return _idle.pop()
+    except IndexError:
+        inbox: _Inbox = SimpleQueue()
+        threading.Thread(target=_serve, args=(inbox,), name="catalogue", daemon=True).start()
+        return inbox
+
+
+def _serve(inbox: _Inbox) -> None:
+    """Not a `ThreadPoolExecutor`, whose threads would keep a command from exiting."""
+    while True:
+        try:
+            run, outcomes = inbox.get(timeout=_LINGER_S)
+        except Empty:
+            # If it is not listed, a caller has just taken it.
+            with contextlib.suppress(ValueError):
+                _idle.remove(inbox)
+                return
+        else:
+            outcome = run()
+            _idle.append(inbox)
+            outcomes.put(outcome)
 
 
 def _lock(descriptor: int, command: int, kind: int, byte: int) -> int:

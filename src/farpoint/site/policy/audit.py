@@ -72,6 +72,8 @@ class _Allowance:
     """Since its sums were last taken for writing."""
     limit: _Amount = dataclasses.field(default_factory=_Amount)
     """What the disk is sure to cover since then."""
+    recent: _Amount = dataclasses.field(default_factory=_Amount)
+    """All that was released since the last flush, also before the allowance last grew."""
     used_at: float = 0.0
     is_stored: bool = False
 
@@ -80,8 +82,12 @@ class _Allowance:
         if used.size_bytes + size_bytes > limit.size_bytes or used.count + count > limit.count:
             return False
         used.add(size_bytes, count)
+        self.recent.add(size_bytes, count)
         self.used_at = time.monotonic()
         return True
+
+    def next_block(self) -> _Amount:
+        return self.recent.scaled(2).at_least(self.limit.scaled(0.5))
 
     def renew(self, block: _Amount) -> None:
         """Until the new block is on disk, a release must fit both it and the old one."""
@@ -102,6 +108,8 @@ class Audit:
         self._catalogue = catalogue
         self._sums: dict[EventKind, _Amount] = {}
         self._allowances: dict[Holder, _Allowance] = {}
+        self._paused: dict[Holder, _Amount] = {}
+        """What closed allowances would have been renewed at. A pause need not start over."""
         self._memory = threading.Lock()
         self._writer = threading.Lock()
         self._unwritten: list[Entry] = []
@@ -160,9 +168,11 @@ class Audit:
                 if kind.event == RELEASE:
                     allowance = self._allowances.setdefault(kind.holder, _Allowance())
                     allowance.used_at, block = time.monotonic(), allowance.limit.scaled(1)
+                    allowance.recent.add(size_bytes, count)
                     if kind in self._sums:
                         first = _Amount(size_bytes, count).scaled(_FIRST_ALLOWANCE_RELEASES)
                         block = block.scaled(2).at_least(first)
+                        block = block.at_least(self._paused.pop(kind.holder, first))
                     allowance.destinations.add(kind.destination)
                     blocks[kind.holder] = block
                 self._take_sums(blocks, everything=False)
@@ -179,12 +189,13 @@ class Audit:
         with self._writer:
             with self._memory:
                 idle_since = time.monotonic() - IDLE_S
-                blocks = {
-                    holder: each.used.scaled(2).at_least(each.limit.scaled(0.5))
-                    if each.used_at > idle_since and not closing
-                    else _Amount()
-                    for holder, each in self._allowances.items()
-                }
+                if len(self._paused) > TALLIES_MAX:
+                    self._paused.clear()
+                blocks = {}
+                for holder, each in self._allowances.items():
+                    blocks[holder], each.recent = each.next_block(), _Amount()
+                    if closing or each.used_at <= idle_since:
+                        self._paused[holder], blocks[holder] = blocks[holder], _Amount()
                 self._take_sums(blocks, everything=True)
             self._commit([], blocks)
 
@@ -194,6 +205,7 @@ class Audit:
             with self._memory:
                 blocks = {holder: _Amount() for holder in self._allowances if holder[2] == stream}
                 self._take_sums(blocks, everything=False)
+                self._paused = {key: it for key, it in self._paused.items() if key[2] != stream}
             self._commit([], blocks)
 
     def recover(self) -> None:
@@ -249,6 +261,8 @@ class Audit:
             with self._memory:
                 self._take_sums({holder: _Amount() for holder in self._allowances}, True)
                 self._sums.clear()
+                for allowance in self._allowances.values():
+                    allowance.recent = _Amount()
             raise
         with self._memory:
             for holder, block in blocks.items():
