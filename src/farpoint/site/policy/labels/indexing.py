@@ -77,9 +77,13 @@ def _taken(source: rows.Rows, index: torch.Tensor, factor: Factor, size: int) ->
     return rows.taken(source, factor.length, places.tolist())
 
 
-def _batch(source: rows.Rows, index: torch.Tensor, size: int) -> rows.Rows:
+def _positions(index: torch.Tensor) -> tuple[int, ...]:
+    return tuple(index.tolist())
+
+
+def _batch(source: rows.Rows, positions: tuple[int, ...], size: int) -> rows.Rows:
     """`_taken` for a short, flat index, which is on every training step's path."""
-    entries, positions = source.entries, tuple(index.tolist())
+    entries = source.entries
     if type(entries) is range and not source.also and len(entries) == size:
         return _batch_of(entries, positions)
     return rows.taken(source, size, positions)
@@ -101,7 +105,8 @@ def _selected(call: RuleCall, base: View, factor: Factor, index: View, mask_axis
     tensor = call.values(index.operand)
     is_batch = "indices" in call.arguments and len(index.shape) == 1 and not index.is_mask
     if is_batch and size == factor.length and index.elements <= rows.ROWS_MAX:
-        return base.holding(trace.rows(base.form, _batch, base.rows, tensor, size))
+        positions = trace.compute(_positions, tensor)
+        return base.holding(trace.rows(base.form, _batch, base.rows, positions, size))
     along = factor._replace(axis=mask_axis)
     return base.holding(trace.rows(base.form, _taken, base.rows, tensor, along, size))
 

@@ -6,7 +6,7 @@ from collections.abc import Hashable, Sequence
 
 from torch import Tensor
 
-from farpoint.site.kernels.block import Block
+from farpoint.site.kernels.block import Block, exactly
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.policy.labels import rows, table
 from farpoint.site.policy.labels.call import ValuesNeeded
@@ -19,7 +19,7 @@ from farpoint.site.policy.labels.label import (
     of_aggregate,
 )
 from farpoint.site.policy.labels.step import LabelledStorage, TracedStep
-from farpoint.site.policy.labels.trace import Program, Ref, Trace
+from farpoint.site.policy.labels.trace import Program, Ref, Trace, Value
 from farpoint.wire.instructions import Input
 from farpoint.wire.tensors import flatten, layout_of
 
@@ -241,16 +241,29 @@ class BlockRule:
             for index, slot in enumerate(block.inputs)
         }
         inputs = [trace.scalar(index, value) for index, value in enumerate(values)]
+        # A model's layers repeat a few calls on the same labels, and each is traced once.
+        known: dict[Hashable, tuple[list[Value], list[Value]]] = {}
         for number, step in enumerate(block.steps):
             kernel = step.kernel
             storages = [slots[slot] for slot in step.operands]
-            scalars = [
-                inputs[item.index] if isinstance(item, Input) else trace.fixed(item)
-                for item in step.scalars
-            ]
-            read = functools.partial(self._values, trace, tensors, number)
-            traced = TracedStep(trace, kernel, storages, step.offsets, scalars, read)
-            created = traced.run(kernel.signature.results or ())
+            before = [(each.value, each.size_bytes) for each in storages]
+            aliases = map(step.operands.index, step.operands)
+            call = (kernel, step.offsets, exactly(step.scalars), *before, *aliases)
+            if call in known:
+                created, after = known[call]
+                for storage, value in zip(storages, after, strict=True):
+                    storage.value = value
+            else:
+                scalars = [
+                    inputs[item.index] if isinstance(item, Input) else trace.fixed(item)
+                    for item in step.scalars
+                ]
+                reads: list[int] = []
+                read = functools.partial(self._values, trace, tensors, reads, number)
+                traced = TracedStep(trace, kernel, storages, step.offsets, scalars, read)
+                created = traced.run(kernel.signature.results or ())
+                if not reads:
+                    known[call] = created, [each.value for each in storages]
             for slot, layout, value in zip(
                 step.results, kernel.results or (), created, strict=True
             ):
@@ -260,7 +273,10 @@ class BlockRule:
         self._last = list(labels), self._memo[key]
         return [value.label() for value in outputs]
 
-    def _values(self, trace: Trace, tensors: Sequence[Tensor], number: int, operand: int) -> Ref:
+    def _values(
+        self, trace: Trace, tensors: Sequence[Tensor], reads: list[int], number: int, operand: int
+    ) -> Ref:
+        reads.append(operand)
         block, step = self._block, self._block.steps[number]
         slot = step.operands[operand]
         earlier = (s.operands[at] for s in block.steps[:number] for at in s.kernel.written)
