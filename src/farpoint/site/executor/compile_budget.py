@@ -1,16 +1,18 @@
-"""When a session's plans start to run as compiled blocks. Until then they run call by call.
+"""When a session's plans get native steps. Until then their blocks call only kernels.
 
-Compiling costs as much as running a plan many times. A step that repeats earns that back at once,
-but sixty batch shapes in turn would stall for an epoch. So a plan that comes round seldom waits
-until the session has saved the time. All amounts are in instructions run one by one.
+Checking and laying out native steps costs as much as running a plan many times. A step that
+repeats earns that back at once, but sixty batch shapes in turn would stall for an epoch. So a plan
+that comes round seldom waits until the session has saved the time. All amounts are in
+instructions run one by one.
 """
 
+from farpoint.site.executor.fusing import made_native
 from farpoint.site.executor.plans import Plan
 from farpoint.site.executor.program import Item
 
-_COST = 10.0
-_SAVED, _SPARED = 0.5, 0.05
-"""What a compiled instruction saves, and what one that is not compiled may lose."""
+_COST = 6.0
+_SAVED = 0.2
+"""The part of what a block saves on an instruction that may be spent."""
 _CREDIT_MAX = 100_000.0
 _RECENT_REPLAYS = 8
 
@@ -23,14 +25,14 @@ class CompileBudget:
     def program_for(self, plan: Plan) -> list[Item]:
         """What to run for one replay."""
         self._replays += 1
-        if plan.may_compile:
-            self._credit += _SAVED * plan.length
-            return plan.program
         last, plan.replayed_at = plan.replayed_at, self._replays
+        if last is not None:
+            self._credit += _SAVED * plan.length
+        if plan.is_native:
+            return plan.program
         if self._credit > 0:
             self._credit = min(self._credit, _CREDIT_MAX) - _COST * plan.length
         elif last is None or self._replays - last > _RECENT_REPLAYS:
-            self._credit += _SPARED * plan.length
-            return plan.call_by_call
-        plan.may_compile = True
+            return plan.program
+        plan.program, plan.is_native = made_native(plan.program), True
         return plan.program

@@ -1,14 +1,17 @@
 """Finds the runs of a plan's calls that can go as blocks, and splits or compiles such a run."""
 
+import dataclasses
 import functools
 import itertools
 from collections.abc import Hashable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, cast
 
-from farpoint.site.compiler import compile_block
+from farpoint.site.compiler import Runner, compile_block
 from farpoint.site.executor.definitions import Defined, Runnable
 from farpoint.site.executor.heap import fits
 from farpoint.site.executor.program import Compiled, Fused, Item
 from farpoint.site.kernels.block import Block, Step, exactly
+from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.policy.labels import BlockRule
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
@@ -24,62 +27,62 @@ _COMPILED_MAX = 512
 _APART_MAX = 4
 
 
-def fuse_runs(
-    body: Sequence[ins.PlanInstruction],
-    definitions: Mapping[int, Defined],
-    dying: Mapping[int, list[int]],
-    held_count: int,
-    bound_count: int,
-) -> list[Item]:
-    """`dying` has the slots to free after each index."""
-    program: list[Item] = []
-    for run in _runs(body, definitions):
-        one_by_one: list[Item] = [item for at in run for item in (body[at], *dying.get(at, ()))]
-        if len(run) < _BLOCK_STEPS_MIN:
-            program += one_by_one
-        else:
-            program.append(_fuse(one_by_one, definitions, held_count, bound_count))
-    return program
+class Uses(NamedTuple):
+    """What one of a plan's instructions does to its slots."""
+
+    item: ins.PlanInstruction
+    read: Sequence[int]
+    results: Sequence[int]
+    fusable: Runnable | None = None
+    """The definition of a call that may join a block. Only then are the next two filled in."""
+    changed: Sequence[int] = ()
+    indices: Sequence[int] = ()
+
+    @classmethod
+    def of(cls, item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> "Uses":
+        if not isinstance(item, ins.Call):
+            creates = isinstance(item, ins.Upload | ins.Receive | ins.SaveGenerator)
+            named = ins.ids_named(item)
+            return cls(item, (), named) if creates else cls(item, named, ())
+        defined, operands, results = definitions[item.definition], item.operands, item.results
+        if isinstance(defined, Runnable) and _is_regular(item, defined.kernel):
+            changed = results + [operands[at] for at in defined.written]
+            indices = [operands[at] for at in defined.rule.indices]
+            if not indices or set(indices).isdisjoint(changed):
+                return cls(item, operands, results, defined, changed, indices)
+        return cls(item, operands, results)
 
 
-def _is_fusable(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> bool:
-    if not isinstance(item, ins.Call):
+def _is_regular(call: ins.Call, kernel: Kernel) -> bool:
+    if (
+        kernel.results is None
+        or kernel.operation.draws_depend_on_values
+        or len(call.results) != len(kernel.results)
+        or not len(call.operands) == len(call.offsets) == len(kernel.operands)
+        or len(call.scalars) != len(kernel.scalar_kinds)
+        or ins.Input in map(type, call.offsets)
+    ):
         return False
-    defined = definitions[item.definition]
-    if not isinstance(defined, Runnable):
-        return False
-    kernel = defined.kernel
-    return (
-        kernel.results is not None
-        and not kernel.operation.draws_depend_on_values
-        and len(item.results) == len(kernel.results)
-        and len(item.operands) == len(item.offsets) == len(kernel.operands)
-        and len(item.scalars) == len(kernel.scalar_kinds)
-        and all(type(offset) is int for offset in item.offsets)
-        and all(
-            type(scalar) is kind or (isinstance(scalar, ins.Input) and scalar.plus == 0)
-            for scalar, kind in zip(item.scalars, kernel.scalar_kinds, strict=True)
-        )
-        and _indices_of(item, definitions).isdisjoint(_changed_by(item, definitions))
+    return not call.scalars or all(
+        type(scalar) is kind or (isinstance(scalar, ins.Input) and scalar.plus == 0)
+        for scalar, kind in zip(call.scalars, kernel.scalar_kinds, strict=True)
     )
 
 
-def hoisted(
-    body: Sequence[ins.PlanInstruction], definitions: Mapping[int, Defined]
-) -> list[ins.PlanInstruction]:
+def hoisted(body: Sequence[Uses], definitions: Mapping[int, Defined]) -> list[Uses]:
     """Moves a small item ahead of the run that it would split, if it owes that run nothing."""
-    ordered: list[ins.PlanInstruction] = []
-    run: list[ins.PlanInstruction] = []
+    ordered: list[Uses] = []
+    run: list[Uses] = []
     changed: set[int] = set()
-    for item in body:
-        if _is_fusable(item, definitions):
-            run.append(item)
-            changed.update(_changed_by(item, definitions))
+    for uses in body:
+        if uses.fusable:
+            run.append(uses)
+            changed.update(uses.changed)
             continue
-        if not _is_small_and_pure(item, definitions) or not changed.isdisjoint(ins.ids_named(item)):
+        if not _is_small_and_pure(uses.item, definitions) or not changed.isdisjoint(uses.read):
             ordered += run
             run, changed = [], set()
-        ordered.append(item)
+        ordered.append(uses)
     return ordered + run
 
 
@@ -94,9 +97,22 @@ def _is_small_and_pure(item: ins.PlanInstruction, definitions: Mapping[int, Defi
     )
 
 
-def _runs(
-    body: Sequence[ins.PlanInstruction], definitions: Mapping[int, Defined]
-) -> Iterator[range]:
+def fuse_runs(
+    body: Sequence[Uses],
+    definitions: Mapping[int, Defined],
+    dying: Mapping[int, list[int]],
+    held_count: int,
+    bound_count: int,
+) -> list[Item]:
+    """`dying` has the slots to free after each index."""
+    program: list[Item] = []
+    for run in _runs(body):
+        items: list[Item] = [item for at in run for item in (body[at].item, *dying.get(at, ()))]
+        program += _fused(items, definitions, held_count, bound_count)
+    return program
+
+
+def _runs(body: Sequence[Uses]) -> Iterator[range]:
     """Splits the body. The first read of an arrival starts a run, so earlier work need not wait.
 
     So does a gather from what the run has changed: a block is labelled before it runs, and a
@@ -107,85 +123,85 @@ def _runs(
     indices: set[int] = set()
     start = size_bytes = 0
     unread: set[int] = set()
-    for index, item in enumerate(body):
-        is_fusable = _is_fusable(item, definitions)
+    for index, uses in enumerate(body):
+        defined = uses.fusable
         is_full = size_bytes > _BLOCK_BYTES_MAX or index - start >= _BLOCK_STEPS_MAX
         is_small = size_bytes <= _SMALL_BYTES and index - start < _SMALL_STEPS
-        would_wait = not unread.isdisjoint(ins.ids_named(item))
-        is_gather = is_fusable and _runnable(item, definitions).rule.reads_values
-        needs_values = is_gather and not changed.isdisjoint(ins.ids_named(item))
-        needs_values |= is_fusable and not indices.isdisjoint(_changed_by(item, definitions))
-        if not is_fusable or is_full or needs_values or (would_wait and not is_small):
+        would_wait = not unread.isdisjoint(uses.read)
+        needs_values = defined and defined.rule.reads_values and not changed.isdisjoint(uses.read)
+        needs_values = needs_values or not indices.isdisjoint(uses.changed)
+        if not defined or is_full or needs_values or (would_wait and not is_small):
             yield range(start, index)
             start, size_bytes, changed, indices = index, 0, set(), set()
-        unread.difference_update(ins.ids_named(item))
-        if isinstance(item, ins.Receive):
-            unread.add(item.result)
-        if is_fusable:
-            changed.update(_changed_by(item, definitions))
-            indices.update(_indices_of(item, definitions))
-            size_bytes += _runnable(item, definitions).kernel.result_bytes
-        else:
-            yield range(index, index + 1)
-            start = index + 1
+        unread.difference_update(uses.read)
+        if defined:
+            changed.update(uses.changed)
+            indices.update(uses.indices)
+            size_bytes += defined.kernel.result_bytes
+            continue
+        if isinstance(uses.item, ins.Receive):
+            unread.update(uses.results)
+        yield range(index, index + 1)
+        start = index + 1
     yield range(start, len(body))
 
 
-def _changed_by(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> list[int]:
-    assert isinstance(call, ins.Call)
-    return call.results + [call.operands[at] for at in _runnable(call, definitions).written]
-
-
-def _indices_of(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> set[int]:
-    assert isinstance(call, ins.Call)
-    return {call.operands[at] for at in _runnable(call, definitions).rule.indices}
-
-
-def _runnable(call: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> Runnable:
-    assert isinstance(call, ins.Call)
-    defined = definitions[call.definition]
-    assert isinstance(defined, Runnable)
-    return defined
-
-
-def _fuse(
-    one_by_one: list[Item], definitions: Mapping[int, Defined], held_count: int, bound_count: int
-) -> Fused:
-    calls = [item for item in one_by_one if isinstance(item, ins.Call)]
-    freed = {item for item in one_by_one if isinstance(item, int)}
+def _fused(
+    items: list[Item], definitions: Mapping[int, Defined], held_count: int, bound_count: int
+) -> list[Item]:
+    """A run's calls and frees as one item, if it is long enough."""
+    calls = [item for item in items if type(item) is ins.Call]
+    if len(calls) < _BLOCK_STEPS_MIN:
+        return items
+    freed = {item for item in items if type(item) is int}
+    used: dict[int, Any] = {call.definition: definitions[call.definition] for call in calls}
     steps = []
     made: dict[int, Layout] = {}
-    inputs: dict[int, bool] = {}
-    for call in calls:
-        kernel = _runnable(call, definitions).kernel
-        offsets = tuple(offset for offset in call.offsets if isinstance(offset, int))
-        steps.append(
-            Step(kernel, tuple(call.operands), offsets, tuple(call.scalars), tuple(call.results))
-        )
-        for index, slot in enumerate(call.operands):
-            if slot not in made:
-                inputs[slot] = inputs.get(slot, False) or index in kernel.written
-        made.update(zip(call.results, kernel.results or (), strict=True))
-    outputs = {slot: layout for slot, layout in made.items() if slot not in freed}
-    written = tuple(slot for slot, is_written in inputs.items() if is_written)
+    inputs: dict[int, None] = {}
+    targets: set[int] = set()
     # A block that fails is labelled again, from its indices' values.
-    indices = {slot for call in calls for slot in _indices_of(call, definitions)}
-    spent = tuple(slot for slot in inputs if slot in freed and slot not in indices)
-    spent = tuple(slot for slot in spent if slot >= bound_count)
-    workspaces = {_runnable(call, definitions).workspace for call in calls}
-    return Fused(
+    indices: set[int] = set()
+    for call in calls:
+        defined, operands, offsets = used[call.definition], call.operands, cast(Any, call.offsets)
+        kernel, results = defined.kernel, tuple(call.results)
+        steps.append(Step(kernel, tuple(operands), tuple(offsets), tuple(call.scalars), results))
+        for slot in operands:
+            if slot not in made:
+                inputs[slot] = None
+        for at in defined.written:
+            targets.add(operands[at])
+        for at in defined.rule.indices:
+            indices.add(operands[at])
+        for at, slot in enumerate(results):
+            made[slot] = kernel.results[at]
+    outputs = {slot: layout for slot, layout in made.items() if slot not in freed}
+    written = tuple(slot for slot in inputs if slot in targets)
+    spendable = freed - indices
+    spent = tuple(slot for slot in inputs if slot >= bound_count and slot in spendable)
+    fused = Fused(
         block=Block(tuple(steps), tuple(inputs), written, tuple(outputs), spent),
         calls=calls,
         definitions=definitions,
-        one_by_one=one_by_one,
+        one_by_one=items,
         held_count=held_count,
         bound_count=bound_count,
         written=frozenset(written),
         freed_inputs=[slot for slot in freed if slot not in made],
         output_layouts=list(outputs.values()),
-        random=any(step.kernel.operation.random for step in steps),
-        workspaces=[each for each in workspaces if each],
+        random=any(each.random for each in used.values()),
+        workspaces=list({each.workspace for each in used.values() if each.workspace}),
     )
+    return [fused]
+
+
+def made_native(program: Sequence[Item]) -> list[Item]:
+    """The same program, whose blocks will be compiled anew, with native steps."""
+    return [
+        dataclasses.replace(item, is_native=True, input_layouts=None, parts=None, apart={})
+        if isinstance(item, Fused)
+        else item
+        for item in program
+    ]
 
 
 def split(fused: Fused, step: int) -> list[Item]:
@@ -209,24 +225,21 @@ def _split_at(fused: Fused, edges: Sequence[int]) -> list[Item]:
     parts: list[Item] = []
     for start, stop in itertools.pairwise([0, *edges, None]):
         items = fused.one_by_one[start:stop]
-        is_long = sum(isinstance(item, ins.Call) for item in items) >= _BLOCK_STEPS_MIN
-        parts += (
-            [_fuse(items, fused.definitions, fused.held_count, fused.bound_count)]
-            if is_long
-            else items
-        )
-    return parts
+        parts += _fused(items, fused.definitions, fused.held_count, fused.bound_count)
+    return made_native(parts) if fused.is_native else parts
 
 
-def compile_for(block: Block, layouts: tuple[Layout, ...], threads: int) -> Compiled | None:
+def compile_for(
+    block: Block, layouts: tuple[Layout, ...], threads: int, is_native: bool = True
+) -> Compiled | None:
     """None if an operand lies outside its storage, which running one by one will report."""
     constants = exactly(scalar for step in block.steps for scalar in step.scalars)
-    return _compile(block, layouts, threads, constants)
+    return _compile(block, layouts, threads, is_native, constants)
 
 
 @functools.lru_cache(maxsize=_COMPILED_MAX)
 def _compile(
-    block: Block, layouts: tuple[Layout, ...], threads: int, _: Hashable
+    block: Block, layouts: tuple[Layout, ...], threads: int, is_native: bool, _: Hashable
 ) -> Compiled | None:
     input_sizes = [layout.span_bytes for layout in layouts]
     sizes = dict(zip(block.inputs, input_sizes, strict=True))
@@ -238,4 +251,5 @@ def _compile(
                 return None
         results = (layout.span_bytes for layout in step.kernel.results or ())
         sizes.update(zip(step.results, results, strict=True))
-    return Compiled(compile_block(block, layouts, threads), BlockRule(block, input_sizes))
+    make = compile_block if is_native else functools.partial(Runner, is_native=False)
+    return Compiled(make(block, layouts, threads), BlockRule(block, input_sizes))

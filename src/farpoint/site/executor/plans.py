@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from farpoint.errors import ProtocolError
 from farpoint.site.executor.definitions import Defined, Runnable
-from farpoint.site.executor.fusing import fuse_runs, hoisted
+from farpoint.site.executor.fusing import Uses, fuse_runs, hoisted
 from farpoint.site.executor.heap import NOTHING, Frame, Heap
 from farpoint.site.executor.program import Fused, Intake, Item, with_transfers
 from farpoint.wire import instructions as ins
@@ -47,11 +47,13 @@ class Plan:
     size_bytes: int
     outputs: frozenset[int]
     """The bound slots that it creates."""
-    may_compile: bool = False
+    is_native: bool = False
     replayed_at: int | None = None
     """The session's count of replays."""
     held: tuple[int, ...] = ()
     held_set: frozenset[int] = frozenset()
+    renewed: list[bool] | None = None
+    """Which held ids changed at the last renewal. They are outputs."""
 
     def frame(self, replay: ins.Replay, heap: Heap) -> Frame:
         """The cells for the bound slots. An id that is new gets an empty one, to be an output.
@@ -59,10 +61,12 @@ class Plan:
         The next replay gets the same frame, so this one must leave only the held slots in it.
         """
         if replay.held is not None and replay.held != self.held:
-            if not self._renew_outputs(replay.held, replay.replaced, heap.cells):
+            held_set = frozenset(replay.held)
+            if not self._renew_outputs(replay, held_set, heap.cells):
                 heap.prepared.pop(self, None)
-            self.held, self.held_set = replay.held, frozenset(replay.held)
-        heap.free(heap.cells, *replay.replaced)
+            self.held, self.held_set = replay.held, held_set
+        if replay.replaced:
+            heap.free(heap.cells, *heap.cells.keys() & replay.replaced)
         self._check(replay)
         cells = heap.cells
         frame: Frame | None = heap.prepared.get(self)
@@ -75,18 +79,22 @@ class Plan:
             frame[slot] = cells.get(key) or heap.new_cell(key)
         return frame
 
-    def _renew_outputs(self, held: tuple[int, ...], replaced: list[int], cells: Frame) -> bool:
+    def _renew_outputs(self, replay: ins.Replay, held_set: frozenset[int], cells: Frame) -> bool:
         """Moves dropped outputs' cells to the new ids, if no other held id has changed."""
-        if not replaced or not len(held) == len(set(held)) == len(self.held):
+        held = replay.held or ()
+        if not replay.replaced or not len(held) == len(held_set) == len(self.held):
             return False
-        changed = list(itertools.compress(range(len(held)), map(operator.ne, held, self.held)))
-        old, new = ({ids[slot] for slot in changed} for ids in (self.held, held))
-        is_renewal = self.outputs.issuperset(changed) and old.issubset(replaced)
-        if not (is_renewal and cells.keys() >= old and cells.keys().isdisjoint(new)):
-            return False
-        for slot in changed:
-            cells[held[slot]] = cells.pop(self.held[slot])
-        return True
+        is_changed = list(map(operator.ne, held, self.held))
+        if is_changed != self.renewed:
+            if not self.outputs.issuperset(itertools.compress(itertools.count(), is_changed)):
+                return False
+            self.renewed = is_changed
+        old, new = ([*itertools.compress(ids, is_changed)] for ids in (self.held, held))
+        gone = set(old)
+        if gone.issubset(replay.replaced) and cells.keys() >= gone and cells.keys().isdisjoint(new):
+            cells.update(zip(new, map(cells.pop, old), strict=True))
+            return True
+        return False
 
     def _check(self, replay: ins.Replay) -> None:
         """Two slots with one storage would let a write dodge the labels."""
@@ -111,17 +119,18 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         raise ProtocolError("a plan calls a signature that is not defined")
     definitions = {call.definition: known[call.definition] for call in calls}
     bound = register.held + register.passed
+    given = [Uses.of(item, definitions) for item in body]
     # Checked before it is rearranged, which relies on each slot being created once.
-    _last_uses(body, bound, len(register.uploads))
-    body = hoisted(body, definitions)
-    last_use = _last_uses(body, bound, len(register.uploads))
-    outputs = frozenset(slot for item in body for slot in _results(item) if slot < bound)
+    last_use = _last_uses(given, bound, len(register.uploads))
+    if (ordered := hoisted(given, definitions)) != given:
+        last_use = _last_uses(ordered, bound, len(register.uploads))
+    outputs = frozenset(slot for uses in given for slot in uses.results if slot < bound)
     spent = {slot for slot in register.spent if register.held <= slot < bound} - outputs
     dying: dict[int, list[int]] = {}
     for slot, index in last_use.items():
         if slot >= bound or slot in spent:
             dying.setdefault(index, []).append(slot)
-    program = with_transfers(fuse_runs(body, definitions, dying, register.held, bound))
+    program = with_transfers(fuse_runs(ordered, definitions, dying, register.held, bound))
     uploaded_bytes = sum(len(item.data) for item in body if isinstance(item, ins.Upload))
     uploads = [
         Landing(bound + index, interned(layout), index < _KEPT_UPLOADS_MAX)
@@ -169,22 +178,15 @@ def _peak_bytes(
     return peak_bytes
 
 
-def _results(item: ins.PlanInstruction) -> Sequence[int]:
-    if isinstance(item, ins.Call):
-        return item.results
-    return [item.result] if isinstance(item, ins.Upload | ins.Receive | ins.SaveGenerator) else []
-
-
-def _last_uses(body: Sequence[ins.PlanInstruction], bound: int, uploads: int) -> dict[int, int]:
+def _last_uses(body: Sequence[Uses], bound: int, uploads: int) -> dict[int, int]:
     """The index at which each slot is last named."""
     last_use = dict.fromkeys(range(bound, bound + uploads), 0)
-    for index, item in enumerate(body):
-        named, results = ins.ids_named(item), _results(item)
-        for slot in named[: len(named) - len(results)]:
+    for index, uses in enumerate(body):
+        for slot in uses.read:
             if slot not in last_use and not 0 <= slot < bound:
                 raise ProtocolError("a plan reads a slot before it is created")
             last_use[slot] = index
-        for slot in results:
+        for slot in uses.results:
             if slot in last_use or slot < 0:
                 raise ProtocolError("a plan creates a slot that is already in use")
             last_use[slot] = index
@@ -199,7 +201,7 @@ def _value_kinds(
         uses: list[tuple[object, type]] = []
         if isinstance(item, ins.Send):
             uses.append((item.offset, int))
-        elif isinstance(item, ins.Call):
+        elif isinstance(item, ins.Call) and ins.Input in map(type, item.offsets + item.scalars):
             uses += [(offset, int) for offset in item.offsets]
             if isinstance(defined := definitions[item.definition], Runnable):
                 uses += zip(item.scalars, defined.kernel.scalar_kinds, strict=False)

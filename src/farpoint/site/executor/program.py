@@ -40,6 +40,8 @@ class Fused:
     output_layouts: list[Layout]
     random: bool
     workspaces: list[Workspace]
+    is_native: bool = False
+    """Whether it is worth native steps. Otherwise it runs by its kernels."""
     input_layouts: list[Layout | None] | None = None
     compiled: Compiled | None = None
     """For inputs with `input_layouts`."""
