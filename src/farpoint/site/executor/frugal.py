@@ -5,11 +5,11 @@ and arrivals at its start. Near the session's quota, that could fail where the o
 """
 
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 from farpoint.site.executor.heap import Frame, Heap
 from farpoint.site.executor.plans import Plan
-from farpoint.site.executor.program import Intake, Item, Spread
+from farpoint.site.executor.program import Intake, Item, reads_and_results
 from farpoint.wire import instructions as ins
 
 _QUOTA_SHARE_MAX = 0.9
@@ -34,7 +34,7 @@ def program(plan: Plan, replay: ins.Replay, frame: Frame, heap: Heap) -> Iterato
             receives.append(item)
             awaited.add(item.result)
             continue
-        for slot in _slots_of(item):
+        for slot in reads_and_results(item)[0]:
             if slot in uploads:
                 yield uploads.pop(slot)
             # Tickets must rise, so those before it come too.
@@ -43,9 +43,3 @@ def program(plan: Plan, replay: ins.Replay, frame: Frame, heap: Heap) -> Iterato
                 yield receives.popleft()
         yield item
     yield from receives
-
-
-def _slots_of(item: Item) -> Sequence[int]:
-    if isinstance(item, int):
-        return [item]
-    return ins.ids_named(item.sends[0] if isinstance(item, Spread) else item)  # type: ignore[arg-type]

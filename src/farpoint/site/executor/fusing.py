@@ -1,15 +1,14 @@
 """Finds the runs of a plan's calls that can go as blocks, and splits or compiles such a run."""
 
-import dataclasses
 import functools
 import itertools
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, cast
 
-from farpoint.site.compiler import Runner, compile_block
+from farpoint.site.compiler import compile_block
 from farpoint.site.executor.definitions import Defined, Runnable
 from farpoint.site.executor.heap import fits
-from farpoint.site.executor.program import Compiled, Fused, Item
+from farpoint.site.executor.program import Compiled, Fused, Intake, Item, reads_and_results
 from farpoint.site.kernels.block import Block, Step, exactly
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.policy.labels import BlockRule
@@ -27,10 +26,10 @@ _COMPILED_MAX = 512
 _APART_MAX = 4
 
 
-class Uses(NamedTuple):
+class _Uses(NamedTuple):
     """What one of a plan's instructions does to its slots."""
 
-    item: ins.PlanInstruction
+    item: Item
     read: Sequence[int]
     results: Sequence[int]
     fusable: Runnable | None = None
@@ -39,11 +38,9 @@ class Uses(NamedTuple):
     indices: Sequence[int] = ()
 
     @classmethod
-    def of(cls, item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> "Uses":
+    def of(cls, item: Item, definitions: Mapping[int, Defined]) -> "_Uses":
         if not isinstance(item, ins.Call):
-            creates = isinstance(item, ins.Upload | ins.Receive | ins.SaveGenerator)
-            named = ins.ids_named(item)
-            return cls(item, (), named) if creates else cls(item, named, ())
+            return cls(item, *reads_and_results(item))
         defined, operands, results = definitions[item.definition], item.operands, item.results
         if isinstance(defined, Runnable) and _is_regular(item, defined.kernel):
             changed = results + [operands[at] for at in defined.written]
@@ -69,13 +66,13 @@ def _is_regular(call: ins.Call, kernel: Kernel) -> bool:
     )
 
 
-def hoisted(body: Sequence[Uses], definitions: Mapping[int, Defined]) -> list[Uses]:
+def _hoisted(body: Sequence[_Uses], definitions: Mapping[int, Defined]) -> list[_Uses]:
     """Moves a small item ahead of the run that it would split, if it owes that run nothing."""
-    ordered: list[Uses] = []
-    run: list[Uses] = []
+    ordered: list[_Uses] = []
+    run: list[_Uses] = []
     changed: set[int] = set()
     for uses in body:
-        if uses.fusable:
+        if uses.fusable or type(uses.item) is int:
             run.append(uses)
             changed.update(uses.changed)
             continue
@@ -86,7 +83,7 @@ def hoisted(body: Sequence[Uses], definitions: Mapping[int, Defined]) -> list[Us
     return ordered + run
 
 
-def _is_small_and_pure(item: ins.PlanInstruction, definitions: Mapping[int, Defined]) -> bool:
+def _is_small_and_pure(item: Item, definitions: Mapping[int, Defined]) -> bool:
     if isinstance(item, ins.Upload):
         return item.layout.span_bytes <= _SMALL_BYTES
     defined = definitions[item.definition] if isinstance(item, ins.Call) else None
@@ -98,21 +95,19 @@ def _is_small_and_pure(item: ins.PlanInstruction, definitions: Mapping[int, Defi
 
 
 def fuse_runs(
-    body: Sequence[Uses],
-    definitions: Mapping[int, Defined],
-    dying: Mapping[int, list[int]],
-    held_count: int,
-    bound_count: int,
+    items: Sequence[Item], definitions: Mapping[int, Defined], held_count: int, bound_count: int
 ) -> list[Item]:
-    """`dying` has the slots to free after each index."""
-    program: list[Item] = []
-    for run in _runs(body):
-        items: list[Item] = [item for at in run for item in (body[at].item, *dying.get(at, ()))]
-        program += _fused(items, definitions, held_count, bound_count)
-    return program
+    """The same items, with each run of calls and their frees as one."""
+    ordered = _hoisted([_Uses.of(item, definitions) for item in items], definitions)
+    items = [uses.item for uses in ordered]
+    places = [at for at, item in enumerate(items) if type(item) is not int]
+    body = [ordered[at] for at in places]
+    edges = [0, *(places[run.start] for run in _runs(body) if run and run.start), len(items)]
+    runs = ([*items[start:stop]] for start, stop in itertools.pairwise(edges))
+    return [item for run in runs for item in _fused(run, definitions, held_count, bound_count)]
 
 
-def _runs(body: Sequence[Uses]) -> Iterator[range]:
+def _runs(body: Sequence[_Uses]) -> Iterator[range]:
     """Splits the body. The first read of an arrival starts a run, so earlier work need not wait.
 
     So does a gather from what the run has changed: a block is labelled before it runs, and a
@@ -139,7 +134,7 @@ def _runs(body: Sequence[Uses]) -> Iterator[range]:
             indices.update(uses.indices)
             size_bytes += defined.kernel.result_bytes
             continue
-        if isinstance(uses.item, ins.Receive):
+        if isinstance(uses.item, Intake):
             unread.update(uses.results)
         yield range(index, index + 1)
         start = index + 1
@@ -194,16 +189,6 @@ def _fused(
     return [fused]
 
 
-def made_native(program: Sequence[Item]) -> list[Item]:
-    """The same program, whose blocks will be compiled anew, with native steps."""
-    return [
-        dataclasses.replace(item, is_native=True, input_layouts=None, parts=None, apart={})
-        if isinstance(item, Fused)
-        else item
-        for item in program
-    ]
-
-
 def split(fused: Fused, step: int) -> list[Item]:
     """The same work in two blocks, so that this step's operands are inputs of the second."""
     at = next(at for at, item in enumerate(fused.one_by_one) if item is fused.calls[step])
@@ -226,20 +211,18 @@ def _split_at(fused: Fused, edges: Sequence[int]) -> list[Item]:
     for start, stop in itertools.pairwise([0, *edges, None]):
         items = fused.one_by_one[start:stop]
         parts += _fused(items, fused.definitions, fused.held_count, fused.bound_count)
-    return made_native(parts) if fused.is_native else parts
+    return parts
 
 
-def compile_for(
-    block: Block, layouts: tuple[Layout, ...], threads: int, is_native: bool = True
-) -> Compiled | None:
+def compile_for(block: Block, layouts: tuple[Layout, ...], threads: int) -> Compiled | None:
     """None if an operand lies outside its storage, which running one by one will report."""
     constants = exactly(scalar for step in block.steps for scalar in step.scalars)
-    return _compile(block, layouts, threads, is_native, constants)
+    return _compile(block, layouts, threads, constants)
 
 
 @functools.lru_cache(maxsize=_COMPILED_MAX)
 def _compile(
-    block: Block, layouts: tuple[Layout, ...], threads: int, is_native: bool, _: Hashable
+    block: Block, layouts: tuple[Layout, ...], threads: int, _: Hashable
 ) -> Compiled | None:
     input_sizes = [layout.span_bytes for layout in layouts]
     sizes = dict(zip(block.inputs, input_sizes, strict=True))
@@ -251,5 +234,4 @@ def _compile(
                 return None
         results = (layout.span_bytes for layout in step.kernel.results or ())
         sizes.update(zip(step.results, results, strict=True))
-    make = compile_block if is_native else functools.partial(Runner, is_native=False)
-    return Compiled(make(block, layouts, threads), BlockRule(block, input_sizes))
+    return Compiled(compile_block(block, layouts, threads), BlockRule(block, input_sizes))

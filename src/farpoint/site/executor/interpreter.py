@@ -244,8 +244,7 @@ class Interpreter:
                 self._heap.make_room(compiling_bytes(fused.block), is_optional=True)
             except errors.QuotaExceeded:
                 return None
-            terms = (tuple(layouts), self._threads, fused.is_native)
-            fused.compiled = self.unlocked(compile_for, fused.block, *terms)
+            fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), self._threads)
             fused.input_layouts = layouts
             # A dataset's handle is poisoned if its grant was revoked meanwhile.
             if list(map(_layout, cells)) != layouts:

@@ -7,9 +7,9 @@ from dataclasses import dataclass
 
 from farpoint.errors import ProtocolError
 from farpoint.site.executor.definitions import Defined, Runnable
-from farpoint.site.executor.fusing import Uses, fuse_runs, hoisted
+from farpoint.site.executor.fusing import fuse_runs
 from farpoint.site.executor.heap import NOTHING, Frame, Heap
-from farpoint.site.executor.program import Fused, Intake, Item, with_transfers
+from farpoint.site.executor.program import Fused, Intake, Item, reads_and_results, with_transfers
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import KIB, PLAN_INSTRUCTIONS_MAX
@@ -38,6 +38,8 @@ class Plan:
     program: list[Item]
     call_by_call: list[Item]
     """The same without blocks."""
+    fused_from: int
+    """The index in that of the first item that the program may have in a block."""
     peak_bytes: int
     """The most that a replay of that adds to the heap."""
     length: int
@@ -47,13 +49,22 @@ class Plan:
     size_bytes: int
     outputs: frozenset[int]
     """The bound slots that it creates."""
-    is_native: bool = False
     replayed_at: int | None = None
     """The session's count of replays."""
     held: tuple[int, ...] = ()
     held_set: frozenset[int] = frozenset()
     renewed: list[bool] | None = None
     """Which held ids changed at the last renewal. They are outputs."""
+
+    def fuse_from(self, start: int) -> None:
+        items, counts = self.call_by_call, (self.held_count, self.held_count + self.passed_count)
+        self.program = items[:start] + fuse_runs(items[start:], self.definitions, *counts)
+        self.fused_from = start
+        # Small items may have moved ahead of a run.
+        runs = (item.one_by_one if isinstance(item, Fused) else [item] for item in self.program)
+        if (moved := [*itertools.chain.from_iterable(runs)]) != items:
+            peak_bytes = _peak_bytes(moved, self.definitions, self.uploads)
+            self.peak_bytes = max(self.peak_bytes, peak_bytes)
 
     def frame(self, replay: ins.Replay, heap: Heap) -> Frame:
         """The cells for the bound slots. An id that is new gets an empty one, to be an output.
@@ -119,18 +130,15 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         raise ProtocolError("a plan calls a signature that is not defined")
     definitions = {call.definition: known[call.definition] for call in calls}
     bound = register.held + register.passed
-    given = [Uses.of(item, definitions) for item in body]
-    # Checked before it is rearranged, which relies on each slot being created once.
-    last_use = _last_uses(given, bound, len(register.uploads))
-    if (ordered := hoisted(given, definitions)) != given:
-        last_use = _last_uses(ordered, bound, len(register.uploads))
-    outputs = frozenset(slot for uses in given for slot in uses.results if slot < bound)
+    last_use, outputs = _last_uses(body, bound, len(register.uploads))
     spent = {slot for slot in register.spent if register.held <= slot < bound} - outputs
     dying: dict[int, list[int]] = {}
     for slot, index in last_use.items():
         if slot >= bound or slot in spent:
             dying.setdefault(index, []).append(slot)
-    program = with_transfers(fuse_runs(ordered, definitions, dying, register.held, bound))
+    call_by_call = with_transfers(
+        [each for at, item in enumerate(body) for each in (item, *dying.get(at, ()))]
+    )
     uploaded_bytes = sum(len(item.data) for item in body if isinstance(item, ins.Upload))
     uploads = [
         Landing(bound + index, interned(layout), index < _KEPT_UPLOADS_MAX)
@@ -138,15 +146,14 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
     ]
     uploaded_bytes += sum(landing.tensor.nbytes for landing in uploads)
     kinds = _value_kinds(body, definitions)
-    runs = (item.one_by_one if isinstance(item, Fused) else [item] for item in program)
-    call_by_call = list(itertools.chain.from_iterable(runs))
     return Plan(
         held_count=register.held,
         passed_count=register.passed,
         uploads=uploads,
         definitions=definitions,
-        program=program,
+        program=call_by_call,
         call_by_call=call_by_call,
+        fused_from=len(call_by_call),
         peak_bytes=_peak_bytes(call_by_call, definitions, uploads),
         length=len(body),
         values_min=max(kinds, default=-1) + 1,
@@ -178,19 +185,24 @@ def _peak_bytes(
     return peak_bytes
 
 
-def _last_uses(body: Sequence[Uses], bound: int, uploads: int) -> dict[int, int]:
-    """The index at which each slot is last named."""
-    last_use = dict.fromkeys(range(bound, bound + uploads), 0)
-    for index, uses in enumerate(body):
-        for slot in uses.read:
+def _last_uses(
+    body: Sequence[ins.PlanInstruction], bound: int, uploads: int
+) -> tuple[dict[int, int], frozenset[int]]:
+    """The index at which each slot is last named, and the bound slots that are created."""
+    last_use, outputs = dict.fromkeys(range(bound, bound + uploads), 0), []
+    for index, item in enumerate(body):
+        read, results = reads_and_results(item)
+        for slot in read:
             if slot not in last_use and not 0 <= slot < bound:
                 raise ProtocolError("a plan reads a slot before it is created")
             last_use[slot] = index
-        for slot in uses.results:
+        for slot in results:
             if slot in last_use or slot < 0:
                 raise ProtocolError("a plan creates a slot that is already in use")
             last_use[slot] = index
-    return last_use
+            if slot < bound:
+                outputs.append(slot)
+    return last_use, frozenset(outputs)
 
 
 def _value_kinds(

@@ -1,6 +1,6 @@
 """What a plan's program consists of: instructions, frees, fused runs and prepared transfers."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from farpoint.site.compiler import Runner
@@ -40,8 +40,6 @@ class Fused:
     output_layouts: list[Layout]
     random: bool
     workspaces: list[Workspace]
-    is_native: bool = False
-    """Whether it is worth native steps. Otherwise it runs by its kernels."""
     input_layouts: list[Layout | None] | None = None
     compiled: Compiled | None = None
     """For inputs with `input_layouts`."""
@@ -82,6 +80,18 @@ class Intake:
 
 
 Item = ins.Instruction | Fused | Spread | Intake
+
+
+def reads_and_results(item: Item) -> tuple[Sequence[int], Sequence[int]]:
+    """The slots that it reads, writes or frees, and those that it creates."""
+    if isinstance(item, ins.Call):
+        return item.operands, item.results
+    if isinstance(item, int):
+        return [item], ()
+    if isinstance(item, ins.Upload | ins.Receive | Intake | ins.SaveGenerator):
+        return (), [item.result]
+    assert not isinstance(item, Fused)
+    return ins.ids_named(item.sends[0] if isinstance(item, Spread) else item), ()
 
 
 def with_transfers(program: list[Item]) -> list[Item]:

@@ -302,7 +302,7 @@ class Session:
         defined = scope.definitions.get(call.definition)
         if defined is None:
             raise errors.ProtocolError("a call names a signature that is not defined")
-        if scope.values:
+        if scope.values and ins.Input in map(type, call.offsets + call.scalars):
             offsets = [int(scope.resolve(offset)) for offset in call.offsets]
             scalars = map(scope.resolve, call.scalars)
             call = ins.Call(call.definition, call.operands, [*offsets], [*scalars], call.results)
@@ -460,11 +460,10 @@ class Session:
             raise errors.ProtocolError("a replay names a plan that is not registered")
         self.meter.count_replay(plan.length)
         frame = self._replay_frame = plan.frame(replay, self.heap)
-        program: Iterable[Item]
+        program: Iterable[Item] = self._compile_budget.program_for(plan)
         if frugal.is_needed(plan, self.heap):
             program = frugal.program(plan, replay, frame, self.heap)
         else:
-            program = self._compile_budget.program_for(plan)
             for at, landing in enumerate(plan.uploads):
                 while not self._land(frame, landing, replay.uploads[at]):
                     yield self._has_its_answer
