@@ -53,7 +53,13 @@ def run(runner, traced, inputs=None, values=None):
 
 @pytest.fixture
 def fresh_proofs():
-    caches = (proof._proven, proof._proven_primitive, proof._agrees, proof._formula_agrees)
+    caches = (
+        proof._proven,
+        proof._proven_primitive,
+        proof._guesses,
+        proof._agrees,
+        proof._formula_agrees,
+    )
     for cache in caches:
         cache.cache_clear()
     yield

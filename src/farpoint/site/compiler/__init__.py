@@ -6,13 +6,13 @@
 """
 
 from farpoint.site.compiler.memory import arena
-from farpoint.site.compiler.proof import sample_bytes
+from farpoint.site.compiler.proof import sample_bytes, warm_up
 from farpoint.site.compiler.runner import Runner
 from farpoint.site.compiler.stages import StepFailed
 from farpoint.site.kernels.block import Block
 from farpoint.wire.layout import Layout
 
-__all__ = ["Runner", "StepFailed", "compile_block", "compiling_bytes", "release_scratch"]
+__all__ = ["Runner", "StepFailed", "compile_block", "compiling_bytes", "release_scratch", "warm_up"]
 
 
 def compile_block(block: Block, layouts: tuple[Layout, ...], threads: int) -> Runner:

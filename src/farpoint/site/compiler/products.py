@@ -47,7 +47,7 @@ def guesses(call: Call) -> Iterator[Recipe]:
         return
     if is_ours(rows, inner, columns):
         product = by_our_loop(call, call.to, left, right, bias=bias.place if bias else 0)
-        yield call.recipe(product, constants=ZERO_SUMS, is_product=True)
+        yield call.recipe(product, constants=ZERO_SUMS[: 2 + bool(bias)], is_product=True)
     if not batch and tape.routine("sgemm_"):
         start = [copies.strided(call, Operand(call.to, result), bias)] if bias else []
         product = by_mkl(call.to, left, right, adds=bool(bias))

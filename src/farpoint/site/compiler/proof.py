@@ -17,11 +17,13 @@ import msgspec
 import numpy as np
 import torch
 from numpy.random import default_rng
+from numpy.typing import NDArray
 from torch import Tensor
 
-from farpoint.site.compiler import gathered_maps, loans, maps, recipes, tape
+from farpoint.site.compiler import copies, gathered_maps, loans, maps, onednn, recipes, tape
 from farpoint.site.compiler.recipe import LARGE_BYTES_MAX, LENT_OPCODES, Recipe, destinations
 from farpoint.site.compiler.tape import Form, Instruction, Map, Returns
+from farpoint.site.kernels import shared_verdicts
 from farpoint.site.kernels.kernels import KERNELS_CACHED_MAX, Kernel, prepare
 from farpoint.site.kernels.results import ALIGNMENT_BYTES
 from farpoint.wire.instructions import Input
@@ -34,7 +36,7 @@ GRID_ELEMENTS = 4096
 TAIL_ELEMENTS = 4
 # Enough for PyTorch to split a loop between threads, unevenly. A longer loop runs no other code.
 SPLIT_ELEMENTS = 65_536 + 255
-TABLE_ROWS_MAX = 4
+TABLE_ROWS_MAX, VECTOR_ELEMENTS = 4, 16
 # Trials repeat until they have compared this many results.
 RESULTS_COMPARED_MIN = 256
 TRIALS_MIN, TRIALS_MAX = 2, 32
@@ -63,6 +65,16 @@ def proven(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | N
     return cached(kernel, tuple(offset % ALIGNMENT_BYTES for offset in offsets), threads)
 
 
+def warm_up() -> None:
+    """Does the work that no signature affects."""
+    if tape.BUILT:
+        onednn.is_available()
+        for function in maps.FINGERPRINTS:
+            maps.has_own(function)
+        for special in (False, True):
+            _pool_bytes("float32", special, 1)
+
+
 def has_primitive(kernel: Kernel) -> bool:
     return kernel.operation.packet in recipes.PRIMITIVE_PACKETS
 
@@ -88,11 +100,11 @@ def _first_that_holds(kernel: Kernel, offsets: tuple[int, ...], threads: int) ->
             torch.inference_mode(),
             torch.random.fork_rng([], kernel.operation.random, device_type="cpu"),
         ):
-            guesses = recipes.guesses(kernel) if tape.supports(threads) else []
+            guesses = _guesses(kernel, threads) if tape.supports(threads) else []
             for choice, recipe in enumerate(guesses):
                 if _holds(kernel, recipe, choice, offsets, threads):
                     return recipe
-            return _gathered(kernel, offsets, threads)
+        return None
     except Exception:  # The kernel refuses this call, and will say why when the step runs.
         return None
 
@@ -101,16 +113,16 @@ _proven = functools.lru_cache(KERNELS_CACHED_MAX)(_first_that_holds)
 _proven_primitive = functools.lru_cache(_PRIMITIVES_CACHED_MAX)(_first_that_holds)
 
 
-def _gathered(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
-    if not (layout := gathered_maps.dense_layout(kernel)):
-        return None
-    dense = _proven(
-        _reshaped(kernel, [layout] * len(offsets), layout), (0,) * len(offsets), threads
-    )
+@functools.lru_cache(maxsize=1)
+def _guesses(kernel: Kernel, threads: int) -> list[Recipe]:
+    """Kept for the trials that follow, since a primitive takes long to prepare."""
+    if (own := recipes.guesses(kernel)) or not (layout := gathered_maps.dense_layout(kernel)):
+        return own
+    count = len(kernel.operands)
+    dense = _proven(_reshaped(kernel, [layout] * count, layout), (0,) * count, threads)
     if not (dense and dense.elements and dense.instructions) or dense.is_lent:
-        return None
-    recipe = gathered_maps.around(dense, kernel, layout)
-    return recipe if _passes_trials(kernel, recipe, offsets, threads) else None
+        return []
+    return [gathered_maps.around(dense, kernel, layout)]
 
 
 def _holds(
@@ -123,9 +135,7 @@ def _holds(
         return recipes.guesses(short)[choice].is_lent and _agrees(short, choice, offsets, threads)
     if recipe.elements and not _formula_agrees(_flattened(kernel, recipe, GRID_ELEMENTS), choice):
         return False
-    if (affordable := _affordable(kernel, recipe)) is kernel:
-        return _passes_trials(kernel, recipe, offsets, threads)
-    return _agrees(affordable, choice, offsets, threads)
+    return _agrees(_affordable(kernel, recipe), choice, offsets, threads)
 
 
 def _out_form_agrees(kernel: Kernel, out_form: Callable[..., object], offset: int) -> bool:
@@ -234,11 +244,9 @@ def _is_convincing(outcomes: Iterable[bool | None]) -> bool:
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
+@shared_verdicts.remembered
 def _agrees(kernel: Kernel, choice: int, offsets: tuple[int, ...], threads: int) -> bool:
-    return _passes_trials(kernel, recipes.guesses(kernel)[choice], offsets, threads)
-
-
-def _passes_trials(kernel: Kernel, recipe: Recipe, offsets: tuple[int, ...], threads: int) -> bool:
+    recipe = _guesses(kernel, threads)[choice]
     trials = _Trials(kernel, recipe, threads)
 
     def trial(number: int, constants: Sequence[float] = ()) -> bool | None:
@@ -282,6 +290,12 @@ def _trial_numbers(kernel: Kernel, recipe: Recipe) -> range:
     result, opcode = destinations(kernel)[0], recipe.instructions[-1].opcode
     if recipe.is_product:
         return range(0, 2 * (PRODUCT_TRIALS if result.elements <= GRID_ELEMENTS else TRIALS_MIN), 2)
+    # Nothing is rounded, or only by a formula that has had trials of its own.
+    has_formula = any(each.is_map for each in recipe.instructions) and not recipe.is_primitive
+    if kernel.operation.packet in copies.PACKETS or opcode in ("count", "gather"):
+        return range(TRIALS_MIN)
+    if has_formula and result.elements >= VECTOR_ELEMENTS and kernel.operation.elementwise:
+        return range(TRIALS_MIN)
     # A row's results share one sum, whose rounding seldom shows, so they count as one.
     compared = result.shape[0] if opcode.startswith("log_softmax") else result.elements
     count = min(RESULTS_COMPARED_MIN // compared, TRIALS_MAX) if compared else 0
@@ -289,6 +303,7 @@ def _trial_numbers(kernel: Kernel, recipe: Recipe) -> range:
 
 
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
+@shared_verdicts.remembered
 def _formula_agrees(kernel: Kernel, choice: int) -> bool:
     trials = _Trials(kernel, recipes.guesses(kernel)[choice], threads=1)
     dtype = destinations(kernel)[0].dtype
@@ -343,15 +358,24 @@ def _same_numbers(ours: Tensor, theirs: Tensor) -> bool:
 
 def _sample(layout: Layout, offset: int, number: int, position: int, scale: float = 1) -> Tensor:
     """The same values for the same trial and position. Every second trial has special ones."""
-    storage = allocate(Layout.contiguous("uint8", (offset + layout.span_bytes,)))
-    pool = _pool(layout.dtype if layout.dtype in maps.DTYPES else "float32", number % 2 == 1)
+    storage = torch.empty(offset + layout.span_bytes, dtype=torch.uint8, device="cpu")
+    pool = _pool_bytes(
+        layout.dtype if layout.dtype in maps.DTYPES else "float32", number % 2 == 1, scale
+    )
     start = (number * 1009 + position * 3571) % POOL_VALUES
-    period = np.asarray(memory(pool[start : start + POOL_VALUES] * scale))
+    period = pool[start : start + POOL_VALUES].reshape(-1)
     data = storage.numpy()[offset:]
     whole = len(data) - len(data) % len(period)
     data[:whole].reshape(-1, len(period))[:] = period
     data[whole:] = period[: len(data) - whole]
     return view(storage, layout, offset)
+
+
+@functools.cache
+def _pool_bytes(dtype: str, special: bool, scale: float) -> NDArray[np.uint8]:
+    """A row for each value."""
+    pool = _pool(dtype, special)
+    return np.asarray(memory(pool * scale)).reshape(len(pool), -1)
 
 
 def _special(dtype: str) -> Tensor:
