@@ -79,7 +79,7 @@ class Pointer(torch.Tensor):
         pytorch.TENSOR_GRAD.__set__(self, value)
         del old
 
-    grad = property(pytorch.TENSOR_GRAD.__get__, _set_grad, _set_grad)
+    grad = _grad = property(pytorch.TENSOR_GRAD.__get__, _set_grad, _set_grad)
 
     # A hook may lead back to its pointer, so the cycle collector must see the pointer.
     def register_hook(self, hook: Any) -> Any:

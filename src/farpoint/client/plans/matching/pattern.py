@@ -1,6 +1,8 @@
 """Which of a recording's offsets and scalars are constants, and which come with each replay."""
 
+import operator
 from collections.abc import Iterable
+from itertools import compress, count
 from typing import Any
 
 from farpoint.client.plans.matching.trace import decode_numbers
@@ -41,14 +43,13 @@ class Pattern:
 
         Numbers that have always changed together share an input.
         """
-        old, new = (list(map(frames.encode, decode_numbers(it))) for it in (self._encoded, encoded))
+        old, new = (list(map(frames.encode, it)) for it in (self._numbers, decode_numbers(encoded)))
+        changed = compress(count(), map(operator.ne, old, new))
         indices: dict[object, int] = {}
         inputs, free = {}, set(free)
-        for at, pair in enumerate(zip(old, new, strict=True)):
-            if at in free:
-                inputs[at] = indices.setdefault(at, len(indices))
-            elif pair[0] != pair[1] or at in self._inputs:
-                inputs[at] = indices.setdefault((self._inputs.get(at), pair), len(indices))
+        for at in sorted(free.union(changed, self._inputs)):
+            course = at if at in free else (self._inputs.get(at), old[at], new[at])
+            inputs[at] = indices.setdefault(course, len(indices))
         return Pattern(encoded, inputs)
 
 

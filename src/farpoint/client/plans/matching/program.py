@@ -95,7 +95,7 @@ class Program:
         blanks = (other for other in outline.others if isinstance(other, ins.Upload))
         for index, blank in enumerate(blanks):
             pair = uploaded[index], uploaded[blank.start]
-            if blank.start == index or not outline.written.isdisjoint(pair):
+            if blank.start == index or any(map(outline.is_written, pair)):
                 self.uploads.append(index)
             else:
                 twins[pair[0]] = pair[1]

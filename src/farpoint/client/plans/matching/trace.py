@@ -76,12 +76,16 @@ class Outline:
         offsets, scalars = _cut_in_pairs(numbers, self.rows[:, [1, 2]])
         return zip(self.rows[:, 0].tolist(), operands, offsets, scalars, results, strict=True)
 
-    @functools.cached_property
-    def written(self) -> set[int]:
-        """The slots that some call changes in place."""
-        effects = {number: effects_of(each)[0] for number, each in self.definitions.items()}
-        calls = self.walk(self.slots.tolist(), [])
-        return {operands[at] for key, operands, *_ in calls for at in effects.get(key, ())}
+    def is_written(self, slot: int) -> bool:
+        """Whether some call changes it in place."""
+        counts = self.rows[:, 1] + self.rows[:, 3]
+        starts, uses = np.cumsum(counts) - counts, np.flatnonzero(self.slots == slot)
+        users = np.searchsorted(starts, uses, "right") - 1
+        pairs = zip(self.rows[users, 0].tolist(), (uses - starts[users]).tolist(), strict=True)
+        return any(
+            key != NO_DEFINITION and operand in effects_of(self.definitions[key])[0]
+            for key, operand in pairs
+        )
 
 
 def _cut_in_pairs(values: list[Any], counts: Integers) -> list[Iterator[list[Any]]]:
