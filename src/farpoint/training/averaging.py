@@ -26,8 +26,6 @@ SPLIT_SAVING_BYTES = 2 << 20
 """A split sum takes a second one-way delay, in which a link of 1 Gbit/s carries about this much."""
 FULL_BYTES = 8 << 20
 """What such a link carries in both delays of a split sum between distant sites."""
-SHARE_BYTES_MIN = 16 << 10
-"""A smaller share costs more to handle than to carry."""
 PIECE_BYTES = 8 << 20
 AHEAD_BYTES = 16 << 20
 """Sent before the oldest piece is summed, so that the links stay busy while the sites add."""
@@ -94,8 +92,7 @@ def summers_of(homes: Sequence[torch.device], size_bytes: int) -> tuple[int, ...
         """A summer sends its share to all and the rest once. Any other site sends one whole."""
         return max(sharers[quietest[count - 1]] * (1 + (sites - 2) / count), most)
 
-    count_max = min(sites, max(1, most * size_bytes // SHARE_BYTES_MIN))
-    count = min(range(1, count_max + 1), key=load)
+    count = min(range(1, sites + 1), key=load)
     whole_bytes = most * (sites - 1) * size_bytes
     saving_bytes = whole_bytes - load(count) * size_bytes
     # Others' bytes pass while this mean is on its way, so they count only on a link that is full.
