@@ -125,3 +125,25 @@ def test_a_queue_that_other_traffic_keeps_does_not_starve_the_site(world):
     run(world, loads, 5)
     world.network.line_delay_s = lambda *_: 0.2
     assert sum(run(world, loads, 20)) > 0.7
+
+
+def test_a_fast_site_does_not_take_a_thin_peers_queue_for_its_own(world):
+    ada = world.connect("ada")
+    values = [torch.rand(300_000, device=ada.device(site)) for site in "abc"]
+    for _ in range(6):
+        assert len({mean.sum().item() for mean in fp.average(values)}) == 1
+    thin, *fast = (fp.link_sharers(ada.device(site)) for site in "abc")
+    assert thin > 20 and fast == [1, 1]
+    thin_s, *fast_s = (site.door.accounts.of("ada").link_wait_s for site in world.sites.values())
+    assert thin_s > 3 * max(fast_s)
+
+
+@pytest.mark.parametrize("factor", [0.3, 0.75, 4])
+def test_the_shares_follow_a_change_of_the_links_speed(world, factor):
+    loads = [Load(world, f"ada#{number}", "b", "a") for number in range(5)]
+    loads += [Load(world, f"bob#{number}", "c", "a") for number in range(2)]
+    run(world, loads, 5)
+    world.network.lines["a", "in"].bytes_per_s *= factor
+    run(world, loads, 30 if factor < 1 else 5)
+    parts = run(world, loads, 10)
+    assert [sum(parts[:5]), sum(parts[5:])] == pytest.approx([0.47 * factor] * 2, rel=0.25)

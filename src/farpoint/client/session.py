@@ -165,10 +165,11 @@ def share(tensor: torch.Tensor, to: str | None = None, lifetime_s: float = limit
     return f"{storage.place.stream.site}/{issue.outcome(storage.place, waiter).names[0]}"
 
 
-def link_sharers(device: torch.device) -> int:
+def link_sharers(device: torch.device) -> float:
     """About how many sessions are sending from a site to others, and so share its link.
 
-    It is 1 for a quiet site, and for any other device. Nothing waits.
+    On a link that has proved slower than 1 Gbit/s, each counts for that much more.
+    It is 1 for a quiet site with a fast link, and for any other device. Nothing waits.
     """
     place = devices.tenant_of(device).current_place() if devices.names_a_site(device) else None
     return place.stream.caller.link_sharers if place else 1

@@ -26,6 +26,8 @@ SPLIT_SAVING_BYTES = 2 << 20
 """A split sum takes a second one-way delay, in which a link of 1 Gbit/s carries about this much."""
 FULL_BYTES = 8 << 20
 """What such a link carries in both delays of a split sum between distant sites."""
+UNEVEN_GAIN_MIN = 1.2
+"""Equal links can be measured this far apart, and equal shares are then the best."""
 PIECE_BYTES = 8 << 20
 AHEAD_BYTES = 16 << 20
 """Sent before the oldest piece is summed, so that the links stay busy while the sites add."""
@@ -93,6 +95,8 @@ def summers_of(homes: Sequence[torch.device], size_bytes: int) -> tuple[int, ...
         return max(sharers[quietest[count - 1]] * (1 + (sites - 2) / count), most)
 
     count = min(range(1, sites + 1), key=load)
+    if load(sites) < UNEVEN_GAIN_MIN * load(count):
+        count = sites
     whole_bytes = most * (sites - 1) * size_bytes
     saving_bytes = whole_bytes - load(count) * size_bytes
     # Others' bytes pass while this mean is on its way, so they count only on a link that is full.

@@ -74,7 +74,7 @@ class Caller:
         """The site's clock at its latest beat."""
         self.clock_lead_s = -math.inf
         """How far the site's clock is ahead of ours, less the delay of the quickest recent beat."""
-        self.link_sharers = 1
+        self.link_sharers = 1.0
         self.is_link_scarce = False
         self.activity: Activity | None = None
         self.incarnation: str | None = None

@@ -64,8 +64,8 @@ class Beat(_Frame, tag=2):
     ack: Count
     lease_left_s: float
     incarnation: str
-    link_sharers: Annotated[int, msgspec.Meta(ge=1, le=1 << 32)] = 1
-    """About how many sessions are sending to other sites at a time."""
+    link_sharers: Annotated[float, msgspec.Meta(ge=1, le=1 << 32)] = 1
+    """About how many sessions are sending to other sites at a time. A thin link counts more."""
     activity: Activity | None = None
     """The researcher's. A peer gets none."""
     allowance_bytes: Count | None = None

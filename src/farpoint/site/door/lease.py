@@ -26,7 +26,7 @@ class Lease:
         self.connection: Connection | None = None
         self.attempt = 0
         self.activity: Callable[[], Activity | None] = lambda: None
-        self._link_sharers = 1
+        self._link_sharers = 1.0
         self._incarnation = incarnation
         self._beaten_at = now
 

@@ -3,36 +3,65 @@
 Nobody configures the link's speed. It is what the link carries while a long queue stands before
 it. The rate then stays a little under that, rises while there is no queue, and falls when a short
 one appears. A short queue may be jitter, so it can lower the rate only a little.
+
+A delay does not say whose queue it is. It is the other end's if this link has lately carried far
+more without one, and other traffic's if sending less does not shorten it.
 """
 
 import math
+import statistics
 
 from farpoint.wire.limits import KIB
 
-PERIOD_S = 0.1
+_PERIOD_S = 0.1
 """Longer than a round trip, so that each change shows before the next."""
-_SHORT_QUEUE_S = 0.003
-_LONG_QUEUE_S = 0.02
+_QUEUED_READINGS_MIN, _QUEUED_PERIOD_S_MAX = 3, 1.0
+"""On a link so thin that readings are rare, a period with a long queue waits for more."""
+_SHORT_QUEUE_S, _LONG_QUEUE_S = 0.003, 0.02
 _UNDELAYED_PART = 0.3
-"""A queue counts if all but this part of the bytes met it. Less is a sender's own bottleneck."""
-_LONG_PERIODS_MIN = 3
-"""So that the link was full for one whole period at least."""
-_DRAIN_S = 0.5
-_DRAIN_GAIN_MIN = 0.5
+"""A queue counts if all but this part of the bytes met it."""
+_DRAIN_S, _DRAIN_GAIN_MIN = 0.5, 0.5
 _GAIN_MIN = 0.92
 _FALL = 0.6
 """What a short queue leaves of the rate above its least."""
+_RISE, _RISE_GROWTH, _RISE_MAX = 0.005, 1.4, 0.25
 _SAMPLES_MAX = 16
 _CHANGE_MIN = 2.0
-"""A sample that differs by this factor shows that the link has changed."""
-_RISE, _RISE_GROWTH, _RISE_MAX = 0.005, 1.4, 0.25
+"""Rates that differ by this factor are not those of one link."""
 _BYTES_S_MIN = 64 * KIB
-_LOAD_S = 1.0
+_BURST_BYTES = 256 * KIB
+"""A thin link may let this much pass at once."""
+_LOAD_S, _PROOF_S = 1.0, 30.0
 _UNNEEDED_S = 10.0
 """A rate that has held nobody back for this long is lifted."""
-_STUBBORN_S = 4.0
-"""A long queue that outlasts this much draining is other traffic's, which would take all."""
+_STUBBORN_PERIODS, _SHORTER = 30, 0.8
 _STANDING_DOWN_S = 20.0
+"""For this long after a queue that would not drain, TCP competes with the other traffic."""
+
+
+class _LongQueue:
+    """One spell in which the link is full."""
+
+    def __init__(self) -> None:
+        self.stubborn_periods = 0
+        """Since it last became shorter."""
+        self._bytes_s: list[float] = []
+        self._longest_s = 0.0
+
+    @property
+    def samples(self) -> list[float]:
+        """What the link carried. It may have idled in the first period, and in the last."""
+        return self._bytes_s[1:-1]
+
+    def add(self, queue_s: float, bytes_s: float, is_limited: bool) -> None:
+        # Later ones may measure the limit, if the queue is other traffic's.
+        if len(self._bytes_s) < _SAMPLES_MAX:
+            self._bytes_s.append(bytes_s)
+        if queue_s >= _SHORTER * self._longest_s:
+            self.stubborn_periods += is_limited
+            self._longest_s = max(self._longest_s, queue_s)
+        else:
+            self.stubborn_periods, self._longest_s = 0, queue_s
 
 
 class LinkRate:
@@ -42,14 +71,17 @@ class LinkRate:
         """None until the link has been full."""
         self.load_bytes_s = 0.0
         """What it has carried in the last second or so."""
+        self.is_applied = False
+        """One session alone is left to TCP."""
         self.has_held_back = False
         """In this period. The scheduler sets it."""
         self._readings: list[tuple[float, int]] = []
         self._period_start = self._needed_at = self._stands_down_until = -math.inf
-        self._long_bytes_s: list[float] = []
-        """What it carried in each period of the present long queue."""
-        self._long_since = 0.0
-        self._samples = 0
+        self._long: _LongQueue | None = None
+        self._settled_bytes_s, self._settled_samples = 0.0, 0
+        """The capacity by the long queues that are over."""
+        self._proven_bytes_s = 0.0
+        """The most that it has lately carried with no long queue."""
         self._rise = _RISE
 
     def observe(self, queue_s: float, size_bytes: int, now: float) -> None:
@@ -58,56 +90,70 @@ class LinkRate:
         self._readings.append((queue_s, size_bytes))
 
     def advance(self, now: float) -> None:
-        if (elapsed_s := now - self._period_start) < PERIOD_S:
+        if (elapsed_s := now - self._period_start) < _PERIOD_S:
             return
-        readings, self._readings, self._period_start = self._readings, [], now
-        carried_bytes = sum(size_bytes for _, size_bytes in readings)
-        bytes_s = carried_bytes / elapsed_s
+        carried_bytes = sum(size_bytes for _, size_bytes in self._readings)
+        queue_s, bytes_s = _queue_s(self._readings, carried_bytes), carried_bytes / elapsed_s
+        is_long = queue_s >= _LONG_QUEUE_S
+        is_sparse = len(self._readings) < _QUEUED_READINGS_MIN and elapsed_s < _QUEUED_PERIOD_S_MAX
+        if is_sparse and (is_long or self._long):
+            return
         self.load_bytes_s += (bytes_s - self.load_bytes_s) * min(elapsed_s / _LOAD_S, 1)
-        if self.capacity_bytes_s:
-            self.capacity_bytes_s = max(self.capacity_bytes_s, self.load_bytes_s)
-        queue_s = _queue_s(readings, carried_bytes)
+        self._note_what_is_proven(elapsed_s)
         if self.has_held_back:
             self._needed_at = now
-        if queue_s >= _LONG_QUEUE_S and now >= self._stands_down_until:
+        is_elsewhere = not self._long and _CHANGE_MIN * bytes_s < self._proven_bytes_s
+        if is_long and not is_elsewhere and now >= self._stands_down_until:
             self._drain(queue_s, bytes_s, now)
         else:
             self._cruise(queue_s, now)
-        self.has_held_back = False
+        self._readings, self._period_start, self.has_held_back = [], now, False
+
+    def _note_what_is_proven(self, elapsed_s: float) -> None:
+        prompt_bytes = sum(size for queue_s, size in self._readings if queue_s < _LONG_QUEUE_S)
+        self._proven_bytes_s = max(
+            self._proven_bytes_s * math.exp(-elapsed_s / _PROOF_S),
+            (prompt_bytes - _BURST_BYTES) / elapsed_s,
+        )
 
     def _drain(self, queue_s: float, bytes_s: float, now: float) -> None:
-        if not self._long_bytes_s:
-            self._long_since = now
-        self._long_bytes_s.append(bytes_s)
+        long = self._long = self._long or _LongQueue()
+        long.add(queue_s, bytes_s, self.is_applied and self.bytes_s < math.inf)
         self._rise = _RISE
-        if now - self._long_since > _STUBBORN_S:
+        if long.stubborn_periods > _STUBBORN_PERIODS:
             self.bytes_s, self._stands_down_until = math.inf, now + _STANDING_DOWN_S
-        elif len(self._long_bytes_s) >= _LONG_PERIODS_MIN:
-            # The link may have idled in the first period, and in the last.
-            self._measure_capacity(self._long_bytes_s[-2])
-            assert self.capacity_bytes_s
+            self.capacity_bytes_s, self._long = self._settled_bytes_s or None, None
+        elif long.samples:
+            self.capacity_bytes_s = self._estimate(long.samples)[0]
             gain = max(min(1 - queue_s / _DRAIN_S, _GAIN_MIN), _DRAIN_GAIN_MIN)
             self.bytes_s, self._needed_at = gain * self.capacity_bytes_s, now
         else:
             self._fall()
 
-    def _measure_capacity(self, bytes_s: float) -> None:
-        """A mean of the recent full periods, since each alone is off by a tenth."""
-        known = self.capacity_bytes_s or max(bytes_s, _BYTES_S_MIN)
-        is_alike = 1 / _CHANGE_MIN < bytes_s / known < _CHANGE_MIN
-        self._samples = min(self._samples + 1, _SAMPLES_MAX) if is_alike else 1
-        self.capacity_bytes_s = max(known + (bytes_s - known) / self._samples, _BYTES_S_MIN)
+    def _estimate(self, samples: list[float]) -> tuple[float, int]:
+        """The capacity, and the number of samples behind it."""
+        mean, known = max(statistics.fmean(samples), _BYTES_S_MIN), self._settled_bytes_s
+        is_alike = known / _CHANGE_MIN < mean < known * _CHANGE_MIN
+        count = len(samples) + self._settled_samples * is_alike
+        return known + (mean - known) * len(samples) / count, min(count, _SAMPLES_MAX)
 
     def _cruise(self, queue_s: float, now: float) -> None:
-        self._long_bytes_s.clear()
-        if self.capacity_bytes_s is None or now - self._needed_at > _UNNEEDED_S:
+        if self._long and self._long.samples:
+            self._settled_bytes_s, self._settled_samples = self._estimate(self._long.samples)
+        self._long = None
+        if _CHANGE_MIN * self._settled_bytes_s < self._proven_bytes_s:
+            self._settled_bytes_s = 0.0
+        elif self._settled_bytes_s:
+            self._settled_bytes_s = max(self._settled_bytes_s, self.load_bytes_s)
+        self.capacity_bytes_s = capacity_bytes_s = self._settled_bytes_s or None
+        if capacity_bytes_s is None or now - self._needed_at > _UNNEEDED_S:
             self.bytes_s = math.inf
         elif queue_s >= _SHORT_QUEUE_S:
             self._fall()
         elif self.has_held_back:
-            if self.bytes_s > self.capacity_bytes_s:
+            if self.bytes_s > capacity_bytes_s:
                 self._rise = min(self._rise * _RISE_GROWTH, _RISE_MAX)
-            self.bytes_s = max(self.bytes_s * (1 + self._rise), _GAIN_MIN * self.capacity_bytes_s)
+            self.bytes_s = max(self.bytes_s * (1 + self._rise), _GAIN_MIN * capacity_bytes_s)
 
     def _fall(self) -> None:
         if self.capacity_bytes_s:

@@ -65,8 +65,6 @@ class LinkShares:
         self.rate = LinkRate()
         self.researchers = 1
         """Those who are using the link."""
-        self.is_contended = False
-        """One session alone is left to TCP."""
         self._network = network
         self._waiting: dict[ResearcherShare, None] = {}
         self._queued: set[Claim] = set()
@@ -78,7 +76,7 @@ class LinkShares:
 
     @property
     def bytes_s(self) -> float:
-        return self.rate.bytes_s if self.is_contended else math.inf
+        return self.rate.bytes_s if self.rate.is_applied else math.inf
 
     def defers(self, share: ResearcherShare, claim: Claim) -> bool:
         if claim in self._queued:

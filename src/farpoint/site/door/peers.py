@@ -160,7 +160,7 @@ class Peers:
         source, counted_bytes = transfer.stream, len(transfer.parcel)
         size_bytes = counted_bytes * len(transfer.destinations)
         is_bulk = self._bursts.add(source, size_bytes, self._network.now())
-        is_paced = is_bulk and not self._site_link.outgoing.is_contended
+        is_paced = is_bulk and not self._site_link.is_contended
         parcel = frames.decode_parcel(transfer.parcel)
         data, parcel.data, is_first = parcel.data, frames.NO_BYTES, not parcel.start
         for to in transfer.destinations:

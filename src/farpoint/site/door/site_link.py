@@ -24,6 +24,7 @@ _QUEUE_S = 0.005
 _ALLOWANCE_S = (0.002, 0.1)
 _ALLOWANCE_BYTES_MIN = 8 * KIB
 _GIGABIT_BYTES_S = 125e6
+_THINNESS_STEP, _SCARCE_THINNESS, _THINNESS_MAX = 1.15, 2.0, 32.0
 _FULL_LOAD = 0.7
 _COMPRESSED_BYTES_S_MAX = 2 * _GIGABIT_BYTES_S
 """Compressing and expanding this much takes about half a core."""
@@ -69,13 +70,17 @@ class LinkUser:
         self.outgoing, self.incoming = _Share(link.outgoing, self), _Share(link.incoming, self)
         self.active_at = link.now()
         self._now = link.now
+        self._incoming_rate = link.incoming.rate
         self._moved_bytes = 0
         self._waited_until = -math.inf
 
     def received(self, size_bytes: int, queue_s: float) -> None:
         self.account.received_bytes += size_bytes
-        if queue_s > _JITTER_S:
-            self.waited(self._now() - queue_s)
+        # On a link that has never been full, any queue was at the other end.
+        if capacity_bytes_s := self._incoming_rate.capacity_bytes_s:
+            self.waited(
+                self._now() - (queue_s > _JITTER_S) * queue_s - size_bytes / capacity_bytes_s
+            )
 
     def waited(self, since: float) -> None:
         """Time in which several of their messages waited counts once."""
@@ -149,6 +154,9 @@ class SiteLink:
         self.incoming, self.outgoing = LinkShares(network), LinkShares(network)
         self.allowance_bytes: int | None = None
         """The longest message that may come without a grant, if there is a limit."""
+        self.is_contended = False
+        self.thinness = 1.0
+        """About how many times slower than 1 Gbit/s the link has proved."""
         self.is_scarce = False
         """Whether the link is worth more than the processor time that compression takes."""
         self._accounts = accounts
@@ -157,14 +165,7 @@ class SiteLink:
 
     @property
     def wants_echoes(self) -> bool:
-        return self.outgoing.is_contended
-
-    @property
-    def thinness(self) -> int:
-        """How many times slower than 1 Gbit/s the link has proved, as a power of ten."""
-        directions = (self.incoming, self.outgoing)
-        bytes_s = min(each.rate.capacity_bytes_s or _GIGABIT_BYTES_S for each in directions)
-        return int(10 ** max(round(math.log10(_GIGABIT_BYTES_S / bytes_s)), 0))
+        return self.is_contended
 
     def report(self) -> LinkReport:
         def direction(shares: LinkShares) -> Direction:
@@ -200,11 +201,17 @@ class SiteLink:
             else:
                 del self._users[name]
         active = sum(now - user.active_at < _ACTIVE_S for user in self._users.values())
-        for direction in (self.incoming, self.outgoing):
-            direction.researchers, direction.is_contended = max(active, 1), sessions > 1
+        self.is_contended = sessions > 1
+        directions = (self.incoming, self.outgoing)
+        for direction in directions:
+            direction.researchers, direction.rate.is_applied = max(active, 1), self.is_contended
             direction.rate.advance(now)
         self.allowance_bytes = self._allowance_bytes()
-        self.is_scarce = self.thinness > 1 or any(map(_is_full, (self.incoming, self.outgoing)))
+        thinness = max(map(_thinness, directions))
+        # It changes seldom, since a mean that changes its route runs its Python again.
+        if not 1 / _THINNESS_STEP < thinness / self.thinness < _THINNESS_STEP:
+            self.thinness = thinness
+        self.is_scarce = self.thinness >= _SCARCE_THINNESS or any(map(_is_full, directions))
 
     def _allowance_bytes(self) -> int | None:
         """Messages that take s of the link's time at a load of u wait s*u/(1-u)/2 on average."""
@@ -213,6 +220,12 @@ class SiteLink:
         load, (least_s, most_s) = self.incoming.rate.load_bytes_s / bytes_s, _ALLOWANCE_S
         link_s = min(max(2 * _QUEUE_S * (1 - load) / load, least_s), most_s) if load else most_s
         return max(int(link_s * bytes_s), _ALLOWANCE_BYTES_MIN)
+
+
+def _thinness(direction: LinkShares) -> float:
+    """One is taken off, so that errors of measurement leave all fast links alike."""
+    ratio = _GIGABIT_BYTES_S / (direction.rate.capacity_bytes_s or math.inf)
+    return min(max(ratio - 1, 1), _THINNESS_MAX)
 
 
 def _is_full(direction: LinkShares) -> bool:
