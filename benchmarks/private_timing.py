@@ -32,6 +32,8 @@ class Reader:
     elements: int
     probe_elements: int
     shares_executor: bool = False
+    takes_turns: bool = False
+    """Whether its executor and the sum's queue for one core."""
     probe_threads: int = 1
     is_streaming: bool = False
     """Whether the long way uses the memory's bandwidth, more than the core."""
@@ -45,6 +47,7 @@ READERS = (
     Reader("Load on the same executor", 1 << 20, 1 << 24, shares_executor=True),
     Reader("A kernel's speed on both cores", 1 << 21, 1 << 22, probe_threads=2),
     Reader("The memory's speed on the other core", 1 << 23, 1 << 22, is_streaming=True),
+    Reader("Turns at the same core", 1 << 20, 1 << 24, takes_turns=True),
 )
 
 
@@ -71,13 +74,9 @@ def measure(cluster: fp.LocalCluster, reader: Reader, seconds: float) -> str:
     cluster.grant(SITE, "bits")
     seen: list[list[float]] = []
     with contextlib.ExitStack() as stack:
-        # The third session joins the first one's executor.
-        threads = (1, reader.probe_threads, 1)
+        threads = (1, reader.probe_threads)
         sessions = [stack.enter_context(cluster.connect(threads=each)) for each in threads]
-        site, apart, sharing = sites = [session.sites[SITE] for session in sessions]
-        for each in sites:
-            each.status()
-        other = sharing if reader.shares_executor else apart
+        site, other = [session.sites[SITE] for session in sessions]
         probe = torch.ones(reader.probe_elements, device=other.device)
         data, table = site.private("bits"), torch.full((2,), 0.3, device=site.device)
 
@@ -117,10 +116,15 @@ def main() -> None:
     print("|---|---|---|---|---|---|")
     for number in arguments.readers:
         os.sched_setaffinity(0, cores[2 * number :][:2] or cores[:2])
-        with fp.LocalCluster(sites=1, rtt_ms=0, executors_max=2) as cluster:
+        reader = READERS[number]
+        settings = {
+            "sessions_per_executor": 1 + reader.shares_executor,
+            "executors_max": 2 - reader.takes_turns,
+        }
+        with fp.LocalCluster(1, 0, None, None, **settings) as cluster:
             for thread in os.listdir("/proc/self/task"):
                 os.sched_setaffinity(int(thread), cores)
-            print(measure(cluster, READERS[number], arguments.seconds), flush=True)
+            print(measure(cluster, reader, arguments.seconds), flush=True)
 
 
 if __name__ == "__main__":

@@ -125,13 +125,16 @@ def test_a_site_set_up_by_hand_serves_what_its_steward_allows(farpoint, north):
             assert data["labels"].sum().item() == 12
             with pytest.raises(fp.ReleaseRefused):
                 data["scans"][0].cpu()
-            sessions = json.loads(farpoint("site top --json --interval 0.1"))["sessions"]
-            assert {each["researcher"] for each in sessions} == {"ada"}
+            top = json.loads(farpoint("site top --json --interval 1.5"))
+            assert {each["researcher"] for each in top["sessions"]} == {"ada"}
+            totals = top["researchers"]["ada"]["totals"]
+            assert min(totals["cpu_s"], totals["disk_wait_s"], totals["sent_bytes"]) > 0
             assert "ada" in farpoint("site top --interval 0.1")
 
             farpoint("site import later scans.npy")
             farpoint("site grant later ada --epsilon 3")
-            assert "within epsilon 3, of which 0 is spent" in farpoint("status ada.toml")
+            shown = farpoint("status ada.toml")
+            assert "within epsilon 3, of which 0 is spent" in shown and "waits for cores" in shown
             farpoint("site grant later ada --release aggregates")
             assert session.sites["north"].dataset("later")["scans"].shape == (24, 4)
 
@@ -237,7 +240,9 @@ def test_metrics_stay_on_loopback_and_saves_within_their_quota(farpoint, north):
                     site.save("large", {"x": torch.ones(25_000, device=site.device)})
                 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
                 with direct.open(f"http://127.0.0.1:{port}/metrics") as page:
-                    assert b"farpoint_sessions 1.0" in page.read()
+                    metrics = page.read()
+                assert b"farpoint_sessions 1.0" in metrics
+                assert b'farpoint_researcher_cpu_seconds_total{researcher="ada"}' in metrics
 
 
 def test_a_stopped_site_is_reported(farpoint, north):

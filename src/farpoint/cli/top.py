@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from rich.console import Group
 
     from farpoint.site.door.admin import SiteReport
+    from farpoint.site.door.site_link import Direction
 
 commands = shared.group()
 
@@ -81,6 +82,11 @@ def _samples(site: SiteConfig, interval_s: float) -> Iterator[_Sample]:
         yield report, [max(count, 0) / elapsed_s for count in done], added
 
 
+def _link_text(direction: "Direction") -> str:
+    capacity = f" of {shared.size_text(direction.capacity)}/s" if direction.capacity else ""
+    return f"{shared.size_text(direction.load)}/s{capacity}"
+
+
 def _screen(
     site: SiteConfig, report: "SiteReport", rates: list[float], added: dict[str, Activity]
 ) -> "Group":
@@ -88,7 +94,8 @@ def _screen(
 
     summary = (
         f"{report.name}: {report.usage.sessions} sessions in {len(report.executors)} executors "
-        f"hold {shared.size_text(report.usage.bytes)} of {shared.size_text(site.memory_bytes)}"
+        f"hold {shared.size_text(report.usage.bytes)} of {shared.size_text(site.memory_bytes)}\n"
+        f"link: {_link_text(report.link.incoming)} in, {_link_text(report.link.outgoing)} out"
     )
     busiest_first = sorted(zip(report.sessions, rates, strict=True), key=lambda pair: -pair[1])
     rows = (

@@ -4,8 +4,9 @@ import heapq
 import math
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from farpoint.site.cores.rates import RecentRate
 from farpoint.site.cores.table import IDLE, WAITING, CoreTable
 
 _MARGIN = 1.25
@@ -13,16 +14,15 @@ _MARGIN = 1.25
 _SAVED_S = 2.0
 """A share of this much time can be saved up, as while a mean is on its way."""
 _OPENING_S = 0.02
-"""A new executor's first turns need not wait for a payment."""
+"""Any executor may save this much, and a new one has it, so a light turn never waits."""
 _UNSERVED_S = 0.5
 """Payments shrink once the queue is owed this much of each core, and stop at three times that."""
 _SLOWEST_PART = 0.05
 """So many of the researchers are paid twice, since a full site has nothing spare for them."""
-_REFUNDED_PART, _REFUNDS_S_MAX, _REFUNDS_GROWTH = 0.75, 0.75, 0.1
-"""First steps, compiling and evaluations cost tenths of a second, which on a share of a busy site
-would be a stall of many seconds. So most of an unusual cost is refunded, up to a limit that grows
-back by a part of the share."""
+_REFUNDS_S_MAX, _REFUNDS_GROWTH = 1.5, 0.1
+"""What a researcher may have refunded of unusual costs. It grows back by a part of the share."""
 _ELAPSED_S_MAX = 1.0
+_LEAST_USE = 1e-6
 _REMEMBERED_S = 60.0
 """A researcher who comes back sooner finds their refunds as they left them."""
 
@@ -33,22 +33,29 @@ class _Refunds:
     seen_at: float = 0.0
 
 
+@dataclass(slots=True)
+class _Payee:
+    """An executor, as of the last payment."""
+
+    used_s: float = 0.0
+    refunded_s: float = 0.0
+    use: RecentRate = field(default_factory=RecentRate)
+
+
 class Allowances:
     def __init__(self, table: CoreTable, cores: int) -> None:
         self._table, self._cores = table, cores
         self._paid_at = -math.inf
-        self._charged_s: dict[int, float] = {}
-        self._unusual_s: dict[int, float] = {}
-        """Both by slot, as of the last payment."""
+        self._payees: dict[int, _Payee] = {}
         self._refunds: defaultdict[str, _Refunds] = defaultdict(_Refunds)
 
     def open(self, slot: int) -> None:
         self._table.open(slot, _OPENING_S)
-        self._charged_s[slot] = self._unusual_s[slot] = 0.0
+        self._payees[slot] = _Payee()
 
     def close(self, slot: int) -> None:
         self._table.close(slot)
-        del self._charged_s[slot], self._unusual_s[slot]
+        del self._payees[slot]
 
     def pay(self, sessions: Iterable[tuple[str, int]], now: float) -> None:
         """Call it at each tick, with every session's researcher and slot."""
@@ -63,61 +70,76 @@ class Allowances:
             return
         share = self._cores / len(slots_of)
         share = min(share * _MARGIN, max(share, 1))
-        self._set_limits(slots_of.values(), share * _SAVED_S)
-        waiting = {slot for slot in self._charged_s if table.state[slot] == WAITING}
-        # The cores may not give what is promised, as when the door needs one. All then get less.
-        unserved_s = sum(max(table.balance_s(slot), 0) for slot in waiting) / self._cores
-        income_s = share * elapsed_s * min(max((3 - unserved_s / _UNSERVED_S) / 2, 0), 1)
+        self._set_limits(slots_of.values(), share * _SAVED_S, now)
+        busy = {slot for slot in self._payees if table.state[slot] != IDLE}
+        income_s = share * elapsed_s * self._affordable_part(busy)
         slowest = heapq.nsmallest(
             int(len(slots_of) * _SLOWEST_PART),
-            (name for name, slots in slots_of.items() if not waiting.isdisjoint(slots)),
+            (name for name, slots in slots_of.items() if not busy.isdisjoint(slots)),
             key=lambda name: table.pace(min(slots_of[name])),
         )
         for name, slots in slots_of.items():
             refunds = self._refunds[name]
             refunds.left_s = min(refunds.left_s + income_s * _REFUNDS_GROWTH, _REFUNDS_S_MAX)
             refunds.seen_at = now
-            self._refund(slots, refunds)
-            self._divide(slots, income_s * (1 + (name in slowest)))
-        for slot in waiting:
-            table.update_rank(slot)
+            self._offer_refunds(slots, refunds)
+            self._divide(slots, income_s * (1 + (name in slowest)), share, now)
+        for slot in busy:
+            if table.state[slot] == WAITING:
+                table.update_rank(slot)
 
-    def _set_limits(self, groups: Iterable[set[int]], saved_s: float) -> None:
-        """A researcher's active executors divide what one may save, and add up their steps."""
+    def _affordable_part(self, busy: set[int]) -> float:
+        """The cores may give less than is promised, as if the door needs one. So all get less."""
+        if len(busy) <= self._cores:
+            return 1
+        unserved_s = sum(max(self._table.balance_s(slot), 0) for slot in busy) / self._cores
+        return min(max((3 - unserved_s / _UNSERVED_S) / 2, 0), 1)
+
+    def _set_limits(self, groups: Iterable[set[int]], saved_s: float, now: float) -> None:
+        """A researcher's executors divide what one may save by their use, and sum their steps."""
         table = self._table
-        active = {
-            slot
-            for slot, earlier_s in self._charged_s.items()
-            if table.state[slot] != IDLE or table.charged_s[slot] != earlier_s
-        }
+        for slot, payee in self._payees.items():
+            earlier_s, payee.used_s = payee.used_s, table.used_s[slot]
+            payee.use.add(payee.used_s - earlier_s, now)
         limits_s: defaultdict[int, float] = defaultdict(float)
         other_steps_per_s: defaultdict[int, float] = defaultdict(float)
         for slots in groups:
-            part_s = saved_s / max(len(slots & active), 1)
-            steps_per_s = sum([table.steps_per_s[slot] for slot in slots])
+            if len(slots) == 1:
+                limits_s[min(slots)] += saved_s
+                continue
+            uses = {slot: self._payees[slot].use.per_s(now) + _LEAST_USE for slot in slots}
+            use, steps_per_s = sum(uses.values()), sum(table.steps_per_s[slot] for slot in slots)
             for slot in slots:
-                limits_s[slot] += part_s
+                limits_s[slot] += saved_s * uses[slot] / use
                 other_steps_per_s[slot] += max(steps_per_s - table.steps_per_s[slot], 0)
         for slot, limit_s in limits_s.items():
-            table.saved_s_max[slot] = limit_s
+            limit_s = table.saved_s_max[slot] = max(limit_s, _OPENING_S)
             table.other_steps_per_s[slot] = other_steps_per_s[slot]
-            charged_s = self._charged_s[slot] = table.charged_s[slot]
-            table.allowed_s[slot] = min(table.allowed_s[slot], charged_s + limit_s)
+            table.allowed_s[slot] = min(table.allowed_s[slot], table.charged_s[slot] + limit_s)
 
-    def _refund(self, slots: set[int], refunds: _Refunds) -> None:
+    def _offer_refunds(self, slots: set[int], refunds: _Refunds) -> None:
+        table = self._table
         for slot in slots:
-            earlier_s, self._unusual_s[slot] = self._unusual_s[slot], self._table.unusual_s[slot]
-            if (unusual_s := self._unusual_s[slot] - earlier_s) > 0:
-                paid_s = min(unusual_s * _REFUNDED_PART, refunds.left_s, self._room_s(slot))
-                self._table.allowed_s[slot] += paid_s
-                refunds.left_s -= paid_s
+            payee = self._payees[slot]
+            earlier_s, payee.refunded_s = payee.refunded_s, table.refunded_s[slot]
+            refunds.left_s -= payee.refunded_s - earlier_s
+        for slot in slots:
+            table.refunded_s_max[slot] = table.refunded_s[slot] + refunds.left_s / len(slots)
 
-    def _divide(self, slots: set[int], income_s: float) -> None:
-        """Equally, except that what one has no room for goes to the others."""
-        for earlier, (room_s, slot) in enumerate(sorted((self._room_s(s), s) for s in slots)):
-            paid_s = min(room_s, income_s / (len(slots) - earlier))
-            self._table.allowed_s[slot] += paid_s
-            income_s -= paid_s
+    def _divide(self, slots: set[int], income_s: float, share: float, now: float) -> None:
+        """Half goes equally, so that a light session is not held up by a heavy one. The rest goes
+        to whichever has waited longest, so that long steps do not all begin together."""
+        if len(slots) > 1:
+            income_s -= sum([self._give(slot, income_s / 2 / len(slots)) for slot in slots])
+            # One session's time on a spare core counts towards the others' share.
+            if sum(self._payees[slot].use.per_s(now) for slot in slots) > share:
+                return
+        for slot in sorted(slots, key=self._table.started_at.__getitem__):
+            income_s -= self._give(slot, income_s)
 
-    def _room_s(self, slot: int) -> float:
-        return max(self._table.saved_s_max[slot] - self._table.balance_s(slot), 0)
+    def _give(self, slot: int, most_s: float) -> float:
+        """As much as the executor may save."""
+        table = self._table
+        paid_s = max(min(table.saved_s_max[slot] - table.balance_s(slot), most_s), 0)
+        table.allowed_s[slot] += paid_s
+        return paid_s

@@ -20,7 +20,14 @@ _LAPSED_S = 1.5
 """An executor that has not computed for this long is stopped, or waits for a disk."""
 _RECHECK_S = 1.0
 """How often one that is far back in the queue makes sure that the queue is moving."""
+_WARMING_S = 0.0005
+"""This much is free after each pause. Refilling the caches is a cost of the crowd, which would
+otherwise fall mostly on those with short turns."""
+_REFUNDED_PART = 0.8
+"""Of what goes beyond a step's usual cost. First steps, compiling and evaluations take tenths of a
+second, which on a share of a busy site would be a stall of many seconds."""
 _USUAL_SPREAD, _USUAL_WEIGHT, _USUAL_RISE_S = 2.0, 0.2, 0.005
+"""Up to twice the recent mean is usual. The mean rises slowly, so one dear step is unusual."""
 
 
 class CoreQueue:
@@ -39,7 +46,7 @@ class CoreQueue:
         self._state = IDLE
         self._asks_again_at = 0.0
         self._steps = RecentRate()
-        self._usual_step_s = self._step_s = self._step_part = 0.0
+        self._usual_step_s = self._step_s = self._step_part = self._warming_s = 0.0
 
     @property
     def patience_s(self) -> float:
@@ -56,6 +63,8 @@ class CoreQueue:
             return False
         if not is_owed:
             table.charged_s[slot] = table.allowed_s[slot]
+        if self._state != RUNNING:
+            self._warming_s = _WARMING_S
         table.start(slot, now)
         self._state, self._asks_again_at = RUNNING, now + _HELD_S
         return True
@@ -70,12 +79,17 @@ class CoreQueue:
 
     def charge(self, cpu_s: float, steps: float) -> None:
         self._steps.add(steps, self._now())
-        self._table.charged_s[self._slot] += cpu_s
         self._step_s += cpu_s
         self._step_part += steps
-        usual_s = _USUAL_SPREAD * self._usual_step_s
-        if (beyond_s := self._step_s - usual_s * max(self._step_part, 1)) > 0:
-            self._table.unusual_s[self._slot] += min(beyond_s, cpu_s)
+        table, slot, usual_s = self._table, self._slot, _USUAL_SPREAD * self._usual_step_s
+        free_s, self._warming_s = min(self._warming_s, cpu_s / 2), 0.0
+        if (unusual_s := self._step_s - usual_s * max(self._step_part, 1)) > 0:
+            left_s = max(table.refunded_s_max[slot] - table.refunded_s[slot], 0)
+            refund_s = min(min(unusual_s, cpu_s - free_s) * _REFUNDED_PART, left_s)
+            table.refunded_s[slot] += refund_s
+            free_s += refund_s
+        table.used_s[slot] += cpu_s
+        table.charged_s[slot] += cpu_s - free_s
         if self._step_part >= 1:
             step_s = min(self._step_s / self._step_part, usual_s + _USUAL_RISE_S)
             self._usual_step_s += (step_s - self._usual_step_s) * _USUAL_WEIGHT

@@ -12,7 +12,7 @@ from farpoint import linux
 from farpoint.site.memory.ledger import SLOTS
 
 IDLE, WAITING, RUNNING = range(3)
-_COLUMNS = 10
+_COLUMNS = 12
 _HEADER_NUMBERS = 3
 
 
@@ -41,10 +41,12 @@ class CoreTable:
         """How much of that may be unused at a time."""
         self.other_steps_per_s = next(columns)
         """What its researchers do in other executors."""
+        self.refunded_s_max = next(columns)
         # The executor writes these.
+        self.used_s = next(columns)
         self.charged_s = next(columns)
-        self.unusual_s = next(columns)
-        """The part of that which went beyond the usual cost of its steps."""
+        """What is left of that without spare time and refunds."""
+        self.refunded_s = next(columns)
         self.steps_per_s = next(columns)
         self.address = next(columns)
         """Where to wake it."""

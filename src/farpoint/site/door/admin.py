@@ -7,6 +7,7 @@ import msgspec
 from farpoint.config import SiteConfig
 from farpoint.errors import SiteUnreachable
 from farpoint.site.door.door import Door, usage_of
+from farpoint.site.door.site_link import LinkReport
 from farpoint.wire.activity import Activity
 from farpoint.wire.replies import Usage
 
@@ -38,6 +39,7 @@ class SiteReport(msgspec.Struct, frozen=True):
     """Tensors from other sites that wait for their sessions to open."""
     researchers: dict[str, Activity]
     """Those who have a session, or had one in the last minutes."""
+    link: LinkReport
 
 
 def report(name: str, door: Door, now: float) -> SiteReport:
@@ -58,7 +60,9 @@ def report(name: str, door: Door, now: float) -> SiteReport:
     usage = usage_of(door.sessions.values())
     pids = [worker.pipe.pid for worker in door.pool.workers if worker.pipe.pid]
     researchers = {each: account.activity() for each, account in door.accounts.by_name.items()}
-    return SiteReport(name, usage, pids, sessions, door.parking.size_bytes, researchers)
+    return SiteReport(
+        name, usage, pids, sessions, door.parking.size_bytes, researchers, door.link.report()
+    )
 
 
 def query(config: SiteConfig) -> SiteReport:

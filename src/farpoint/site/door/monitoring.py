@@ -36,6 +36,8 @@ class _SiteCollector(Collector):
             ("held_bytes", "Memory that sessions hold", report.usage.bytes),
             ("backlog_bytes", "Instructions received and not yet executed", backlog_bytes),
             ("executors", "Executor processes", len(report.executors)),
+            ("link_in_bytes_per_second", "Recent load", report.link.incoming.load),
+            ("link_out_bytes_per_second", "Recent load", report.link.outgoing.load),
         ):
             yield GaugeMetricFamily(f"farpoint_{name}", meaning, value)
         for field, (name, meaning) in _COUNTERS.items():

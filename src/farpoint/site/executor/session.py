@@ -17,7 +17,7 @@ from farpoint.site.executor import frugal
 from farpoint.site.executor.arrivals import Arrivals
 from farpoint.site.executor.build import site_build
 from farpoint.site.executor.compile_budget import CompileBudget
-from farpoint.site.executor.definitions import Defined, define
+from farpoint.site.executor.definitions import Defined, define, try_ahead
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Awaited, Interpreter, SessionEnded
@@ -331,7 +331,8 @@ class Session:
             case ins.Define():
                 if len(scope.definitions) >= 2 * limits.DEFINITIONS_MAX:
                     raise errors.ProtocolError("too many signatures are defined")
-                scope.definitions[item.number] = define(item.signature)
+                defined = scope.definitions[item.number] = define(item.signature)
+                yield from try_ahead(defined, self.threads, self._host)
             case ins.Forget():
                 scope.definitions.clear()
             case ins.Register():
