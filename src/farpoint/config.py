@@ -120,6 +120,7 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What one researcher's saves may take of each store. Left out, a tenth of the least disk."""
     sessions_max: _Positive = 1024
     executors_max: _Positive = msgspec.field(default_factory=usable_cores)
+    """How many compute at a time. These are the cores that researchers share."""
     sessions_per_executor: _Positive = 1
     """Another executor is started once every running one has this many sessions."""
     threads_max: _Positive = msgspec.field(default_factory=lambda: max(usable_cores(), 8))

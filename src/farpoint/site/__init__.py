@@ -2,6 +2,7 @@
 
 `door/`      connections, leases and routing; it never imports PyTorch
 `executor/`  runs sessions; `orders` are the messages between it and the door
+`cores/`     each researcher's share of the cores; `children` starts helper processes
 `kernels/`   checked calls of PyTorch's kernels, and `compiler/` for runs of them
 `policy/`    what may leave the site
 `catalogue/` the one record of what the site holds and allows, mirrored to every folder
