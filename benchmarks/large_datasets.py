@@ -241,6 +241,29 @@ def _cold(
 
 
 @app.command()
+def cached(pairs: int = 24) -> None:
+    """What the store adds to warm training: a cached save against the same tensor in the session.
+
+    Neither is protected, so labels play no part. Short runs alternate, which cancels slow drift.
+    """
+    for name, count, steps in (("table", 100_000, 1000), ("slices", 1024, 4), ("volumes", 120, 3)):
+        shape, size = WORKLOADS[name]
+        with fp.LocalCluster(1, rtt_ms=0) as cluster, cluster.connect() as session:
+            site = session.sites[SITE]
+            held = scans(count, shape).to(site.device)
+            site.save(name, {"x": held})
+            stored = site.dataset(name)["x"]
+            stored.max().item()
+            both = [on_rows(trainer(shape, site.device), each) for each in (stored, held)]
+            rates = [
+                [steps_s(step, shuffled(count, size, steps)) for step in both]
+                for _ in range(3 + pairs)
+            ]
+        quartiles = statistics.quantiles(ours / theirs for ours, theirs in rates[3:])
+        print(f"{name}: the ratio's quartiles are", ", ".join(f"{each:.2f}" for each in quartiles))
+
+
+@app.command()
 def whole(gigabytes: float = 4, integers: bool = False) -> None:
     """Seconds for operations on a whole field that is 8 times the cache and the session's quota."""
     size_bytes, block = int(gigabytes * GB), scans(_BLOCK_RECORDS, (512, 512))

@@ -60,5 +60,67 @@ A block is a record, or an equal part of one up to 256 KiB, so that a slice of a
 first guess was 64 KiB, but XXH3 called from Python made 9.8 GB/s on those and no more with four threads, against 10.9 and 18.5 GB/s on 256 KiB.
 Each checksum is mixed with its segment and place, or a whole file in the wrong place would pass.
 
-Reads go through the page cache, with read-ahead off. Direct reads would have made a dataset that fits the machine, but not the site's cache,
-as slow as its disk on every epoch. They were not compared.
+## A disk that is faster than the reader
+
+With a step that only takes its batch's maximum, random batches reached 0.41 to 0.72 of the disk's rate. The target was 0.9, and **it is
+missed on this machine's disk**, which its host's memory serves at up to 6 GB/s. With a light CNN in the step it is met, in five runs of six.
+
+All rates are batches of 16 MB a second, on three or four cores of a busy EPYC virtual machine. They are medians of runs in shuffled order, and
+compare only within a column.
+
+| Design | In a running site (7 runs) | Its CPU ms a batch | Reader alone (14 runs) |
+|---|---|---|---|
+| Through the page cache, with read-ahead off | 114 | 19 | 73 |
+| Direct, into buffers of small pages (2206eba) | | | 77 |
+| Direct into huge pages, copied out by NumPy, which lets go of Python's lock | 129 | 14 | 85 |
+| The same, copied with the lock held (chosen, 5a5c89d) | 115 | 12 | |
+| 16 bare direct readers | 272 | | 164 |
+
+Direct reads gain little rate. They stay for the third of the CPU that they save, and because a neighbour's 99th percentile beside volumes fell
+from 7 to 16 ms, in most runs, to 3 to 8. They would make a dataset that fits the machine as slow as its disk on every epoch, so such a field bypasses
+the page cache only for its first pass. More jobs, more buffers and a shorter look ahead changed nothing.
+
+What bounds it, by leaving work out of the reader alone (9 runs):
+
+| | Rate | CPU ms |
+|---|---|---|
+| All of it, with NumPy's copy | 110 | 15.8 |
+| With the checksums already in memory | 125 | 14.0 |
+| Those, and no check | 171 | 9.2 |
+| No check and no copy | 175 | 5.8 |
+| Bare readers, which touch no byte and run no step | 230 | 1.9 |
+
+So a reader that breaks the promise to check still reaches only 0.76, and on tmpfs the whole reader made about 100. Each record passes Python's lock
+between threads about five times, which we take to be the rest. Asynchronous reads with the check in native code should pass it. We did not
+build that, or keep checksums in memory: the gain is only on disks above about 1 to 2 GB/s, with steps lighter than any model's.
+
+We first took the target for met, at 0.85 to 1.09. The bare readers had small pages too, and huge ones doubled their rate. They had also
+read the records that the site had just read, which a host may cache.
+
+## What a neighbour pays
+
+A neighbour's wait of 48 ms was for another session's kernels, and each session now has its own executor. These are its round trips in ms with no
+such kernel, as the median and the 99th percentile, in three runs each.
+
+| Meanwhile, another session | Own executor | Same executor |
+|---|---|---|
+| Is idle | 0.8 to 2.2; 1.9 to 6.1 | 1.1 to 2.1; 3.2 to 4.9 |
+| Waits for a locked audit log | 1.0 to 1.7; 2.3 to 6.2 | 1.2 to 1.5; 2.0 to 2.9 |
+| Loads 1.5 GB into the cache, on two cores | 1.5 to 1.9; 10.1 to 11.8 | 1.5 to 1.7; 10.4 to 11.6 |
+
+The last row hid a wait of 280 to 340 ms in the same executor, which only the maximum showed. The cached image was mapped with `MAP_POPULATE`.
+Mapped lazily, the maximum is 14 ms (8fb6d83).
+
+## Warm training
+
+Whole runs by turns could not settle 5%: the old version alone ranged from 5,800 to 9,800 steps a second. So both sites stayed up, and took 24 turns of
+about 0.15 s in shuffled order. A tensor of the session's own, an unprotected save and a granted dataset separate the store from the labels.
+
+| Median ratio of each series | Granted dataset, to 2cdebb6 | Save to own tensor, now |
+|---|---|---|
+| Slices; volumes | 1.01; 1.05 | 0.97, 1.01; 0.98, 0.99 |
+| A table, as a plan | 0.92 at 5a5c89d; 1.01, 1.01 at d6b2f79 | 1.02; 0.95, 0.89, 0.92 |
+| A table, op by op | 0.95 at 5a5c89d; 0.99 at d6b2f79 | 1.00; 0.93 |
+
+The target is met at d6b2f79, and the earlier 0.92 was there with no store too (0.91). A series' median is good to about 0.06. The table's
+last four in the right column are all below 1, although a cached field runs the same code as any tensor. We did not find out why.
