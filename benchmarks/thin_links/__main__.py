@@ -1,5 +1,6 @@
 """Time to an accuracy on thin links: `python -m benchmarks.thin_links --help`."""
 
+import itertools
 import json
 import statistics
 from concurrent.futures import ProcessPoolExecutor, as_completed
@@ -8,25 +9,26 @@ from pathlib import Path
 import torch
 import typer
 
-from benchmarks.thin_links.learning import Way, curve
+from benchmarks.thin_links import timing
+from benchmarks.thin_links.learning import Way, curve, held_out_accuracy
 from benchmarks.thin_links.tasks import TASKS
 
 SEEDS = range(3)
 REFERENCE = Way(10)
 """The accuracy to reach is one point below what this has after a task's steps."""
 WAYS = [
-    *[Way(every, bits) for every in (10, 50, 200) for bits in (None, 4, 1)],
-    Way(600),
-    *[Way(every, bits, overlap=True) for every in (10, 50) for bits in (4, 1)],
-    *[Way(every, bits, outer=True) for every in (50, 200) for bits in (None, 4)],
+    *[Way(every, bits) for every in (10, 50, 1) for bits in (None, 4, 1)],
+    Way(10, 1, overlap=True),
+    Way(50, 4, overlap=True),
+    Way(10, 4, outer=True),
+    Way(10, 1, outer=True),
+    Way(50, 4, outer=True),
     Way(50, 1, outer=True),
-    Way(200, 4, overlap=True),
+    *[Way(200, bits) for bits in (None, 4, 1)],
+    Way(200, outer=True),
+    Way(200, 4, outer=True),
+    Way(600),
     Way(50, 8),
-    Way(1),
-    Way(1, 4),
-    Way(1, 1),
-    Way(50, overlap=True),
-    Way(50, local_norms=True),
     Way(50, 4, local_norms=True),
 ]
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -79,6 +81,63 @@ def learn(curves: Path, workers: int = 3) -> None:
                 curves.write_text(json.dumps(known))
                 steps = steps_to(target_of(task, known[task]), points)
                 print(f"{task}, {way}: {final_accuracy(task, points):.3f}, {steps}", flush=True)
+
+
+@app.command()
+def table(curves: Path) -> None:
+    """Accuracy after a task's steps, and the calculated seconds to the target, for each way."""
+    known = json.loads(curves.read_text())
+    with timing.consortium(None) as cluster, cluster.connect() as session:
+        step_s = {task: timing.local_step_s(session, task) for task in TASKS}
+    print("| Way |", " | ".join(TASKS), "|")
+    print("| ms a step |", " | ".join(f"{1000 * each:.1f}" for each in step_s.values()), "|")
+    print("| target |", " | ".join(f"{target_of(task, known[task]):.1%}" for task in TASKS), "|")
+    for way in sorted(WAYS, key=lambda way: (way.every, way[2:], -(way.bits or 32))):
+        cells = []
+        for task, own in known.items():
+            points = own.get(str(way))
+            steps = points and steps_to(target_of(task, own), points)
+            seconds = steps and timing.calculated_s(TASKS[task].model(), way, steps, step_s[task])
+            taken = f"{seconds:.1f} s" if seconds else f"not in {points and points[-1][0]} steps"
+            cells.append(f"{100 * final_accuracy(task, points):.1f}, {taken}" if points else "")
+        print(f"| {way} |", " | ".join(cells), "|")
+
+
+@app.command()
+def race(curves: Path, task: str, ways: list[str], repeats: int = 3) -> None:
+    """Time the named ways to the target on emulated links, and check the accuracy."""
+    own = json.loads(curves.read_text())[task]
+    by_name = {str(way): way for way in WAYS}
+    with timing.consortium(timing.MBIT_S) as cluster, cluster.connect() as session:
+        for seed, name in itertools.product(SEEDS[:repeats], ways):
+            steps = steps_to(target_of(task, own), own[name])
+            if steps is None:
+                raise SystemExit(f"{name} never reached the target")
+            trainer = timing.trainer_for(session, task, by_name[name], seed)
+            session.synchronize()
+            site = session.sites[cluster.site_names[0]]
+            before = timing.sent_bytes(site)
+            seconds = timing.seconds_to_fit(trainer, steps)
+            round_bytes = (timing.sent_bytes(site) - before) * by_name[name].every / steps
+            accuracy = held_out_accuracy(TASKS[task], list(map(trainer.model, trainer.sites)))
+            if accuracy != dict(own[name])[steps][seed]:
+                raise SystemExit("WRONG: the accuracy differs from one machine's")
+            figures = f"{steps} steps in {seconds:.1f} s, {round_bytes / 1000:.1f} KB a round"
+            print(f"{task}, {name}, seed {seed}: {figures}, accuracy {accuracy:.3f}", flush=True)
+
+
+@app.command()
+def cost(every: int = 10, rounds: int = 30, repeats: int = 3) -> None:
+    """The sites' CPU for one mean, transfers included, against that of a round's steps."""
+    with timing.consortium(None) as cluster, cluster.connect() as session:
+        for task, _ in itertools.product(TASKS, range(repeats)):
+            steps_ms = every * timing.step_cpu_ms(cluster, session, task, every * rounds)
+            means_ms = {
+                bits or "exact": timing.mean_cpu_ms(cluster, session, task, bits, 3 * rounds)
+                for bits in (None, 4, 1)
+            }
+            figures = [f"{bits} {ms:.2f} ms ({ms / steps_ms:.0%})" for bits, ms in means_ms.items()]
+            print(f"{task}: {every} steps {steps_ms:.1f} ms; a mean:", ", ".join(figures))
 
 
 if __name__ == "__main__":

@@ -60,8 +60,14 @@ def curve(task: tasks.Task, way: Way, seed: int) -> Iterator[tuple[int, float]]:
     batches = [_batches(data[0], site, seed) for site, data in enumerate(task.data())]
     averaged = [_averaged(model, way) for model in models]
     outer = nesterov if way.outer else None
+    of_gradients = way == Way(1, way.bits)
     averager = fp.Averager(
-        averaged, way.every, bits=way.bits, overlap=way.overlap, outer_optimizer=outer
+        averaged,
+        way.every,
+        bits=way.bits,
+        overlap=way.overlap,
+        outer_optimizer=outer,
+        gradients=of_gradients and way.bits is not None,
     )
     for step in range(1, 1 << 62):
         for model, own in zip(models, batches, strict=True):
@@ -71,9 +77,11 @@ def curve(task: tasks.Task, way: Way, seed: int) -> Iterator[tuple[int, float]]:
             gradients = [[each.grad for each in own] for own in averaged]
             for own, means in zip(gradients, fp.average(gradients), strict=True):
                 torch._foreach_copy_(own, means)
+        elif of_gradients:
+            averager.step()
         for optimizer in optimizers:
             optimizer.step()
-        if way != Way(1):
+        if not of_gradients:
             averager.step()
         if step % max(way.every, LOOK_EVERY) == 0:
             yield step, held_out_accuracy(task, _evaluated(models, averager, way))

@@ -150,7 +150,7 @@ class _CharacterTransformer(nn.Module):
 
 
 def _adamw(rate: float) -> Callable[[nn.Module], torch.optim.Optimizer]:
-    return lambda model: torch.optim.AdamW(model.parameters(), rate, fused=True)
+    return lambda model: torch.optim.AdamW(model.parameters(), rate)
 
 
 def _sgd(model: nn.Module) -> torch.optim.Optimizer:

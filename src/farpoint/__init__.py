@@ -24,12 +24,14 @@ if TYPE_CHECKING:
     from farpoint.client.site import Site
     from farpoint.cluster import LocalCluster
     from farpoint.training import (
+        Advice,
         Averager,
         Privacy,
         SiteLost,
         SiteReturned,
         StepDone,
         Trainer,
+        advise,
         average,
         replicate,
     )
@@ -40,6 +42,7 @@ if TYPE_CHECKING:
 __all__ = [
     "AccessDenied",
     "Activity",
+    "Advice",
     "Averager",
     "Budget",
     "BuildWarning",
@@ -64,6 +67,7 @@ __all__ = [
     "SiteUnreachable",
     "StepDone",
     "Trainer",
+    "advise",
     "average",
     "connect",
     "consult",
@@ -77,6 +81,7 @@ __all__ = [
 # Imported on first use, so that a site's door and the command line start without PyTorch.
 _MODULES = {
     "Activity": "farpoint.wire.activity",
+    "Advice": "farpoint.training",
     "Averager": "farpoint.training",
     "Budget": "farpoint.wire.replies",
     "FieldDescription": "farpoint.wire.descriptions",
@@ -91,6 +96,7 @@ _MODULES = {
     "SiteReturned": "farpoint.training",
     "StepDone": "farpoint.training",
     "Trainer": "farpoint.training",
+    "advise": "farpoint.training",
     "average": "farpoint.training",
     "connect": "farpoint.client.session",
     "consult": "farpoint.client.plans",

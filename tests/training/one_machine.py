@@ -110,6 +110,15 @@ class ChangesOnOneMachine:
             for parameter, values in zip(own, start, strict=True):
                 parameter.data.copy_(values)
 
+    def mean_gradients(self, parameters):
+        sent = []
+        for site, own in parameters.items():
+            gradients = [0 * each if each.grad is None else each.grad for each in own]
+            sent.append(self.with_feedback(site, self.vector(gradients)))
+        means = self.parts(self.with_feedback("mean", self.mean(sent)))
+        pairs = zip(own, means, strict=True)
+        return [None if p.grad is None else torch.empty_like(p).copy_(mean) for p, mean in pairs]
+
     def common_weights(self, sites):
         """Between rounds. A mean that is on its way is added as it will arrive."""
         if not (self.overlap and self.sent):
@@ -141,6 +150,9 @@ class OneMachine:
             settings.get(key) for key in ("average_bits", "overlap_rounds", "outer_optimizer")
         ]
         self.changes = any(chosen) and ChangesOnOneMachine(self.averaged(own), self.mean, *chosen)
+        self.averages_weights = (
+            self.settings["average_every"] > 1 or any(chosen[1:]) or settings.get("keep_local")
+        )
 
     def is_kept(self, name):
         return any(f"{name}.".startswith(f"{x}.") for x in self.settings.get("keep_local", ()))
@@ -204,13 +216,13 @@ class OneMachine:
 
     def fit(self, steps):
         every, delay = self.settings["average_every"], self.settings["delay"]
-        averages_weights = every > 1 or self.changes or self.settings.get("keep_local")
         while self.step < steps:
             self.losses[self.step + 1] = {site: self.backward(site) for site in self.sites}
             self.step += 1
-            if not averages_weights:
+            if not self.averages_weights:
                 grads = [[each.grad for each in column] for column in self.columns()]
-                self.late.append([None if own[0] is None else self.mean(own) for own in grads])
+                means = [None if own[0] is None else self.mean(own) for own in grads]
+                self.late.append(self.coded_gradients() if self.changes else means)
                 if len(self.late) <= delay:
                     continue
                 for column, mean in zip(self.columns(), self.late.popleft(), strict=True):
@@ -220,9 +232,14 @@ class OneMachine:
                 optimizer.step()
                 if scheduler:
                     scheduler.step()
-            if averages_weights and self.step % every == 0:
+            if self.averages_weights and self.step % every == 0:
                 self.end_round({site: self.averaged(own[0]) for site, own in self.sites.items()})
         return self
+
+    def coded_gradients(self):
+        averaged = {site: self.averaged(own[0]) for site, own in self.sites.items()}
+        means = iter(self.changes.mean_gradients(averaged))
+        return [next(means) if column[0].requires_grad else None for column in self.columns()]
 
     def end_round(self, parameters):
         if self.changes:
@@ -236,7 +253,7 @@ class OneMachine:
         models = [own[0] for own in self.sites.values()]
         result = copy.deepcopy(self.sites[site][0] if site else models[0]).eval()
         is_mid_round = self.step % self.settings["average_every"]
-        if self.changes and not is_mid_round:
+        if self.changes and self.averages_weights and not is_mid_round:
             common = self.changes.common_weights(self.sites)
             for parameter, values in zip(self.averaged(result), common, strict=True):
                 parameter.data.copy_(values)

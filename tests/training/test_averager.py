@@ -9,7 +9,7 @@ import torch
 from torch import nn, optim
 
 import farpoint as fp
-from farpoint.training import changes, round_means
+from farpoint.training import coded_sum
 from tests.training.one_machine import ChangesOnOneMachine, loss, scans_of
 
 
@@ -91,6 +91,35 @@ def test_other_types(session, wards, dtype):
     assert_equals_one_machine(loop, wide(dtype), 4, 1, bits=4, overlap=True)
 
 
+def test_gradients_between_two_plans_with_all_python_skipped(session, wards):
+    def train(loop, average, wrap):
+        def backward():
+            for model, data in zip(loop.models, loop.datasets, strict=True):
+                model.zero_grad()
+                loss(model, {field: values[:16] for field, values in data.items()}).backward()
+
+        optimizers = [optim.AdamW(model.parameters()) for model in loop.models]
+        plans = wrap(backward), wrap(lambda: [each.step() for each in optimizers])
+        for _ in range(12):
+            plans[0](), average(), plans[1]()
+        return plans
+
+    def plain_average():
+        parameters = dict(enumerate(list(model.parameters()) for model in plain.models))
+        means = rounds.mean_gradients(parameters)
+        for own in parameters.values():
+            torch._foreach_copy_([each.grad for each in own], means)
+
+    loop = at_sites(session, wards, wide())
+    averager = fp.Averager(loop.models, bits=4, gradients=True)
+    plans = train(loop, averager.step, fp.plan)
+    plain = Loop([wide() for _ in session.sites], list(map(scans_of, session.sites)))
+    rounds = ChangesOnOneMachine(list(wide().parameters()), lambda own: sum(own) / 3, bits=4)
+    train(plain, plain_average, lambda step: step)
+    assert torch.equal(loop.models[2][0].weight.cpu(), plain.models[2][0].weight)
+    assert all(plan.skips >= 4 for plan in (*plans, *averager._means.plans))
+
+
 def test_it_may_be_called_inside_a_plan(session, wards):
     loop = at_sites(session, wards, wide())
     averager = fp.Averager(loop.models, 3, bits=1, overlap=True)
@@ -103,14 +132,14 @@ def test_it_may_be_called_inside_a_plan(session, wards):
 @pytest.mark.parametrize("overlap", [False, True])
 def test_the_route_changes_no_bit(session, wards, monkeypatch, overlap):
     summers, routes = itertools.cycle([(0, 1, 2), (2,), (0, 1)]), set()
-    monkeypatch.setattr(changes, "summers_of", lambda *_: next(summers))
-    monkeypatch.setattr(changes, "PIECE_BYTES", 50_000)
-    monkeypatch.setattr(round_means, "ROUTE_ROUNDS", 2)
+    monkeypatch.setattr(coded_sum, "summers_of", lambda *_: next(summers))
+    monkeypatch.setattr(coded_sum, "PIECE_BYTES", 50_000)
+    monkeypatch.setattr(coded_sum, "ROUTE_ROUNDS", 2)
     loop = at_sites(session, wards, wide())
     averager = fp.Averager(loop.models, bits=1, overlap=overlap)
     for _ in range(8):
         loop.run(1, averager)
-        routes.add(averager._means._route)
+        routes.add(averager._means._routing.route)
     assert len(routes) == 3
     assert_equals_one_machine(loop, wide(), 8, 1, bits=1, overlap=overlap)
 
@@ -188,6 +217,8 @@ def test_another_averager_s_state_is_refused():
     [
         ({"bits": 2}, "give 8, 4 or 1"),
         ({"bits": True}, "give 8, 4 or 1"),
+        ({"gradients": True}, "takes bits"),
+        ({"gradients": True, "bits": 4, "every": 2}, "no every"),
         ({"every": 0}, "every is 0"),
         ({"overlap": 1}, "True or False"),
         ({"weights": [1]}, "1 weights for 2"),

@@ -13,6 +13,7 @@ MODES = {
     "every step": {},
     "every third": {"average_every": 3},
     "delayed": {"delay": 3},
+    "coded gradients": {"average_bits": 4},
     "in 1 bit": {"average_every": 3, "average_bits": 1},
     "every choice": {
         "average_every": 3,

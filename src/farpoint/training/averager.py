@@ -25,7 +25,8 @@ class Averager:
     """Averages the sites' weights after every few steps, as the Trainer's settings do.
 
     `models` has each site's model, or those of its parameters that are to be averaged. Call `step`
-    after each step of the optimizers. `docs/thin-links.md` describes the settings.
+    after each step of the optimizers, or with `gradients` just before it. `docs/thin-links.md`
+    describes the settings.
     """
 
     def __init__(
@@ -35,6 +36,7 @@ class Averager:
         *,
         weights: Sequence[float] | Mapping[Any, float] | None = None,
         bits: int | None = None,
+        gradients: bool = False,
         overlap: bool = False,
         outer_optimizer: OuterOptimizer | None = None,
     ) -> None:
@@ -42,6 +44,12 @@ class Averager:
         check_bits("bits", bits)
         check_flag("overlap", overlap)
         check_outer_optimizer(outer_optimizer)
+        check_flag("gradients", gradients)
+        if gradients and (every > 1 or overlap or outer_optimizer or not bits):
+            raise ValueError(
+                "gradients=True takes bits, and no every, overlap or outer_optimizer. For exact "
+                "means of gradients, call fp.average"
+            )
         is_one = isinstance(models, nn.Module) and not isinstance(models, nn.ModuleList)
         if is_one or isinstance(models, Tensor):
             raise TypeError("models is one site's: give a list or a mapping with each site's")
@@ -51,10 +59,13 @@ class Averager:
         if not parameters or not nesting.columns(parameters, names):
             raise ValueError("there is nothing to average: give each site's model or parameters")
         shares = checked_weights(weights, list(by_key))
-        self._means = round_means(parameters, every, shares, bits, overlap, outer_optimizer)
+        self._means = round_means(
+            parameters, every, shares, bits, overlap, outer_optimizer, of_gradients=gradients
+        )
         self._terms = {
             "every": every,
             "bits": bits,
+            "gradients": gradients,
             "overlap": overlap,
             "outer_optimizer": outer_optimizer is not None,
             "sites": len(parameters),

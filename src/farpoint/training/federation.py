@@ -20,7 +20,7 @@ from farpoint.training.member import Member
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
-from farpoint.training.round_means import COMMON_PART, round_means
+from farpoint.training.round_means import COMMON_PART, GradientMeans, round_means
 from farpoint.training.state import Frozen, Snapshot
 
 _STATISTICS = ("running_mean", "running_var")
@@ -64,6 +64,7 @@ class Federation:
             settings.average_bits,
             settings.overlap_rounds,
             settings.outer_optimizer,
+            of_gradients=settings.averages_gradients,
         )
         self.round_means.steps = self.step
         if start:
@@ -74,6 +75,9 @@ class Federation:
         everyone = (learners, self._weights)
         self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
         self._delayed_step = fp.plan(functools.partial(steps.delayed_step, *everyone))
+        if isinstance(self.round_means, GradientMeans):
+            coded = (learners, self.round_means.coders, self._weights)
+            self._coded_step = fp.plan(functools.partial(steps.coded_step, *coded))
 
     @property
     def is_between_rounds(self) -> bool:
@@ -101,6 +105,8 @@ class Federation:
             due = self._underway.popleft() if self.step >= settings.delay else None
             losses, sent = self._delayed_step(rows, due)
             self._underway.append(sent)
+        elif isinstance(self.round_means, GradientMeans):
+            losses = self.round_means.step_with(self._coded_step, rows)
         else:
             losses = (self._shared_step if settings.averages_gradients else self._local_step)(rows)
         for member in self.members:

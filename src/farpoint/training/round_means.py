@@ -1,8 +1,8 @@
-"""Brings the sites' weights together after every few steps, for the Trainer and the Averager."""
+"""The kinds of mean that have rounds or a memory, for the Trainer and the Averager."""
 
 import functools
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeVar
 
 import torch
 from torch import Tensor
@@ -11,13 +11,22 @@ from torch.optim import Optimizer
 import farpoint as fp
 from farpoint.training import changes
 from farpoint.training.averaging import Weights, average
-from farpoint.training.changes import Replica, Route, Sent, Summed
+from farpoint.training.changes import Replica
+from farpoint.training.coded_sum import (
+    Coder,
+    Route,
+    Routing,
+    Sent,
+    Summed,
+    add_up,
+    mean_gradients,
+    send,
+)
 from farpoint.training.settings import OuterOptimizer
 from farpoint.training.state import load_optimizer
 
 COMMON_PART, _OWN_PART = "common weights", "own changes"
-ROUTE_ROUNDS = 64
-"""A route is kept this long, since another one moves the means' errors, which are not coded."""
+T = TypeVar("T")
 
 
 class WeightMeans:
@@ -56,37 +65,33 @@ class ChangeMeans:
         overlap: bool,
         outer_optimizer: OuterOptimizer | None,
     ) -> None:
-        if not all(each.is_floating_point() for each in parameters[0]):
-            raise TypeError("only the changes of real, floating-point parameters can be averaged")
         self.steps, self._every, self._weights, self._overlap = 0, every, weights, overlap
         self.replicas = [Replica(own, bits, overlap, outer_optimizer) for own in parameters]
         self._whole_round = fp.plan(functools.partial(changes.whole_round, self.replicas, weights))
         self._overlapped_round = fp.plan(functools.partial(changes.overlapped_round, self.replicas))
-        self._add_up = fp.plan(functools.partial(changes.add_up, self.replicas, weights))
+        self._add_up = fp.plan(functools.partial(add_up, self.replicas, weights))
         self.plans = [self._overlapped_round, self._add_up] if overlap else [self._whole_round]
-        self._route: Route = ()
-        self._errors: list[Tensor] = []
-        """Of the last mean that was applied, along the route."""
+        self._routing = Routing(self.replicas)
+        """Its errors are those of the last mean that was applied."""
         self._sent: Sent | None = None
         self._summed: Summed | None = None
 
     def step(self) -> None:
         self.steps += 1
-        rounds, position = divmod(self.steps, self._every)
+        routing, (rounds, position) = self._routing, divmod(self.steps, self._every)
         # A mean makes two trips, and each gets half of the round.
         if self._sent and not self._summed and (not position or 2 * position >= self._every):
-            self._summed = self._add_up(self._route, self._sent.terms, self._errors)
+            self._summed = self._add_up(routing.route, self._sent.terms, routing.errors)
         if position:
             return
         due = None
         if self._summed:
-            (due, self._errors), self._summed = self._summed, None
-        if not self._route or rounds % ROUTE_ROUNDS == 0:
-            self._choose_route()
+            (due, routing.errors), self._summed = self._summed, None
+        routing.review(rounds)
         if self._overlap:
-            self._sent = self._overlapped_round(self._route, due)
+            self._sent = self._overlapped_round(routing.route, due)
         else:
-            self._errors = self._whole_round(self._route, self._errors)
+            routing.errors = self._whole_round(routing.route, routing.errors)
 
     @torch.no_grad()
     def common_values(self) -> list[list[Tensor]]:
@@ -97,59 +102,67 @@ class ChangeMeans:
         if not self._sent:
             return parameters
         # It is not kept, so a failure here cannot spoil training.
-        summed = self._add_up(self._route, self._sent.terms, self._errors)
+        summed = self._add_up(self._routing.route, self._sent.terms, self._routing.errors)
         pairs = zip(self.replicas, summed.means, strict=True)
         return [replica.common_with(shares) for replica, shares in pairs]
 
     def states(self) -> list[dict[str, Any]]:
         """Each site's. They hold nothing that is still on its way, so a copy waits for nothing."""
         states = []
-        for site, replica in enumerate(self.replicas):
+        for site, (replica, own) in enumerate(
+            zip(self.replicas, self._routing.states(), strict=True)
+        ):
             outer = replica.outer and _outer_state(replica.outer)
             common = {"weights": replica.common, "outer optimizer": outer}
-            shares = [share for share, (summer, _) in enumerate(self._route) if summer == site]
-            own = {
-                "place": [site, len(self.replicas)],
-                "error": replica.error,
-                "errors of the mean": {each: self._errors[each] for each in shares if self._errors},
-                "start": replica.start if self._overlap else None,
-                "sent": self._sent and self._sent.codes[site],
-            }
+            own["start"] = replica.start if self._overlap else None
+            own["sent"] = self._sent and self._sent.codes[site]
             states.append({COMMON_PART: common, _OWN_PART: own})
         return states
 
     @torch.no_grad()
     def load(self, states: Sequence[Mapping[str, Any]]) -> None:
-        """If the sites have changed, some of the mean's errors may be gone, so all are dropped."""
-        errors: dict[int, tuple[int, Tensor]] = {}
+        self._routing.load([state[_OWN_PART] for state in states])
         sent = []
-        for site, (replica, state) in enumerate(zip(self.replicas, states, strict=True)):
+        for replica, state in zip(self.replicas, states, strict=True):
             common, own, device = state[COMMON_PART], state[_OWN_PART], replica.device
             replica.common.copy_(common["weights"])
             if replica.outer:
                 load_optimizer(replica.outer, _placed(common["outer optimizer"], device))
-            if replica.error is not None:
-                replica.error.copy_(own["error"])
             if self._overlap:
                 replica.start.copy_(own["start"])
             if own["sent"] is not None:
                 sent.append(own["sent"].to(device))
-            errors |= {k: (site, v.to(device)) for k, v in own["errors of the mean"].items()}
-        places = [[site, len(states)] for site in range(len(states))]
-        is_same = places == [state[_OWN_PART]["place"] for state in states]
-        shares = [errors[share] for share in sorted(errors)] if is_same else []
-        self._route = tuple((site, error.shape[0]) for site, error in shares)
-        self._errors = [error for _, error in shares]
-        if not self._route:
-            self._choose_route()
-        self._sent = changes.send(self.replicas, self._route, sent) if sent else None
+        self._sent = send(self.replicas, self._routing.route, sent) if sent else None
         self._summed = None
 
-    def _choose_route(self) -> None:
-        route = changes.route_for(self.replicas)
-        if route != self._route:
-            self._route = route
-            self._errors = changes.errors_along(self.replicas, route, self._errors)
+
+class GradientMeans:
+    """The mean of coded gradients, at every step."""
+
+    def __init__(self, parameters: Sequence[list[Tensor]], weights: Weights, bits: int) -> None:
+        self.steps = 0
+        self.coders = [Coder(own, bits) for own in parameters]
+        self.plans = [fp.plan(functools.partial(_set_gradients, self.coders, weights))]
+        self._routing = Routing(self.coders)
+
+    def step(self) -> None:
+        self.step_with(self.plans[0])
+
+    def step_with(self, plan: Callable[..., tuple[T, list[Tensor]]], *arguments: Any) -> T:
+        """The plan first takes the route and the means' errors, and last gives the new errors."""
+        self.steps += 1
+        self._routing.review(self.steps)
+        result, self._routing.errors = plan(self._routing.route, self._routing.errors, *arguments)
+        return result
+
+    def common_values(self) -> list[list[Tensor]]:
+        return [each.parameters for each in self.coders]
+
+    def states(self) -> list[dict[str, Any]]:
+        return [{_OWN_PART: own} for own in self._routing.states()]
+
+    def load(self, states: Sequence[Mapping[str, Any]]) -> None:
+        self._routing.load([state[_OWN_PART] for state in states])
 
 
 def round_means(
@@ -159,8 +172,12 @@ def round_means(
     bits: int | None,
     overlap: bool,
     outer_optimizer: OuterOptimizer | None,
-) -> WeightMeans | ChangeMeans:
+    *,
+    of_gradients: bool,
+) -> WeightMeans | ChangeMeans | GradientMeans:
     has_values = any(each.numel() for each in parameters[0])
+    if has_values and bits and of_gradients:
+        return GradientMeans(parameters, weights, bits)
     if has_values and (bits or overlap or outer_optimizer):
         return ChangeMeans(parameters, every, weights, bits, overlap, outer_optimizer)
     return WeightMeans(parameters, every, weights)
@@ -180,6 +197,17 @@ def _placed(saved: Mapping[str, Any], device: torch.device) -> dict[str, Any]:
 
     state = {n: {k: placed(k, v) for k, v in own.items()} for n, own in saved["state"].items()}
     return {"param_groups": saved["param_groups"], "state": state}
+
+
+def _set_gradients(
+    coders: Sequence[Coder], weights: Weights, route: Route, errors: list[Tensor]
+) -> tuple[None, list[Tensor]]:
+    gradients = [[each.grad for each in coder.parameters] for coder in coders]
+    means, errors = mean_gradients(coders, weights, route, errors, gradients)
+    for coder, own in zip(coders, means, strict=True):
+        for parameter, mean in zip(coder.parameters, own, strict=True):
+            parameter.grad = mean
+    return None, errors
 
 
 @torch.no_grad()

@@ -77,9 +77,9 @@ class Settings:
         check_bits("average_bits", self.average_bits)
         check_flag("overlap_rounds", self.overlap_rounds)
         check_outer_optimizer(self.outer_optimizer)
-        if self.delay and not self.averages_gradients:
+        if self.delay and (self.average_bits or not self.averages_gradients):
             raise ValueError(
-                "delay is for averaging at every step, and of gradients. With average_every, "
+                "delay is for averaging at every step, and exactly. With average_every, "
                 "average_bits, outer_optimizer or keep_local, give overlap_rounds=True instead"
             )
         if self.max_grad_norm is not None and not self.max_grad_norm > 0:
@@ -88,7 +88,7 @@ class Settings:
     @property
     def averages_gradients(self) -> bool:
         """Otherwise each site steps on its own gradients, and the weights are averaged."""
-        chosen = self.average_bits, self.overlap_rounds, self.outer_optimizer, self.keep_local
+        chosen = self.overlap_rounds, self.outer_optimizer, self.keep_local
         return self.average_every == 1 and not any(chosen)
 
 

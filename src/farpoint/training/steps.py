@@ -8,6 +8,7 @@ from torch import Tensor
 
 from farpoint.training import packing
 from farpoint.training.averaging import Weights, average, exchange, mean_of
+from farpoint.training.coded_sum import Coder, Route, mean_gradients
 from farpoint.training.learner import Learner
 
 Gradients = list[Tensor | None]
@@ -48,6 +49,21 @@ def shared_step(
     for learner, mean in zip(learners, average(gradients, weights), strict=True):
         learner.descend(mean)
     return losses
+
+
+def coded_step(
+    learners: Sequence[Learner],
+    coders: Sequence[Coder],
+    weights: Weights,
+    route: Route,
+    errors: list[Tensor],
+    rows: Sequence[Tensor],
+) -> tuple[list[Tensor], list[Tensor]]:
+    losses, gradients = _differentiate(learners, rows)
+    means, errors = mean_gradients(coders, weights, route, errors, gradients)
+    for learner, mean in zip(learners, means, strict=True):
+        learner.descend(mean)
+    return losses, errors
 
 
 def delayed_step(

@@ -19,6 +19,7 @@ from farpoint.training.federation import Federation
 from farpoint.training.fingerprint import Fingerprint
 from farpoint.training.kept_local import Choice, names_kept
 from farpoint.training.learner import Recipe
+from farpoint.training.link_watch import LinkBound, LinkWatch
 from farpoint.training.own_state.of_run import RunState
 from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
@@ -136,6 +137,7 @@ class Trainer(Generic[M]):
                 terms.check_same(saved, run_terms | compared, datasets, keeper.title)
         spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
         self._has_said_spending = False
+        self._link_watch = LinkWatch(settings, checkpoint_every if keeper else None)
         outlives_sites = on_site_loss == "continue"
         self._run = Run(
             session, self._recipe, datasets, start, saving, spending, outlives_sites=outlives_sites
@@ -159,6 +161,11 @@ class Trainer(Generic[M]):
     @property
     def events(self) -> list[SiteLost | SiteReturned]:
         return self._run.events
+
+    @property
+    def link_bound(self) -> LinkBound | None:
+        """What was logged, if training was found to be bound by a site's link."""
+        return self._link_watch.found
 
     @property
     def spending(self) -> Spending | None:
@@ -186,7 +193,13 @@ class Trainer(Generic[M]):
             print(f"Privacy: {spending}.", file=sys.stderr)
             self._has_said_spending = True
         with progress_bar(self.step, steps, progress) as show:
-            self._run.fit(steps, report, show)
+
+            def watch(event: Event) -> None:
+                show(event)
+                self._link_watch.note_step(event.step, self._federation.members)
+
+            self._link_watch.restart()
+            self._run.fit(steps, report, watch)
 
     def evaluate(
         self,
