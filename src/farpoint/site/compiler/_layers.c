@@ -118,15 +118,39 @@ int count(uint64_t *counter, const double *number) {
     return fabs(*number) < 0x1p53 ? *counter += (int64_t)*number, 0 : 1;
 }
 
-/* One generator's state as PyTorch keeps it, and as NumPy does behind its `bitgen_t`. */
-enum { WORDS = 624 };
+/* PyTorch's Mersenne Twister. It makes new words when one is left. */
+enum { WORDS = 624, LAG = 397 };
 typedef struct { int32_t left; _Bool is_seeded; uint32_t next, words[WORDS]; } Twister;
-typedef struct { struct { uint32_t words[WORDS]; int next; } *state; uint64_t (*draw)(void *); } Bits;
 
-void draw_mask(float *mask, int64_t size, int64_t bound, Twister *own, const Bits *bits) {
-    memcpy(bits->state->words, own->words, sizeof own->words);
-    bits->state->next = WORDS + 1 - own->left;
-    for (int64_t i = 0; i < size; i++) mask[i] = (int64_t)(bits->draw(bits->state) << 11 >> 11) < bound;
-    memcpy(own->words, bits->state->words, sizeof own->words);
-    own->next = bits->state->next, own->left = WORDS + 1 - own->next;
+static inline uint32_t tempered(uint32_t word) {
+    word ^= word >> 11, word ^= word << 7 & 0x9D2C5680, word ^= word << 15 & 0xEFC60000;
+    return word ^ word >> 18;
+}
+
+static inline void twist(uint32_t *words, int first, int end, int to_next, int to_lagged) {
+    for (int i = first; i < end; i++) {
+        const uint32_t mixed = (words[i] & 0x80000000) | (words[i + to_next] & 0x7FFFFFFF);
+        words[i] = words[i + to_lagged] ^ mixed >> 1 ^ (-(mixed & 1) & 0x9908B0DF);
+    }
+}
+
+/* Each element takes 53 bits of two words, which may come from two twists.
+ * Returns whether the state is one that no seed leads to. */
+VECTORISED int draw_mask(float *mask, int64_t size, int64_t bound, Twister *state) {
+    uint32_t drawn[WORDS + 1], *words = state->words;
+    if (state->left != 1 && (state->left < 1 || state->left > WORDS || state->next + state->left != WORDS + 1)) return 1;
+    for (int64_t held = 0, count; size; size -= held / 2, mask += held / 2, held %= 2) {
+        if (state->left == 1) {
+            twist(words, 0, WORDS - LAG, 1, LAG), twist(words, WORDS - LAG, WORDS - 1, 1, LAG - WORDS);
+            twist(words, WORDS - 1, WORDS, 1 - WORDS, LAG - WORDS), state->left = WORDS + 1;
+        }
+        const uint32_t *fresh = words + WORDS + 1 - state->left;
+        count = LEAST(state->left - 1, 2 * size - held);
+        for (int64_t i = 0; i < count; i++) drawn[held + i] = tempered(fresh[i]);
+        held += count, state->left -= count, state->next = WORDS + 1 - state->left;
+        for (int64_t i = 0; i < held / 2; i++)
+            mask[i] = ((int64_t)(drawn[2 * i] & 0x1FFFFF) << 32 | drawn[2 * i + 1]) < bound;
+        drawn[0] = drawn[held - 1];
+    }
+    return 0;
 }

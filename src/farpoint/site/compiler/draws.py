@@ -1,4 +1,4 @@
-"""A recipe for dropout's mask. NumPy has PyTorch's Mersenne Twister, and runs it faster."""
+"""A recipe for dropout's mask, which PyTorch draws one element at a time, with no vectors."""
 
 import ctypes
 import functools
@@ -7,7 +7,6 @@ import struct
 from collections.abc import Iterator
 from typing import Any
 
-import numpy as np
 import torch
 
 from farpoint.site.compiler import tape
@@ -21,12 +20,10 @@ _PROBE_SEED, _SEARCHED_BYTES, _SEED_BYTES = 0x1234567887654321, 256, 8
 def guesses(call: Call) -> Iterator[Recipe]:
     chance, start = call.arguments.get("p"), _state_offset()
     if type(chance) is float and call.kernel.written and call.dtypes == {"float32"} and start:
-        twister = np.random.MT19937(0)
-        call.keep(twister)
-        generators = _address(torch.default_generator) + start, twister.ctypes.bit_generator.value
+        state = _address(torch.default_generator) + start
         # A draw of 53 bits stands for that many 2**-53.
-        arguments = call.to, call.destination.elements, math.ceil(chance * 2**53), *generators
-        yield call.recipe(tape.own("draw_mask", arguments, Returns.NOTHING))
+        arguments = call.to, call.destination.elements, math.ceil(chance * 2**53), state
+        yield call.recipe(tape.own("draw_mask", arguments, Returns.STATUS))
 
 
 def _address(generator: Any) -> int:
