@@ -95,6 +95,18 @@ def test_a_stampede_starts_soon_and_stalls_nobody():
     assert max(job.longest_gap_s for job in early) < 3
 
 
+def test_a_session_inherits_no_debt_with_a_used_executor():
+    machine = Machine(1)
+    machine.crowd(20, 0.01)
+    job = machine.add("ada", 4.0, 0.01)
+    while not job.finished_at:
+        machine.run(0.1)
+    job.researcher = "bob"
+    job.queue.start_afresh()
+    machine.run(3)
+    assert len(job.finished_at) > 5
+
+
 def test_stopped_executors_hold_up_nobody():
     machine = Machine(1)
     stopped, working = machine.crowd(5, 0.01), machine.add("ada", 0.01)

@@ -7,14 +7,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from farpoint.site.cores.rates import RecentRate
-from farpoint.site.cores.table import IDLE, WAITING, CoreTable
+from farpoint.site.cores.table import IDLE, OPENING_S, WAITING, CoreTable
 
 _MARGIN = 1.25
 """A step costs more at a crowded site than alone, since it finds the caches cold."""
 _SAVED_S = 2.0
 """A share of this much time can be saved up, as while a mean is on its way."""
-_OPENING_S = 0.02
-"""Any executor may save this much, and a new one has it, so a light turn never waits."""
 _UNSERVED_S = 0.5
 """Payments shrink once the queue is owed this much of each core, and stop at three times that."""
 _SLOWEST_PART = 0.05
@@ -50,7 +48,7 @@ class Allowances:
         self._refunds: defaultdict[str, _Refunds] = defaultdict(_Refunds)
 
     def open(self, slot: int) -> None:
-        self._table.open(slot, _OPENING_S)
+        self._table.open(slot)
         self._payees[slot] = _Payee()
 
     def close(self, slot: int) -> None:
@@ -113,7 +111,7 @@ class Allowances:
                 limits_s[slot] += saved_s * uses[slot] / use
                 other_steps_per_s[slot] += max(steps_per_s - table.steps_per_s[slot], 0)
         for slot, limit_s in limits_s.items():
-            limit_s = table.saved_s_max[slot] = max(limit_s, _OPENING_S)
+            limit_s = table.saved_s_max[slot] = max(limit_s, OPENING_S)
             table.other_steps_per_s[slot] = other_steps_per_s[slot]
             table.allowed_s[slot] = min(table.allowed_s[slot], table.charged_s[slot] + limit_s)
 

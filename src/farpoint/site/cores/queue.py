@@ -11,7 +11,7 @@ import math
 from collections.abc import Callable
 
 from farpoint.site.cores.rates import RecentRate
-from farpoint.site.cores.table import IDLE, RUNNING, WAITING, CoreTable
+from farpoint.site.cores.table import IDLE, OPENING_S, RUNNING, WAITING, CoreTable
 
 _HELD_S = 0.02
 """An executor keeps a core for this long before it asks again."""
@@ -45,8 +45,13 @@ class CoreQueue:
         self._places = cores + cores // 4
         self._state = IDLE
         self._asks_again_at = 0.0
+        self.start_afresh()
+
+    def start_afresh(self) -> None:
+        """For a session that finds the executor empty, and owes nothing for earlier ones."""
         self._steps = RecentRate()
         self._usual_step_s = self._step_s = self._step_part = self._warming_s = 0.0
+        self._table.charged_s[self._slot] = self._table.allowed_s[self._slot] - OPENING_S
 
     @property
     def patience_s(self) -> float:

@@ -12,6 +12,8 @@ from farpoint import linux
 from farpoint.site.memory.ledger import SLOTS
 
 IDLE, WAITING, RUNNING = range(3)
+OPENING_S = 0.02
+"""Any executor may save this much, and a new one has it, so a light turn never waits."""
 _COLUMNS = 12
 _HEADER_NUMBERS = 3
 
@@ -103,10 +105,10 @@ class CoreTable:
     def stop(self, slot: int) -> None:
         self.state[slot], self.rank[slot] = IDLE, math.inf
 
-    def open(self, slot: int, allowed_s: float) -> None:
+    def open(self, slot: int) -> None:
         for column in self._columns:
             column[slot] = 0
-        self.allowed_s[slot] = self.saved_s_max[slot] = allowed_s
+        self.saved_s_max[slot] = OPENING_S
         self.stop(slot)
         self._header[0] = max(self.slots, slot + 1)
         self._header[1] += 1

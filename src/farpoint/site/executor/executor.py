@@ -18,6 +18,7 @@ from farpoint.site.executor.host import Host
 from farpoint.site.executor.session import Session
 from farpoint.wire import frames
 from farpoint.wire.activity import Activity
+from farpoint.wire.limits import TICK_S
 from farpoint.wire.replies import Failure
 
 _TURN_S = 0.01
@@ -66,6 +67,8 @@ class Executor:
         if isinstance(order, orders.Stop):
             self._is_stopping = True
         elif isinstance(order, orders.Begin):
+            if not self.sessions:
+                self._queue.start_afresh()
             self.sessions[order.stream] = Session(self._host, order)
         elif session := self.sessions.get(order.stream):
             try:
@@ -145,7 +148,7 @@ class Executor:
             self._host.room.serve()
         cpu_s = self._charge(self._running) if self._running else 0
         self._queue.tick(is_computing=cpu_s >= _COMPUTING_S_MIN)
-        if now - self._pulsed_at >= orders.PULSE_S:
+        if now - self._pulsed_at >= orders.PULSE_S - TICK_S / 2:
             self._pulsed_at = now
             self._pulse()
 
