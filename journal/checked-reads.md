@@ -77,7 +77,7 @@ compare only within a column.
 | 16 bare direct readers | 272 | | 164 |
 
 Direct reads gain little rate. They stay for the third of the CPU that they save, and because a neighbour's 99th percentile beside volumes fell
-from 7 to 16 ms, in most runs, to 3 to 8. They would make a dataset that fits the machine as slow as its disk on every epoch, so such a field bypasses
+from between 7 and 17 ms to between 3 and 8. They would make a dataset that fits the machine as slow as its disk on every epoch, so such a field bypasses
 the page cache only for its first pass. More jobs, more buffers and a shorter look ahead changed nothing.
 
 What bounds it, by leaving work out of the reader alone (9 runs):
@@ -94,8 +94,7 @@ So a reader that breaks the promise to check still reaches only 0.76, and on tmp
 between threads about five times, which we take to be the rest. Asynchronous reads with the check in native code should pass it. We did not
 build that, or keep checksums in memory: the gain is only on disks above about 1 to 2 GB/s, with steps lighter than any model's.
 
-We first took the target for met, at 0.85 to 1.09. The bare readers had small pages too, and huge ones doubled their rate. They had also
-read the records that the site had just read, which a host may cache.
+We first took the target for met, at 0.85 to 1.09. The bare readers had small pages too, and huge ones about doubled their rate.
 
 ## What a neighbour pays
 

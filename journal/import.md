@@ -54,7 +54,7 @@ that changes no value, and are turned plane by plane. The libraries' 119 sample 
 and without cropping, gave the same bytes or the same refusal before and after.
 
 A confounded series suggested that the compressed scans had become much slower than in 0.1.0. Taking turns on the same four cores, they
-took 8.4, 9.4 and 10.9 s against 7.8, 7.8 and 9.4, and we found no cause for that smaller gap: the start and the reader cost the same. The profile had 60% in
+took 8.4, 9.4 and 10.9 s against 7.8, 7.8 and 9.4, and we found no cause for that smaller gap: the start took no longer, and the reader was unchanged. The profile had 60% in
 zlib. ISA-L inflates these files in 0.6 of the time, and refuses the same cut and damaged ones. With it they took 7.0, 6.8 and 6.7 s against
 6.9, 9.0 and 6.6, and 15.0 s of CPU against 17.3.
 

@@ -30,6 +30,7 @@ from farpoint.wire.layout import Layout
 _TO_RESULT_TYPE = ("sum", "nansum", "prod", "mean", "norm", "linalg_vector_norm", "any", "all")
 _TO_CONTIGUOUS = ("max", "min", "aminmax", "argmax", "argmin")
 _DEPTH_MAX = 4
+"""Of readers that read through each other, which are charged as one."""
 _START_BYTES = 8
 _HALVES = ("float16", "bfloat16")
 
@@ -140,11 +141,10 @@ def _copy_inside(kernel: Kernel, result: Layout) -> _Copy | None:
         return _Copy(Layout.contiguous(operand.dtype, operand.shape))
     if packet == "count_nonzero":
         return _Copy(_dense_like(operand, dtype), through="bool")
-    if packet not in _TO_RESULT_TYPE:
+    # The norm of complex numbers is real, so its type is not its copy's.
+    if packet not in _TO_RESULT_TYPE or ("norm" in packet and "complex" in operand.dtype):
         return None
-    if "complex" in operand.dtype and "norm" in packet:
-        dtype = "complex128"
-    elif dtype in _HALVES:
+    if dtype in _HALVES:
         # These add in float32. A sum that rounds to its type first makes two copies.
         if packet != "mean" and (packet, dtype) != ("sum", operand.dtype):
             return None
