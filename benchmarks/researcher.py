@@ -1,14 +1,9 @@
 """One researcher: `python -m benchmarks.researcher --help`. Every answer is checked."""
 
-import contextlib
-import functools
 import itertools
-import multiprocessing
 import random
 import statistics
 import time
-from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Annotated
 
 import psutil
@@ -16,12 +11,11 @@ import torch
 import typer
 
 import farpoint as fp
-from benchmarks import harness
+from benchmarks import gated, harness
+from benchmarks.gated import MB
 from farpoint import reference
-from farpoint.site.memory.allocator import Allocator
 
 WARM_UP = 8
-MB = 1e6
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 
@@ -108,112 +102,62 @@ def replay(rtt_ms: float = 40, steps: int = 3000, adamw: bool = False, seed: int
         print(timing.against(plain))
 
 
-LINKS = {
-    "tanh": lambda value, state: torch.tanh(value * 1.01) + state,
-    "sigmoid": lambda value, state: torch.sigmoid(value * 1.01) + state,
-    "gelu": lambda value, state: torch.nn.functional.gelu(value * 0.5) + state,
-    "silu": lambda value, state: torch.nn.functional.silu(value * 0.5) + state,
-    "clamp": lambda value, state: (value * 0.5 + state).clamp(-1, 1),
-    "relu": lambda value, state: torch.relu(value * 0.5) + state,
-    "exp": lambda value, state: torch.exp(value.abs().neg()),
-    "arithmetic": lambda value, state: value * 0.5 + state - 0.25,
-    "broadcast": lambda value, state: value * 0.5 + state[0] - state[:, :1],
-}
-LARGE_WARM_UP = 4
-TRIMMED_AFTER_S = 3
-
-
-def large_step(state: torch.Tensor, link: str = "tanh") -> None:
-    """1,500 elementwise intermediates of the state's size."""
-    value, advance = state, LINKS[link]
+def large_step(state: torch.Tensor) -> None:
+    """A forward chain of 1,500 intermediates of the state's size, which is a heavy neighbour."""
+    value = state
     for _ in range(500):
-        value = advance(value, state)
+        value = torch.tanh(value * 1.01) + state
     state.copy_(value).mul_(0.5)
-
-
-def large_state(dtype: str, rows: int, seed: int) -> torch.Tensor:
-    kind = getattr(torch, dtype)
-    generator = torch.Generator().manual_seed(seed)
-    return torch.randn(rows or 4096 // kind.itemsize, 1024, dtype=kind, generator=generator)
-
-
-def large_plain(
-    pipe, link: str, dtype: str, rows: int, steps: int, threads: int, seed: int
-) -> None:
-    """In a fresh process, as a site's executor is, so that both start from the same idle."""
-    Allocator()  # Else glibc may return each freed result, and plain PyTorch runs at a fifth.
-    torch.set_num_threads(threads)
-    step = functools.partial(large_step, link=link)
-    step(torch.zeros(4, 4, dtype=getattr(torch, dtype)))
-    state = large_state(dtype, rows, seed)
-    pipe.send("idle")
-    pipe.recv()
-    timing = harness.timed(step, [state] * steps, LARGE_WARM_UP)
-    pipe.send(timing)
-    pipe.recv()
-    pipe.send_bytes(state.view(torch.uint8).numpy().tobytes())
-
-
-def anonymous_bytes(processes: list[psutil.Process]) -> int:
-    """Pages of files are left out, since their shares change with every other process."""
-    rollups = (Path(f"/proc/{each.pid}/smaps_rollup").read_text() for each in processes)
-    return 1024 * sum(int(text.partition("Pss_Anon:")[2].split()[0]) for text in rollups)
-
-
-@contextlib.contextmanager
-def growth_of(processes: list[psutil.Process]) -> Iterator[Callable[[], float]]:
-    idle = anonymous_bytes(processes)
-    with harness.peak_of(lambda: anonymous_bytes(processes)) as peak:
-        yield lambda: (peak() - idle) / MB
 
 
 @app.command()
 def large(
     rtt_ms: float = 40,
-    steps: int = 16,
+    steps: int = 20,
     threads: int = 1,
     plan: bool = True,
-    link: Annotated[str, typer.Option(help=", ".join(LINKS))] = "tanh",
-    dtype: str = "float32",
-    rows: Annotated[int, typer.Option(help="of 1,024 elements; by default, 4 MB of them")] = 0,
+    compiled: Annotated[bool, typer.Option(help="also time torch.compile")] = True,
+    layers: int = gated.LAYERS,
     seed: int = 0,
 ) -> None:
-    """1,500 intermediates of 4 MB a step: speed, and peak memory over idle."""
-    pipe, far_end = multiprocessing.Pipe()
-    arguments = (far_end, link, dtype, rows, steps, threads, seed)
-    child = multiprocessing.get_context("spawn").Process(target=large_plain, args=arguments)
-    child.start()
-    pipe.recv()
-    with growth_of([psutil.Process(child.pid)]) as plain_mb:
-        pipe.send("go")
-        plain = pipe.recv()
-    pipe.send("measured")
-    expected = bytearray(pipe.recv_bytes())
-    child.join()
-    with fp.LocalCluster(1, rtt_ms) as cluster, cluster.connect(threads=threads) as session:
+    """A training step with 1,500 intermediates of 4 MB: speed, and peak memory over idle.
+
+    The site and the plain loops take turns for three rounds. A plain loop has its best allocator.
+    """
+    from benchmarks.models.plain import workers  # It needs the models' packages.
+
+    modes = ["eager", "compiled"][: 1 + compiled]
+    with (
+        workers() as pools,
+        fp.LocalCluster(1, rtt_ms) as cluster,
+        cluster.connect(threads=threads) as session,
+    ):
+        plain_mb = {
+            (mode, name): pool.submit(gated.load, mode, threads, layers, seed).result()
+            for mode, (name, pool) in itertools.product(modes, pools.items())
+        }
         (site,) = session.sites.values()
-        large_step(torch.zeros(4, 4, dtype=getattr(torch, dtype), device=site.device), link)
+        step, gains = gated.training(site.device, layers, seed)
+        step = fp.plan(step) if plan else step
         session.synchronize()
-        step = functools.partial(fp.plan(large_step) if plan else large_step, link=link)
-        processes = psutil.Process().children(recursive=True)
-        with growth_of(processes) as upload_mb:
-            state = large_state(dtype, rows, seed).to(site.device)
-            session.synchronize()
-            # Until the upload's buffers have gone back, the steps could hide in them.
-            time.sleep(TRIMMED_AFTER_S)
-        with growth_of(processes) as site_mb:
-            timing = harness.timed(
-                step, [state] * steps, LARGE_WARM_UP, session.synchronize, cluster
-            )
-        harness.check_equal(
-            [state.view(torch.uint8).flatten()], [torch.frombuffer(expected, dtype=torch.uint8)]
-        )
+        with gated.growth_of(psutil.Process().children(recursive=True)) as site_mb:
+            harness.timed(step, [None] * WARM_UP, 0, session.synchronize)
+        for _ in range(3):
+            ours = harness.timed(step, [None] * (steps + 1), 1, session.synchronize).steps_s
+            line = f"{ours:.1f} steps/s"
+            for mode in modes:
+                rates = (pool.submit(gated.steps_per_second, mode, 3) for pool in pools.values())
+                best = max(rate.result() for rate in rates)
+                line += f"; {ours / best:.2f} x {mode}'s {best:.2f}"
+            print(line, flush=True)
+        torch.set_num_threads(threads)
+        plain_step, expected = gated.training("cpu", layers, seed)
+        for _ in range(WARM_UP + 3 * (steps + 1)):
+            plain_step(None)
+        harness.check_equal([gains, gains.grad], [expected, expected.grad])
         print(f"round trip {harness.round_trip_ms(site):.1f} ms; bit-equal")
-        print(
-            f"peak over idle: site {site_mb():.1f} MB, plain {plain_mb():.1f} MB; "
-            f"{site_mb() / plain_mb():.2f} x plain (uploading the state took {upload_mb():.1f} MB)"
-        )
-        print(timing.against(plain))
+        peaks = "".join(f", {mode} {plain_mb[mode, 'glibc']:.0f}" for mode in modes)
+        print(f"peak MB over idle: site, with its recordings, {site_mb():.0f}{peaks}")
 
 
 @app.command()

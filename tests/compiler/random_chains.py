@@ -14,7 +14,7 @@ import time
 
 import torch
 
-from farpoint.site.compiler import compile_block, loans, proof
+from farpoint.site.compiler import compile_block, proof
 from farpoint.wire import allow_list
 from farpoint.wire.operations import allowed_names, lookup
 from tests.compiler import blocks
@@ -46,7 +46,7 @@ class Chain:
     def __init__(self, seed):
         self.random = pick = random.Random(seed)
         self.generator = torch.Generator().manual_seed(seed)
-        elements = loans.ELEMENTS_MIN + pick.choice((0, 1, 255, pick.randrange(150_000)))
+        elements = 65_536 + pick.choice((0, 1, 255, pick.randrange(150_000)))
         sides = (pick.randrange(2, 9), 1, pick.randrange(2, 40))
         self.shape = pick.choice(((elements,), (*sides, elements // math.prod(sides) + 1)))
         self.order = pick.sample(range(len(self.shape)), len(self.shape))
@@ -145,7 +145,7 @@ class Bound:
 
 
 def check_chain(seed, threads):
-    """Gives the operations that ran in a borrowed loop."""
+    """Gives the operations that were native."""
     chain = Chain(seed)
     traced = chain.trace(calls=chain.random.choice((3, 5, 12)))
     block = traced.block
@@ -156,7 +156,7 @@ def check_chain(seed, threads):
         values = [chain.number(type(value)) for value in values]
     check_second_part(traced, chain.random.randrange(len(block.steps)), traced.values, threads)
     recipes = ((step, proof.proven(step.kernel, step.offsets, threads)) for step in block.steps)
-    return [step.kernel.operation.name for step, recipe in recipes if recipe and recipe.is_lent]
+    return [step.kernel.operation.name for step, recipe in recipes if recipe]
 
 
 if __name__ == "__main__":
@@ -166,14 +166,14 @@ if __name__ == "__main__":
     parser.add_argument("--threads", type=int, default=1)
     options = parser.parse_args()
     torch.set_num_threads(options.threads)
-    end, wrong, lent = time.monotonic() + options.seconds, [], collections.Counter()
+    end, wrong, native = time.monotonic() + options.seconds, [], collections.Counter()
     for seed in itertools.count(options.first):
         try:
-            lent.update(check_chain(seed, options.threads))
+            native.update(check_chain(seed, options.threads))
         except Exception as error:
             wrong.append(seed)
             print(f"seed {seed}: {error!r:.200}", flush=True)
         if time.monotonic() > end:
             break
-    print(f"{seed + 1 - options.first} chains, with {lent.total()} loans of {len(lent)} operations")
+    print(f"{seed + 1 - options.first} chains, with {native.total()} native steps")
     sys.exit(bool(wrong))

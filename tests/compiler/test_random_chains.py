@@ -1,4 +1,4 @@
-"""Borrowed loops give their kernels' bits for mixed types, layouts and numbers that change."""
+"""Chains give their kernels' bits for mixed types, layouts and numbers that change."""
 
 import pytest
 
@@ -9,5 +9,5 @@ from tests.compiler.test_equal_bits import threads  # noqa: F401
 
 @pytest.mark.filterwarnings("ignore:ComplexHalf")
 def test_random_chains(threads):  # noqa: F811
-    lent = [name for seed in range(25) for name in check_chain(100 * threads + seed, threads)]
-    assert lent or not tape.can_borrow()
+    native = [name for seed in range(25) for name in check_chain(100 * threads + seed, threads)]
+    assert native or not tape.BUILT

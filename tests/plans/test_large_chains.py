@@ -8,7 +8,9 @@ import torch
 from torch.nn import functional
 
 import farpoint as fp
+from benchmarks import gated
 from farpoint.client.plans import PlanWarning
+from tests.compiler import blocks
 
 CALLS = 6
 UNARY = (torch.sigmoid, torch.tanh, torch.sin, functional.gelu, functional.silu, functional.elu)
@@ -83,3 +85,31 @@ def check(seed, devices, steps=60, rows_max=400):
 @pytest.mark.parametrize("seed", range(3))
 def test_random_chains_over_three_sites(seed, devices):
     check(seed, devices)
+
+
+@pytest.mark.parametrize("nan_at_call", [None, 4])
+def test_a_training_step_on_large_protected_scans(make_cluster, nan_at_call):
+    """Its forward and backward passes share a loop over tiles, which a NaN must not outlast."""
+    scans = torch.rand(40, 8, 32, 32, generator=torch.Generator().manual_seed(0))
+    if nan_at_call:
+        scans[nan_at_call + 31, 0, 0, 0] = torch.nan
+
+    def train(data, plan):
+        gains = torch.linspace(0.1, 0.9, 24).view(8, 3).to(data.device).requires_grad_()
+
+        @plan
+        def step(rows):
+            gains.grad = None
+            loss = gated.loss_of(gains, data[rows])
+            loss.backward()
+            return loss.detach(), gains.grad
+
+        starts = (0, 0, 0, 0, 4, 0, 1)
+        return [each.cpu() for at in starts for each in step(torch.arange(at, at + 32))]
+
+    cluster = make_cluster(sites=1)
+    cluster.add_dataset("site-00", "scans", {"x": scans})
+    cluster.grant("site-00", "scans", release="aggregates")
+    with cluster.connect() as session:
+        actual = train(session.sites["site-00"].dataset("scans")["x"], fp.plan)
+    assert blocks.bits(actual) == blocks.bits(train(scans, lambda step: step))

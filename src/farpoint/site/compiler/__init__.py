@@ -1,18 +1,33 @@
 """Compiles a block of calls into a runner that gives the bits of running them one by one.
 
 `recipes` guesses native instructions for a step and `proof` compares them with its kernel.
-`loans` borrows a kernel's own loop for a step that has no formula of ours.
 `memory` places the intermediates, and `runner` lines up `stages`: tapes and kernel calls.
+A long stretch of `tile_steps`, which `tile_phases` finds, goes to a `tiled_runner` and `tile_loop`.
 """
 
 from farpoint.site.compiler.memory import arena
 from farpoint.site.compiler.proof import sample_bytes, warm_up
 from farpoint.site.compiler.runner import Runner
 from farpoint.site.compiler.stages import StepFailed
+from farpoint.site.compiler.tile_loop import Declined, sum_sample_bytes
+from farpoint.site.compiler.tile_phases import stretches
+from farpoint.site.compiler.tile_steps import tile_step
+from farpoint.site.compiler.tiled_runner import TiledRunner
 from farpoint.site.kernels.block import Block
 from farpoint.wire.layout import Layout
 
-__all__ = ["Runner", "StepFailed", "compile_block", "compiling_bytes", "release_scratch", "warm_up"]
+__all__ = [
+    "Declined",
+    "Runner",
+    "StepFailed",
+    "TiledRunner",
+    "compile_block",
+    "compiling_bytes",
+    "release_scratch",
+    "stretches",
+    "tile_step",
+    "warm_up",
+]
 
 
 def compile_block(block: Block, layouts: tuple[Layout, ...], threads: int) -> Runner:
@@ -25,7 +40,8 @@ def compile_block(block: Block, layouts: tuple[Layout, ...], threads: int) -> Ru
 
 def compiling_bytes(block: Block) -> int:
     """The memory that `compile_block` may take for a while."""
-    return max(map(sample_bytes, {step.kernel for step in block.steps}))
+    kernels = {step.kernel for step in block.steps}
+    return max(*map(sample_bytes, kernels), *map(sum_sample_bytes, kernels))
 
 
 def release_scratch() -> None:

@@ -38,8 +38,13 @@ enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
     X(sigmoid_backward, a * (1 - b) * b)                                     \
     X(lerp, fma(fabs(s) < 0.5f ? s : s - 1, b - a, fabs(s) < 0.5f ? a : b))  \
     X(addcmul, fma(s * b, c, a))                                             \
-    X(addcdiv, a + s * b / c)
-#define OTHERS(X) X(lent,) X(lent_in_place,) X(exp,) X(tanh,) X(vml,)        \
+    X(addcdiv, a + s * b / c)                                                \
+    X(spread, b)                                                             \
+    X(pow, s == 1 ? a : s == 2 ? a * a : a * a * a)                          \
+    X(sigmoid, 1 / (1 + c)) /* From here on, c is exp(-b). */                \
+    X(silu, a / (1 + c))                                                     \
+    X(silu_backward, a * (1 / (1 + c)) * fma(b, 1 - 1 / (1 + c), (Real)1))
+#define OTHERS(X) X(exp,) X(tanh,) X(vml,) X(sum_tile,)                      \
     X(call,) X(gather,) X(sum_rows,) X(nll,) X(nll_backward,)                \
     X(log_softmax,) X(log_softmax_backward,) X(gemm,)
 
@@ -189,48 +194,59 @@ static inline void settle(Aside *aside, void *home, size_t bytes, int went_aside
     }
 }
 
-/* The loop's result overlaps an operand only where it would in the kernel, so the same code runs. */
-static int lent_tile(const Machine *machine, const Instruction *in, int64_t first, int count,
-                     Aside *aside) {
-    const Loan *loan = (const Loan *)in->map.routine;
-    if (!loan->loop) return 0;
-    char *data[LOAN_ARGUMENTS], *out = (char *)place(machine, in, 0) + first * in->map.item_bytes;
-    int goes_aside = 0;
-    for (int i = 1; i < loan->arguments; i++) {
-        char *home = loan->data[i];
-        if (loan->sources[i] >= 0) home = (char *)place(machine, in, loan->sources[i]) + first * loan->strides[i];
-        data[i] = whereabouts(aside, home);
-        goes_aside |= data[i] == out;
+#if defined(__x86_64__)
+#define FOR(extension) __attribute__((target(extension)))
+#else
+#define FOR(extension)
+#endif
+/* Applies one of SLEEF's routines. The values must be followed by room for a vector. */
+#define DEFINE_APPLY(lanes, extension)                                       \
+    FOR(extension) static void apply##lanes(int64_t routine, float *values, int count) { \
+        typedef float Vector __attribute__((vector_size(4 * lanes), aligned(4), may_alias)); \
+        memset(values + count, 0, sizeof(Vector));                           \
+        for (Vector *at = (Vector *)values; (float *)at < values + count; at++) \
+            *at = ((Vector(*)(Vector))routine)(*at);                         \
     }
-    const int is_in_place = in->opcode == OP_lent_in_place;
-    data[0] = is_in_place ? whereabouts(aside, out) : goes_aside ? (char *)aside->buffers[!aside->current] : out;
-    loan->loop(loan->context, data, loan->strides, count, 1);
-    if (!is_in_place) settle(aside, out, count * in->map.item_bytes, goes_aside);
-    return 1;
+DEFINE_APPLY(8, "avx2")
+DEFINE_APPLY(16, "avx512f")
+
+/* PyTorch's loop takes `period` elements at a turn, by SLEEF, and the rest by the C library. */
+VECTORISED static float *exp_of_minus(const Instruction *in, int count, const float *from, float *out) {
+    const int tail = count - count % in->map.period;
+    for (int i = 0; i < tail; i++) out[i] = -from[i];
+    (in->map.step == 16 ? apply16 : apply8)(in->map.routine, out, tail);
+    for (int i = tail; i < count; i++) out[i] = expf(-from[i]);
+    return out;
 }
 
-static int map_tile(const Machine *machine, const Instruction *in, int64_t first, int count,
-                    Aside *aside) {
-    if (in->opcode == OP_lent || in->opcode == OP_lent_in_place)
-        return lent_tile(machine, in, first, count, aside);
-    const int64_t size = in->map.item_bytes, skipped = first * size;
-    void *out = (char *)place(machine, in, 0) + skipped;
-    const void *a = (char *)place(machine, in, 1) + skipped;
-    const void *b = (char *)place(machine, in, 2) + (in->map.form == FULL ? skipped : 0);
-    const void *c = (char *)place(machine, in, 3) + skipped;
-    const double s = *(double *)place(machine, in, 4);
+/* The result must not overlap an operand. Returns 0 if it declines. */
+static inline int map(const Instruction *in, int64_t first, int count, void *to, const void *a,
+                      const void *b, const void *c, double s, int keeps_nan) {
+    _Alignas(64) float powers[TILE_ELEMENTS + 16];
     if (!(fabs(s) < SCALAR_MAX)) return 0;
     if (in->map.form >= NUMBER && !(fabs(*(const double *)b) < SCALAR_MAX)) return 0;
     /* There PyTorch's vector loop and its tail give zeros of opposite signs. */
     if (in->opcode == OP_lerp && (float)s == 1) return 0;
     if (in->opcode == OP_leaky_backward && s < 0) return 0; /* PyTorch may refuse it. */
+    if (in->opcode == OP_pow && s != 1 && s != 2 && s != 3) return 0;
+    if (OP_sigmoid <= in->opcode && in->opcode <= OP_silu_backward) c = exp_of_minus(in, count, b, powers);
+    const int nan = in->map.item_bytes == 4   ? map_float32(in, first, count, to, a, b, c, s)
+                    : in->map.item_bytes == 8 ? map_float64(in, first, count, to, a, b, c, s)
+                                              : map_bfloat16(in, first, count, to, a, b, c, s);
+    return keeps_nan || !nan;
+}
+
+static int map_tile(const Machine *machine, const Instruction *in, int64_t first, int count,
+                    Aside *aside) {
+    const int64_t size = in->map.item_bytes, skipped = first * size;
+    void *out = (char *)place(machine, in, 0) + skipped;
+    const void *a = (char *)place(machine, in, 1) + skipped;
+    const void *b = (char *)place(machine, in, 2) + (in->map.form == FULL ? skipped : 0);
+    const void *c = (char *)place(machine, in, 3) + skipped;
     a = whereabouts(aside, a), b = whereabouts(aside, b), c = whereabouts(aside, c);
     const int goes_aside = out == a || out == b || out == c;
     void *to = goes_aside ? aside->buffers[!aside->current] : out;
-    const int nan = size == 4   ? map_float32(in, first, count, to, a, b, c, s)
-                    : size == 8 ? map_float64(in, first, count, to, a, b, c, s)
-                                : map_bfloat16(in, first, count, to, a, b, c, s);
-    if (nan && !machine->keeps_nan) return 0;
+    if (!map(in, first, count, to, a, b, c, *(double *)place(machine, in, 4), machine->keeps_nan)) return 0;
     settle(aside, out, count * size, goes_aside);
     return 1;
 }
@@ -293,6 +309,71 @@ static int run_chain(const Machine *machine, const Instruction *in) {
         for (int64_t tile = 0; tile < chain.tiles; tile++) chain_tile(&chain, tile);
     }
     return !chain.declined;
+}
+
+/* A tile's part of a run's sum. PyTorch takes the run as rows, adds them as `sum_rows` does, and
+ * then adds up the last row's four vectors of eight, after the elements that fill no vector. */
+VECTORISED static void sum_tile(const Instruction *in, int64_t first, int count, float *sums,
+                                const float *from, float (*levels)[SUM_COLUMNS]) {
+    const int64_t before = first % in->map.run;
+    const float *end = from + count;
+    if (!before) memset(levels, 0, SUM_LEVELS * sizeof *levels);
+    for (int64_t done = before / (SUM_RUN * SUM_COLUMNS) + 1; end - from >= SUM_RUN * SUM_COLUMNS; done++) {
+        for (int i = 0; i < SUM_COLUMNS; i++) {
+            float sum = 0;
+            for (int row = 0; row < SUM_RUN; row++) sum += from[row * SUM_COLUMNS + i];
+            levels[1][i] += sum;
+        }
+        from += SUM_RUN * SUM_COLUMNS;
+        for (int level = 2, period = SUM_RUN; level < SUM_LEVELS && done % period == 0; level++, period *= SUM_RUN)
+            for (int i = 0; i < SUM_COLUMNS; i++) levels[level][i] += levels[level - 1][i], levels[level - 1][i] = 0;
+    }
+    if (before + count < in->map.run && first + count < in->map.elements) return;
+    float *row = levels[0], total = 0;
+    for (; end - from >= SUM_COLUMNS; from += SUM_COLUMNS)
+        for (int i = 0; i < SUM_COLUMNS; i++) row[i] += from[i];
+    for (int i = 0; i < SUM_COLUMNS; i++) row[i] = row[i] + levels[1][i] + levels[2][i] + levels[3][i];
+    for (; end - from >= 8; from += 8)
+        for (int i = 0; i < 8; i++) row[i] += from[i];
+    while (from < end) total += *from++;
+    for (int i = 0; i < 8; i++) total += row[i] + row[i + 8] + row[i + 16] + row[i + 24];
+    sums[first / in->map.run] = total;
+}
+
+/* `tile_loop.py` explains it. Base 0 has `thread_bytes` of buffers for each share. */
+typedef struct {
+    const Instruction *code, *end;
+    char *const *bases;
+    int64_t elements, share, thread_bytes;
+    Pool pool;
+    atomic_int declined;
+} TileLoop;
+
+static void loop_share(TileLoop *loop, int64_t part) {
+    char *buffers = loop->bases[0] + part * loop->thread_bytes;
+    const int64_t end = LEAST((part + 1) * loop->share, loop->elements);
+    for (int64_t first = part * loop->share; first < end && !loop->declined; first += TILE_ELEMENTS) {
+        const int count = LEAST(end - first, TILE_ELEMENTS);
+        for (const Instruction *in = loop->code; in < loop->end; in++) {
+            const int64_t skipped = first * in->map.item_bytes;
+#define AT(index, moved) (void *)(in->places[index].offset + (in->places[index].base ? loop->bases[in->places[index].base] + (moved) : buffers))
+            if (in->opcode == OP_sum_tile) sum_tile(in, first, count, AT(0, 0), AT(1, skipped), AT(2, 0));
+            else if (!map(in, first, count, AT(0, skipped), AT(1, skipped), AT(2, in->map.form == FULL ? skipped : 0),
+                          AT(3, skipped), *(double *)AT(4, 0), 0)) loop->declined = 1;
+        }
+    }
+}
+
+static void loop_worker(void *argument) {
+    TileLoop *loop = argument;
+    for (int part = loop->pool.thread_number(); part < (int)loop->pool.threads; part += loop->pool.team_size())
+        loop_share(loop, part);
+}
+
+int loop_tiles(TileLoop *loop) {
+    if (loop->share < loop->elements) loop->pool.parallel(loop_worker, loop, loop->pool.threads, 0);
+    else loop_share(loop, 0);
+    return !loop->declined;
 }
 
 typedef int Routine(void *, void *, void *, void *, void *, void *, void *, void *, void *, void *);
@@ -375,22 +456,6 @@ static int nll_backward(const Instruction *in, float *out, const float *gradient
     return keeps_nan || share == share;
 }
 
-typedef float Eight __attribute__((vector_size(32)));
-
-/* Applies one of SLEEF's routines for AVX2. The values must be followed by room for eight. */
-#if defined(__x86_64__)
-__attribute__((target("avx2")))
-#endif
-static void apply(int64_t routine, float *values, int count) {
-    memset(values + count, 0, sizeof(Eight));
-    for (int i = 0; i < count; i += 8) {
-        Eight eight;
-        memcpy(&eight, values + i, sizeof eight);
-        eight = ((Eight(*)(Eight))routine)(eight);
-        memcpy(values + i, &eight, sizeof eight);
-    }
-}
-
 /* This and the next take one tile's worth of elements at most. */
 static int log_softmax(const Instruction *in, float *out, const float *from, int keeps_nan) {
     const int rows = in->matrix.rows, columns = in->matrix.columns;
@@ -400,12 +465,12 @@ static int log_softmax(const Instruction *in, float *out, const float *from, int
         for (int i = first + 1; i < first + columns; i++) most = from[i] > most ? from[i] : most;
         for (int i = first; i < first + columns; i++) powers[i] = out[i] = from[i] - most;
     }
-    apply(in->matrix.exp, powers, rows * columns);
+    apply8(in->matrix.exp, powers, rows * columns);
     for (int row = 0; row < rows; row++) {
         sums[row] = 0;
         for (int i = 0; i < columns; i++) sums[row] += powers[row * columns + i];
     }
-    apply(in->matrix.log, sums, rows);
+    apply8(in->matrix.log, sums, rows);
     int nan = 0;
     for (int row = 0; row < rows; row++)
         for (int i = row * columns; i < (row + 1) * columns; i++) nan |= isnan(out[i] -= sums[row]);
@@ -416,7 +481,7 @@ VECTORISED static int log_softmax_backward(const Instruction *in, float *out, co
                                            const float *output, int keeps_nan) {
     const int columns = in->matrix.columns, count = in->matrix.rows * columns;
     float powers[TILE_ELEMENTS + 8];
-    apply(in->matrix.exp, memcpy(powers, output, count * sizeof(float)), count);
+    apply8(in->matrix.exp, memcpy(powers, output, count * sizeof(float)), count);
     int nan = 0;
     for (int first = 0; first < count; first += columns) {
         float sum = gradient[first];
@@ -473,11 +538,7 @@ static PyObject *run(PyObject *module, PyObject *arguments) {
     return PyLong_FromSsize_t(at < end ? at : -1);
 }
 
-PyObject *start_borrowing(PyObject *, PyObject *), *borrow(PyObject *, PyObject *);
-
 static PyMethodDef methods[] = {
-    {"start_borrowing", start_borrowing, METH_O, "Takes libtorch_cpu's handle. Says if it worked."},
-    {"borrow", borrow, METH_VARARGS, "Makes a call, and another in place of its kernel's loop."},
     {"run", run, METH_VARARGS, "Gives the position of the instruction that declined, or -1."},
     {0},
 };
@@ -487,7 +548,6 @@ PyMODINIT_FUNC PyInit__tape(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddStringConstant(module, "OPCODE_NAMES", OPCODE_NAMES) ||
                    PyModule_AddIntConstant(module, "INSTRUCTION_BYTES", sizeof(Instruction)) ||
-                   PyModule_AddIntConstant(module, "LOAN_BYTES", sizeof(Loan)) ||
                    PyModule_AddIntConstant(module, "HAS_OWN_EXP", has_own_exp()) ||
                    PyModule_AddIntConstant(module, "HAS_OWN_PRODUCT", has_own_product()) ||
                    PyModule_AddIntConstant(module, "TILE_ELEMENTS", TILE_ELEMENTS)))

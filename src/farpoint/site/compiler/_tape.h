@@ -29,16 +29,3 @@ int has_own_exp(void);
 void exp_as(Vml *reference, int count, const float *from, float *out);
 
 int has_own_product(void);
-
-/* The inner loop of one of PyTorch's elementwise kernels. `loans.py` has the same fields. */
-enum { LOAN_OPERANDS = 3, LOAN_ARGUMENTS = 6 };
-typedef void Loop(intptr_t context, char **data, const int64_t *strides, int64_t count, int64_t rows);
-typedef struct {
-    Loop *loop; /* Null except while it is lent. */
-    /* An argument's source is its place in an instruction, or -1 for a constant in `data`. */
-    int64_t grain, arguments, sources[LOAN_ARGUMENTS], strides[2 * LOAN_ARGUMENTS];
-    char *data[LOAN_ARGUMENTS];
-    intptr_t context;
-    int64_t share; /* How many elements PyTorch gives to a thread, if it was asked. */
-    char *operands[LOAN_OPERANDS];
-} Loan;

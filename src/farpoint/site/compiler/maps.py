@@ -10,6 +10,7 @@ import torch
 from farpoint.site.compiler import tape
 from farpoint.site.compiler.recipe import Call, Operand, Recipe, Source
 from farpoint.site.compiler.tape import Form, Instruction, Map, Place
+from farpoint.site.kernels.block import Step
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import memory
 
@@ -29,6 +30,10 @@ _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | int]] = {
     "leaky_relu_backward": ("leaky_backward", ("grad_output", "self"), "negative_slope"),
     "tanh_backward": ("tanh_backward", ("grad_output", "output"), 0),
     "sigmoid_backward": ("sigmoid_backward", ("grad_output", "output"), 0),
+    "sigmoid": ("sigmoid", ("self",), 0),
+    "silu": ("silu", ("self",), 0),
+    "silu_backward": ("silu_backward", ("grad_output", "self"), 0),
+    "pow": ("pow", ("self",), "exponent"),
     "lerp": ("lerp", ("self", "end"), "weight"),
     "addcmul": ("addcmul", ("self", "tensor1", "tensor2"), "value"),
     "addcdiv": ("addcdiv", ("self", "tensor1", "tensor2"), "value"),
@@ -38,6 +43,11 @@ _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | int]] = {
 }
 _ARITHMETIC = ("add", "sub", "rsub", "mul", "div")
 _EXACT = ("neg", "abs", "relu", "threshold_backward", "fill")
+BY_EXP = ("sigmoid", "silu", "silu_backward")
+"""PyTorch's vector loop and its scalar tail round these differently."""
+EXPONENTS = (2, 3, 1)
+_GRAIN_ELEMENTS, _TURN_ELEMENTS_MAX = 32_768, 64
+_SLEEF_EXP = {"AVX512": ("Sleef_expf16_u10avx512f", 16), "AVX2": ("Sleef_expf8_u10avx2", 8)}
 _VML_NAMES = {
     "acos": "Acos",
     "asin": "Asin",
@@ -114,9 +124,52 @@ def guesses(call: Call) -> Iterator[Recipe]:
         if whole.dtype == "float32" and has_own(call.packet):
             opcode = call.packet
     places = (call.to, a.place, b.place, c.place, s.place)
+    if opcode in BY_EXP:
+        yield from _by_exp(call, opcode, places)
+        return
     for form, *spread in _forms(b.layout, whole):
         parameters = Map(whole.elements, form, whole.item_bytes, address, *spread)
         yield call.recipe(Instruction(opcode, places, parameters), elements=whole.elements)
+
+
+def _by_exp(call: Call, opcode: str, places: tuple[Place, ...]) -> Iterator[Recipe]:
+    whole, sleef = call.destination, _SLEEF_EXP.get(torch.backends.cpu.get_cpu_capability())
+    if whole.dtype != "float32" or not (sleef and (address := tape.routine(sleef[0]))):
+        return
+    if turn := _turn_elements(opcode):
+        share = thread_share(whole.elements, call.threads)
+        share = share if share % turn and share < whole.elements else 0
+        parameters = Map(whole.elements, Form.FULL, 4, address, 0, turn, sleef[1], share)
+        yield call.recipe(Instruction(opcode, places, parameters), elements=whole.elements)
+
+
+@functools.cache
+def _turn_elements(packet: str) -> int:
+    """How many elements the kernel's vector loop takes at a turn, or 0 if that does not show."""
+
+    def run(values: torch.Tensor) -> torch.Tensor:
+        results: torch.Tensor = getattr(torch.ops.aten, packet)(*[values] * packet_operands)
+        return results
+
+    packet_operands = len(_FORMULAS[packet][1])
+    values = torch.linspace(-4, 4, 1024, dtype=torch.float32)
+    telling = values[run(values) != run(values.repeat_interleave(2)[::2])]
+    if not len(telling):
+        return 0
+    results = run(telling[:1].repeat(2 * _TURN_ELEMENTS_MAX - 1))
+    turn = int((results != results[0]).sum()) + 1
+    return 0 if turn == 1 or _TURN_ELEMENTS_MAX % turn else turn
+
+
+def thread_share(elements: int, threads: int) -> int:
+    """How many elements PyTorch gives each thread of an elementwise loop or a sum."""
+    return -(-elements // min(threads, -(-elements // _GRAIN_ELEMENTS)))
+
+
+def suits(step: Step) -> bool:
+    """False if its formula might decline at every run."""
+    is_power = step.kernel.operation.packet.removesuffix("_") == "pow"
+    return not is_power or all(scalar in EXPONENTS for scalar in step.scalars)
 
 
 def rounds_once(call: Call) -> bool:

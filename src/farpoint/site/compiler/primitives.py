@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from farpoint.site.compiler import copies, loans, maps, onednn
+from farpoint.site.compiler import copies, maps, onednn
 from farpoint.site.compiler.onednn import Argument
 from farpoint.site.compiler.recipe import Call, Operand, Recipe
 from farpoint.wire.layout import Layout
@@ -26,9 +26,6 @@ def _gelu(call: Call, sequencer: onednn.Sequencer) -> bool:
         each.is_contiguous() and each.shape == whole.shape for each in (whole, *layouts)
     )
     if call.arguments["approximate"] != "none" or call.kernel.written or not is_simple:
-        return False
-    # In a long chain it is better that the kernel replaces its operand.
-    if call.packet == "gelu" and loans.is_eligible(call.kernel):
         return False
     flat = Layout.contiguous("float32", (whole.elements,))
     form, result = onednn.fixed(flat), Operand(call.to, flat)

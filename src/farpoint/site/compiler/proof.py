@@ -7,10 +7,11 @@ Every signature is compared at its own alignment. An elementwise formula is also
 combination of special values, both in PyTorch's vector loop and in that loop's scalar tail.
 """
 
+import dataclasses
 import functools
 import itertools
 from array import array
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -20,13 +21,12 @@ from numpy.random import default_rng
 from numpy.typing import NDArray
 from torch import Tensor
 
-from farpoint.site.compiler import copies, gathered_maps, loans, maps, onednn, recipes, tape
-from farpoint.site.compiler.recipe import LARGE_BYTES_MAX, LENT_OPCODES, Recipe, destinations
+from farpoint.site.compiler import copies, gathered_maps, maps, onednn, recipes, tape
+from farpoint.site.compiler.recipe import LARGE_BYTES_MAX, Recipe, destinations
 from farpoint.site.compiler.tape import Form, Instruction, Map, Returns
 from farpoint.site.kernels import shared_verdicts
 from farpoint.site.kernels.kernels import KERNELS_CACHED_MAX, Kernel, prepare
 from farpoint.site.kernels.results import ALIGNMENT_BYTES
-from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, allocate, memory, view
 
@@ -43,11 +43,11 @@ TRIALS_MIN, TRIALS_MAX = 2, 32
 # Two orders of a short sum often agree, so each element of a product must be seen several times.
 PRODUCT_TRIALS = 5
 POOL_VALUES = 8191  # A prime, so that rows differ whatever their length.
-_SAMPLE_BYTES_COUNTED_MIN = 32 << 20
+SAMPLE_BYTES_COUNTED_MIN = 32 << 20
 
 # A primitive holds generated code, which no quota counts.
 _PRIMITIVES_CACHED_MAX = 256
-_NEVER_DECLINE_NAN = ("gather", "gemm", *LENT_OPCODES)
+_NEVER_DECLINE_NAN = ("gather", "gemm")
 
 _SPECIAL = (0, -0.0, 1, -1, np.inf, -np.inf, np.nan)
 _EXTREMES = {"float32": (1e-40, -1e-45, 3e38), "float64": (1e-310, -5e-324, 1e308)}
@@ -82,7 +82,7 @@ def has_primitive(kernel: Kernel) -> bool:
 def sample_bytes(kernel: Kernel) -> int:
     """About the most memory that `proven` takes, where that is much."""
     size_bytes = sum(each.span_bytes for each in kernel.operands) + 3 * kernel.result_bytes
-    if size_bytes < _SAMPLE_BYTES_COUNTED_MIN or kernel.operation.elementwise:
+    if size_bytes < SAMPLE_BYTES_COUNTED_MIN or kernel.operation.elementwise:
         return 0
     if has_primitive(kernel):
         return 2 * size_bytes if kernel.result_bytes <= 3 * LARGE_BYTES_MAX else 0
@@ -90,8 +90,7 @@ def sample_bytes(kernel: Kernel) -> int:
         guesses = recipes.guesses(kernel)
     except Exception:  # Then there is nothing to prove.
         return 0
-    own = (each for each in guesses if not (each.is_lent or each.out_form))
-    return size_bytes if any(_affordable(kernel, each) is kernel for each in own) else 0
+    return size_bytes if any(_affordable(kernel, each) is kernel for each in guesses) else 0
 
 
 def _first_that_holds(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
@@ -119,8 +118,8 @@ def _guesses(kernel: Kernel, threads: int) -> list[Recipe]:
     if (own := recipes.guesses(kernel)) or not (layout := gathered_maps.dense_layout(kernel)):
         return own
     count = len(kernel.operands)
-    dense = _proven(_reshaped(kernel, [layout] * count, layout), (0,) * count, threads)
-    if not (dense and dense.elements and dense.instructions) or dense.is_lent:
+    dense = _proven(reshaped(kernel, [layout] * count, layout), (0,) * count, threads)
+    if not (dense and dense.elements) or dense.instructions[0].opcode in maps.BY_EXP:
         return []
     return [gathered_maps.around(dense, kernel, layout)]
 
@@ -128,29 +127,12 @@ def _guesses(kernel: Kernel, threads: int) -> list[Recipe]:
 def _holds(
     kernel: Kernel, recipe: Recipe, choice: int, offsets: tuple[int, ...], threads: int
 ) -> bool:
-    if recipe.out_form:
-        return _out_form_agrees(kernel, recipe.out_form, offsets[0])
-    if recipe.is_lent:
-        short = _shortened(kernel)
-        return recipes.guesses(short)[choice].is_lent and _agrees(short, choice, offsets, threads)
     if recipe.elements and not _formula_agrees(_flattened(kernel, recipe, GRID_ELEMENTS), choice):
         return False
     return _agrees(_affordable(kernel, recipe), choice, offsets, threads)
 
 
-def _out_form_agrees(kernel: Kernel, out_form: Callable[..., object], offset: int) -> bool:
-    short = _shortened(kernel)
-    for number in range(TRIALS_MIN):
-        operand = _sample(short.operands[0], offset, number, 0)
-        (expected,) = short.run([operand], ())
-        for out in (allocate(short.operands[0]), operand):
-            out_form(**short.arguments([operand], ()), out=out)
-            if expected is None or not _same_bytes(out, expected):
-                return False
-    return True
-
-
-def _reshaped(kernel: Kernel, operands: list[Layout], result: Layout) -> Kernel:
+def reshaped(kernel: Kernel, operands: list[Layout], result: Layout) -> Kernel:
     results = tuple(item and result for item in kernel.signature.results or ())
     signature = msgspec.structs.replace(kernel.signature, operands=tuple(operands), results=results)
     return prepare(msgspec.msgpack.encode(signature))
@@ -161,16 +143,7 @@ def _flattened(kernel: Kernel, recipe: Recipe, elements: int) -> Kernel:
     flat, single = Layout.contiguous(dtype, (elements,)), Layout.contiguous(dtype, ())
     broadcast = places[2][0] if Map(*parameters).form == Form.ELEMENT else None
     operands = [single if i == broadcast else flat for i in range(len(kernel.operands))]
-    return _reshaped(kernel, operands, flat)
-
-
-def _shortened(kernel: Kernel) -> Kernel:
-    def short(layout: Layout) -> Layout:
-        if layout.shape and loans.is_single(layout):
-            return Layout(layout.dtype, (SPLIT_ELEMENTS,), (0,))
-        return Layout.contiguous(layout.dtype, (SPLIT_ELEMENTS,) if layout.shape else ())
-
-    return _reshaped(kernel, list(map(short, kernel.operands)), short(destinations(kernel)[0]))
+    return reshaped(kernel, operands, flat)
 
 
 def _affordable(kernel: Kernel, recipe: Recipe) -> Kernel:
@@ -181,7 +154,7 @@ def _affordable(kernel: Kernel, recipe: Recipe) -> Kernel:
         return kernel
     table = kernel.operands[0]
     short = msgspec.structs.replace(table, shape=(TABLE_ROWS_MAX, *table.shape[1:]))
-    return _reshaped(kernel, [short, *kernel.operands[1:]], destinations(kernel)[0])
+    return reshaped(kernel, [short, *kernel.operands[1:]], destinations(kernel)[0])
 
 
 class _Trials:
@@ -189,10 +162,7 @@ class _Trials:
 
     def __init__(self, kernel: Kernel, recipe: Recipe, threads: int) -> None:
         self._kernel, self._recipe = kernel, recipe
-        instructions, self._loans = recipe.instructions, []
-        if recipe.is_lent:
-            self._loans = [loans.Loan(kernel, [*map(Input, range(len(kernel.scalar_kinds)))])]
-            instructions = (self._loans[0].named_in(instructions[0]),)
+        instructions = recipe.instructions
         self._tape = tape.Tape(instructions, threads)
         self._same = _same_numbers if any(map(_declines_nan, instructions)) else _same_bytes
 
@@ -208,8 +178,7 @@ class _Trials:
         bases = array("Q", [scratch.data_ptr(), 0, *(x.data_ptr() for x in (*tensors, *results))])
         bases.extend(tape.address(numbers) + numbers.itemsize * i for i in range(len(numbers)))
         table = tape.address(bases) + 2 * bases.itemsize
-        run = functools.partial(self._tape.run, table, keeps_nan=True)
-        if loans.holding(self._loans, scalars, run) >= 0:
+        if self._tape.run(table, keeps_nan=True) >= 0:
             return None
         pairs = zip([*results, *(tensors[at] for at in kernel.written)], expected, strict=True)
         return all(self._same(_storage(ours), _storage(theirs)) for ours, theirs in pairs)
@@ -305,7 +274,8 @@ def _trial_numbers(kernel: Kernel, recipe: Recipe) -> range:
 @functools.lru_cache(maxsize=KERNELS_CACHED_MAX)
 @shared_verdicts.remembered
 def _formula_agrees(kernel: Kernel, choice: int) -> bool:
-    trials = _Trials(kernel, recipes.guesses(kernel)[choice], threads=1)
+    recipe = recipes.guesses(kernel)[choice]
+    trials = [_Trials(kernel, each, threads=1) for each in (recipe, _all_tail(recipe))]
     dtype = destinations(kernel)[0].dtype
     full = [position for position, layout in enumerate(kernel.operands) if layout.shape]
     usual = _pool(dtype, special=False)
@@ -324,7 +294,7 @@ def _formula_agrees(kernel: Kernel, choice: int) -> bool:
 
         theirs = [_as_tails(item) if as_tails and item.shape else item for item in fresh()]
         expected = kernel.operation.overload(**kernel.arguments(theirs, scalars))
-        return trials.compare(fresh(), scalars, [expected.contiguous()])
+        return trials[as_tails].compare(fresh(), scalars, [expected.contiguous()])
 
     singles = [*_SCALARS[float], *_special(dtype).tolist()]
     singles = singles if len(full) < len(kernel.operands) else [0]
@@ -332,7 +302,17 @@ def _formula_agrees(kernel: Kernel, choice: int) -> bool:
     return _is_convincing(itertools.starmap(trial, itertools.product(singles, scalars, (0, 1))))
 
 
+def _all_tail(recipe: Recipe) -> Recipe:
+    (instruction,) = recipe.instructions
+    if instruction.opcode not in maps.BY_EXP:
+        return recipe
+    parameters = Map(*instruction.parameters)._replace(period=GRID_ELEMENTS + 1)
+    return dataclasses.replace(recipe, instructions=(instruction._replace(parameters=parameters),))
+
+
 def _scalar_pools(kernel: Kernel) -> list[Sequence[int | float]]:
+    if kernel.operation.packet.removesuffix("_") == "pow":
+        return [[*map(kind, maps.EXPONENTS)] for kind in kernel.scalar_kinds]
     pools = [_SCALARS[kind] for kind in kernel.scalar_kinds]
     if kernel.signature.arguments.get("self_is_result"):  # It then refuses a negative slope.
         return [[each for each in pool if each >= 0] for pool in pools]

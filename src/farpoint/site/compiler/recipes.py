@@ -9,7 +9,6 @@ from farpoint.site.compiler import (
     copies,
     draws,
     layers,
-    loans,
     maps,
     primitives,
     products,
@@ -50,19 +49,7 @@ def guesses(kernel: Kernel) -> list[Recipe]:
         return []
     if not all(item.is_dense for item in written):
         return []
-    call = Call(kernel)
-    own = _own_guesses(call)
-    if own or not loans.is_eligible(kernel):
-        return own
-    return list(loans.guesses(kernel, call)) or _into_place(kernel)
-
-
-def _into_place(kernel: Kernel) -> list[Recipe]:
-    """A kernel with no loop to lend, such as oneDNN's `gelu`, can still replace its operand."""
-    out_form = getattr(kernel.operation.overload.overloadpacket, "out", None)
-    if out_form is None or kernel.scalar_kinds or kernel.operands != kernel.results:
-        return []
-    return [Recipe((), elements=kernel.operands[0].elements, out_form=out_form)]
+    return _own_guesses(Call(kernel))
 
 
 def _own_guesses(call: Call) -> list[Recipe]:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 
 from torch import Tensor
 
-from farpoint.site.compiler import memory, proof, tape
+from farpoint.site.compiler import maps, memory, proof, tape
 from farpoint.site.compiler.memory import MemoryPlan, arena, is_planned
 from farpoint.site.compiler.recipe import Recipe
 from farpoint.site.compiler.stages import (
@@ -18,7 +18,6 @@ from farpoint.site.compiler.stages import (
     VALUES,
     Held,
     Home,
-    InPlaceStage,
     KernelStage,
     LoneStage,
     NativeStage,
@@ -213,12 +212,10 @@ def _stages(
         last, scratch = stages[-1] if stages else None, plan.scratch_offsets.get(index, 0)
         if recipe is None:
             stages.append(KernelStage(index, step, homes))
-        elif recipe.out_form:
-            stages.append(InPlaceStage(index, step, homes, recipe.out_form))
         elif recipe.stands_alone:
             stages.append(LoneStage(homes, literals, index, step, recipe, scratch))
         else:
-            if type(last) is not NativeStage or last.is_full:
+            if type(last) is not NativeStage:
                 stages.append(last := NativeStage(homes, literals))
             last.add(index, step, recipe, scratch)
         bases = (homes[slot].base for slot in dying[index])
@@ -230,17 +227,11 @@ def _stages(
 
 
 def _recipes(block: Block, threads: int) -> list[Recipe | None]:
-    """A loop is worth borrowing only for a chain."""
-    recipes = [_recipe(step, threads) for step in block.steps]
-    tiled = [0, *(item.elements if item and item.instructions else 0 for item in recipes), 0]
-    return [
-        None if item and item.is_lent and item.elements not in (before, after) else item
-        for item, before, after in zip(recipes, tiled, tiled[2:], strict=False)
-    ]
+    return [_recipe(step, threads) for step in block.steps]
 
 
 def _recipe(step: Step, threads: int) -> Recipe | None:
-    recipe = proof.proven(step.kernel, step.offsets, threads)
+    recipe = proof.proven(step.kernel, step.offsets, threads) if maps.suits(step) else None
     if recipe is None:
         return None
     # Leave it to the kernel to refuse, or to define, a write that overlaps what it reads.
@@ -249,7 +240,7 @@ def _recipe(step: Step, threads: int) -> Recipe | None:
         own, written, start = operands[at]
         for slot, layout, offset in operands[:at] + operands[at + 1 :]:
             apart = offset >= start + written.span_bytes or offset + layout.span_bytes <= start
-            same = (layout, offset) == (written, start) and recipe.elements and not recipe.is_lent
+            same = (layout, offset) == (written, start) and recipe.elements
             if slot == own and not (apart or same or _interleave(written, layout, offset - start)):
                 return None
     return recipe

@@ -1,7 +1,6 @@
 """The stages that a runner alternates between: kernel calls, and native tapes."""
 
 import bisect
-import functools
 import operator
 from array import array
 from collections.abc import Callable, Sequence
@@ -12,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 from torch import Tensor
 
-from farpoint.site.compiler import loans, tape
+from farpoint.site.compiler import tape
 from farpoint.site.compiler.memory import arena
 from farpoint.site.compiler.recipe import Recipe, destinations
 from farpoint.site.compiler.tape import NUMBER_BYTES, Instruction, Map, Place
-from farpoint.site.kernels.block import Step, exactly
+from farpoint.site.kernels.block import Step
 from farpoint.wire.instructions import Input
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import allocate, memory, view
@@ -24,8 +23,6 @@ from farpoint.wire.tensors import allocate, memory, view
 # The first bases of every run. The tensors that it holds follow.
 ARENA, VALUES, LITERALS, NOWHERE, FIRST_TENSOR = range(5)
 CHAIN_TENSORS_MAX = 64
-LOANS_MAX = 16
-"""In one stage. Each is a call within the one before."""
 
 Values = Sequence[int | float]
 Held = list[Any]
@@ -94,24 +91,6 @@ class KernelStage:
             bases[base] = result.data_ptr()
 
 
-class InPlaceStage(KernelStage):
-    """A kernel that writes into planned memory, which may be its operand's."""
-
-    def __init__(
-        self, index: int, step: Step, homes: dict[int, Home], out_form: Callable[..., object]
-    ) -> None:
-        super().__init__(index, step, homes)
-        home = homes[step.results[0]]
-        self._out_form, self._out = out_form, home.viewer(home.layout, 0)
-
-    def run(self, held: Held, bases: "array[int]", values: Values) -> None:
-        arguments = self._kernel.arguments([self._viewers[0](held)], ())
-        try:
-            self._out_form(**arguments, out=self._out(held))
-        except Exception as error:
-            raise StepFailed(self._index) from error
-
-
 class _Chain:
     """Elementwise steps that can each finish one tile before any starts the next.
 
@@ -154,12 +133,7 @@ class NativeStage:
         self._chains: list[_Chain] = []
         self._chain_shapes: dict[int, tuple[int, int]] = {}
         """Each one's length and share, by the position of its first instruction."""
-        self._loans: dict[object, loans.Loan] = {}
         self.dying: list[int] = []
-
-    @property
-    def is_full(self) -> bool:
-        return len(self._loans) >= LOANS_MAX
 
     def add(self, index: int, step: Step, recipe: Recipe, scratch_offset: int) -> None:
         homes = self._homes
@@ -172,10 +146,6 @@ class NativeStage:
             resolved = tuple((sources[i][0], sources[i][1] + offset) for i, offset in places)
             self._instructions.append(Instruction(opcode, resolved, parameters))
         self._steps += [(index, step, recipe)] * len(recipe.instructions)
-        if recipe.is_lent:
-            key = (step.kernel, exactly(step.scalars))
-            loan = self._loans.setdefault(key, loans.Loan(step.kernel, step.scalars))
-            self._instructions[-1] = loan.named_in(self._instructions[-1])
         if recipe.elements <= tape.TILE_ELEMENTS:
             self._chain = None
         else:
@@ -209,7 +179,7 @@ class NativeStage:
     def run(self, held: Held, bases: "array[int]", values: Values) -> int:
         """Gives the number of steps that their kernels had to complete."""
         table, redone = bases.buffer_info()[0], 0
-        position = self._run_from(0, table, values) if self._loans else self._tape.run(table)
+        position = self._tape.run(table)
         while position >= 0:
             length, share = self._chain_shapes.get(position, (1, 0))
             edges = tape.tile_edges(self._steps[position][2].elements, share)
@@ -221,12 +191,8 @@ class NativeStage:
                 redone += 1
             last = self._steps[position + length - 1][0]
             after = bisect.bisect(self._steps, last, key=operator.itemgetter(0))
-            position = self._run_from(after, table, values)
+            position = self._tape.run(table, after)
         return redone
-
-    def _run_from(self, position: int, table: int, values: Values) -> int:
-        run = functools.partial(self._tape.run, table, position)
-        return loans.holding(self._loans.values(), values, run)
 
     def _complete(
         self, position: int, spans: Sequence[Sequence[int]] | None, held: Held, values: Values

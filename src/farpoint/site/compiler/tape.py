@@ -6,15 +6,14 @@ import functools
 import importlib
 import struct
 from array import array
-from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from farpoint.site.kernels.internals import library
 
-T = TypeVar("T")
 PLACES, PARAMETERS, ARGUMENTS = 5, 12, 10
 _FORMAT = struct.Struct(f"={1 + 2 * PLACES + PARAMETERS}q")
 _EDGES_CACHED_MAX = 64
@@ -70,7 +69,7 @@ class Map(NamedTuple):
     period: int = 1
     step: int = 0
     share: int = 0
-    """Where a lent loop must start anew, in elements. Any tiles suit an instruction with 0."""
+    """Where a loop with a scalar tail must start anew, in elements. With 0, any tiles suit."""
     chain_length: int = 1
 
 
@@ -125,23 +124,14 @@ def supports(threads: int) -> bool:
     return BUILT and (threads == 1 or all(map(routine, _OPENMP_ROUTINES)))
 
 
-@functools.cache
-def can_borrow() -> bool:
-    return BUILT and bool(_native.start_borrowing(library("libtorch_cpu")._handle))
-
-
-def borrow(
-    loan: "array[int]",
-    elements: int,
-    call: Callable[[], T],
-    meanwhile: Callable[[], None],
-    *,
-    measures: bool = False,
-) -> T:
-    """Makes the call. For each loop of that many elements, fills `loan` and runs `meanwhile`."""
-    assert len(loan) * loan.itemsize == _native.LOAN_BYTES
-    result: T = _native.borrow(address(loan), elements, measures, call, meanwhile)
-    return result
+def loop_tiles(
+    code: bytes, bases: "array[int]", elements: int, share: int, thread_bytes: int, threads: int
+) -> bool:
+    """Takes each tile through all the instructions. False if one has declined."""
+    start = ctypes.cast(ctypes.c_char_p(code), ctypes.c_void_p).value or 0
+    loop = array("Q", [start, start + len(code), address(bases), elements, share, thread_bytes])
+    loop.extend([*pool(threads), 0])
+    return bool(_own_library().loop_tiles(ctypes.c_void_p(address(loop))))
 
 
 @functools.lru_cache(maxsize=_EDGES_CACHED_MAX)
@@ -163,7 +153,7 @@ class Tape:
     def __init__(self, instructions: Sequence[Instruction], threads: int) -> None:
         maps = (item for item in instructions if item.is_map)
         elements_max = max((Map(*item.parameters).elements for item in maps), default=0)
-        self._code = b"".join(map(_encode, instructions))
+        self._code = encode(instructions)
         self.progress = array("i", [0]) * (elements_max // TILE_ELEMENTS + threads)
         """After a chain declines: for each tile, how many of the chain's instructions are done."""
         self._machine = (address(self.progress), *pool(threads))
@@ -177,6 +167,10 @@ class Tape:
 def pool(threads: int) -> list[int]:
     """The members of a `Pool` in `_tape.h`."""
     return [*map(routine, _OPENMP_ROUTINES), threads]
+
+
+def encode(instructions: Sequence[Instruction]) -> bytes:
+    return b"".join(map(_encode, instructions))
 
 
 def _encode(instruction: Instruction) -> bytes:

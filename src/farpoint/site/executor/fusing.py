@@ -2,10 +2,12 @@
 
 import functools
 import itertools
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, cast
 
-from farpoint.site.compiler import compile_block
+import torch
+
+from farpoint.site.compiler import Declined, TiledRunner, compile_block, stretches, tile_step
 from farpoint.site.executor.definitions import Defined, Runnable
 from farpoint.site.executor.heap import fits
 from farpoint.site.executor.program import Compiled, Fused, Intake, Item, reads_and_results
@@ -102,9 +104,37 @@ def fuse_runs(
     items = [uses.item for uses in ordered]
     places = [at for at, item in enumerate(items) if type(item) is not int]
     body = [ordered[at] for at in places]
-    edges = [0, *(places[run.start] for run in _runs(body) if run and run.start), len(items)]
-    runs = ([*items[start:stop]] for start, stop in itertools.pairwise(edges))
-    return [item for run in runs for item in _fused(run, definitions, held_count, bound_count)]
+    starts, tiled, start = [], set(), 0
+    for stretch in (*_stretches(body), range(len(body), len(body))):
+        starts += [start + run.start for run in _runs(body[start : stretch.start]) if run]
+        if stretch:
+            starts.append(stretch.start)
+            tiled.add(stretch.start)
+        start = stretch.stop
+    edges = [0, *(places[start] for start in starts[1:]), len(items)]
+    program: list[Item] = []
+    for start, (first, end) in zip(starts or [0], itertools.pairwise(edges), strict=True):
+        program += _fused([*items[first:end]], definitions, held_count, bound_count, start in tiled)
+    return program
+
+
+def _stretches(body: Sequence[_Uses]) -> Iterable[range]:
+    """The runs that are worth a loop over tiles. Their labels must need no values."""
+    threads = torch.get_num_threads()
+    if not any(uses.fusable and tile_step(uses.fusable.kernel, threads) for uses in body):
+        return ()
+    steps = [
+        _step(cast(ins.Call, uses.item), uses.fusable.kernel)
+        if uses.fusable and not uses.fusable.rule.reads_values
+        else None
+        for uses in body
+    ]
+    return stretches(steps, threads)
+
+
+def _step(call: ins.Call, kernel: Kernel) -> Step:
+    offsets = cast(tuple[int, ...], tuple(call.offsets))
+    return Step(kernel, tuple(call.operands), offsets, tuple(call.scalars), tuple(call.results))
 
 
 def _runs(body: Sequence[_Uses]) -> Iterator[range]:
@@ -142,7 +172,11 @@ def _runs(body: Sequence[_Uses]) -> Iterator[range]:
 
 
 def _fused(
-    items: list[Item], definitions: Mapping[int, Defined], held_count: int, bound_count: int
+    items: list[Item],
+    definitions: Mapping[int, Defined],
+    held_count: int,
+    bound_count: int,
+    is_tiled: bool = False,
 ) -> list[Item]:
     """A run's calls and frees as one item, if it is long enough."""
     calls = [item for item in items if type(item) is ins.Call]
@@ -157,9 +191,8 @@ def _fused(
     # A block that fails is labelled again, from its indices' values.
     indices: set[int] = set()
     for call in calls:
-        defined, operands, offsets = used[call.definition], call.operands, cast(Any, call.offsets)
-        kernel, results = defined.kernel, tuple(call.results)
-        steps.append(Step(kernel, tuple(operands), tuple(offsets), tuple(call.scalars), results))
+        defined, operands = used[call.definition], call.operands
+        steps.append(_step(call, defined.kernel))
         for slot in operands:
             if slot not in made:
                 inputs[slot] = None
@@ -167,8 +200,8 @@ def _fused(
             targets.add(operands[at])
         for at in defined.rule.indices:
             indices.add(operands[at])
-        for at, slot in enumerate(results):
-            made[slot] = kernel.results[at]
+        for at, slot in enumerate(call.results):
+            made[slot] = defined.kernel.results[at]
     outputs = {slot: layout for slot, layout in made.items() if slot not in freed}
     written = tuple(slot for slot in inputs if slot in targets)
     spendable = freed - indices
@@ -185,6 +218,7 @@ def _fused(
         output_layouts=list(outputs.values()),
         random=any(each.random for each in used.values()),
         workspaces=list({each.workspace for each in used.values() if each.workspace}),
+        is_tiled=is_tiled,
     )
     return [fused]
 
@@ -208,21 +242,25 @@ def apart_from(fused: Fused, slots: tuple[int, ...]) -> list[Item]:
 
 def _split_at(fused: Fused, edges: Sequence[int]) -> list[Item]:
     parts: list[Item] = []
+    # The parts of a tiled block may be too large for any other.
+    fuse = fuse_runs if fused.is_tiled else _fused
     for start, stop in itertools.pairwise([0, *edges, None]):
         items = fused.one_by_one[start:stop]
-        parts += _fused(items, fused.definitions, fused.held_count, fused.bound_count)
+        parts += fuse(items, fused.definitions, fused.held_count, fused.bound_count)
     return parts
 
 
-def compile_for(block: Block, layouts: tuple[Layout, ...], threads: int) -> Compiled | None:
-    """None if an operand lies outside its storage, which running one by one will report."""
+def compile_for(
+    block: Block, layouts: tuple[Layout, ...], threads: int, is_tiled: bool = False
+) -> Compiled | None:
+    """None if it must run one by one, which reports an operand that lies outside its storage."""
     constants = exactly(scalar for step in block.steps for scalar in step.scalars)
-    return _compile(block, layouts, threads, constants)
+    return _compile(block, layouts, threads, is_tiled, constants)
 
 
 @functools.lru_cache(maxsize=_COMPILED_MAX)
 def _compile(
-    block: Block, layouts: tuple[Layout, ...], threads: int, _: Hashable
+    block: Block, layouts: tuple[Layout, ...], threads: int, is_tiled: bool, _: Hashable
 ) -> Compiled | None:
     input_sizes = [layout.span_bytes for layout in layouts]
     sizes = dict(zip(block.inputs, input_sizes, strict=True))
@@ -234,4 +272,8 @@ def _compile(
                 return None
         results = (layout.span_bytes for layout in step.kernel.results or ())
         sizes.update(zip(step.results, results, strict=True))
-    return Compiled(compile_block(block, layouts, threads), BlockRule(block, input_sizes))
+    try:
+        runner = (TiledRunner if is_tiled else compile_block)(block, layouts, threads)
+    except Declined:
+        return None
+    return Compiled(runner, BlockRule(block, input_sizes))

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import torch
 
 from farpoint import errors
-from farpoint.site.compiler import StepFailed, compiling_bytes
+from farpoint.site.compiler import Declined, StepFailed, compiling_bytes
 from farpoint.site.executor.binding import Binding
 from farpoint.site.executor.conversions import Conversions
 from farpoint.site.executor.definitions import Defined, Refused, Runnable
@@ -211,6 +211,8 @@ class Interpreter:
             return fused.one_by_one
         try:
             binding.settle(answer, self.unlocked(binding.run, values))
+        except Declined:
+            return fused.one_by_one
         except StepFailed as failed:
             return self._break_off(frame, fused, failed, (binding.labels, values, binding.tensors))
         except Exception as error:
@@ -244,7 +246,8 @@ class Interpreter:
                 self._heap.make_room(compiling_bytes(fused.block), is_optional=True)
             except errors.QuotaExceeded:
                 return None
-            fused.compiled = self.unlocked(compile_for, fused.block, tuple(layouts), self._threads)
+            terms = (tuple(layouts), self._threads, fused.is_tiled)
+            fused.compiled = self.unlocked(compile_for, fused.block, *terms)
             fused.input_layouts = layouts
             # A dataset's handle is poisoned if its grant was revoked meanwhile.
             if list(map(_layout, cells)) != layouts:

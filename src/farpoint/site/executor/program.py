@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-from farpoint.site.compiler import Runner
+from farpoint.site.compiler import Runner, TiledRunner
 from farpoint.site.executor.definitions import Defined
 from farpoint.site.executor.workspace import Workspace
 from farpoint.site.kernels.block import Block
@@ -19,7 +19,7 @@ _SPREAD_SENDS_MAX = 16
 
 @dataclass(frozen=True, slots=True)
 class Compiled:
-    runner: Runner
+    runner: Runner | TiledRunner
     rule: BlockRule
 
 
@@ -40,6 +40,8 @@ class Fused:
     output_layouts: list[Layout]
     random: bool
     workspaces: list[Workspace]
+    is_tiled: bool = False
+    """Whether it is a stretch for one loop over tiles."""
     input_layouts: list[Layout | None] | None = None
     compiled: Compiled | None = None
     """For inputs with `input_layouts`."""

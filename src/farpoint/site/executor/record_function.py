@@ -215,4 +215,5 @@ def _parts(
         compiled = compile_for(block, tuple(layouts[slot] for slot in inputs), threads)
         if compiled is None:
             raise errors.OperationFailed("a view lies outside its storage")
+        assert isinstance(compiled.runner, Runner)
         yield _Part(block, compiled.runner)
