@@ -2,7 +2,7 @@
 
 import contextlib
 from array import array
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -18,7 +18,6 @@ SMALL_BYTES_MAX = 1 << 20
 """Past this size a call's overhead is no longer worth saving, and PyTorch uses several threads."""
 LARGE_BYTES_MAX = 64 << 20
 """For an operand of a step whose proof runs at full size, on operands of its own."""
-LENT_OPCODES = ("lent", "lent_in_place")
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,8 +30,6 @@ class Recipe:
     """Not zero for one elementwise instruction, which can be part of a chain."""
     stands_alone: bool = False
     """A long step, whose results are allocated as a kernel's are and not planned in the arena."""
-    out_form: Callable[..., object] | None = None
-    """In place of instructions: the kernel's overload that writes where it is told to."""
     scratch_bytes: int = 0
     kept: tuple[object, ...] = ()
     """The objects whose addresses the instructions hold."""
@@ -46,10 +43,6 @@ class Recipe:
     """For the values of its trials."""
     indices: tuple[int, int] | None = None
     """The operand that holds indices, and their bound."""
-
-    @property
-    def is_lent(self) -> bool:
-        return any(item.opcode in LENT_OPCODES for item in self.instructions)
 
 
 def destinations(kernel: Kernel) -> tuple[Layout, ...]:

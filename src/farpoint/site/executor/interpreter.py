@@ -355,9 +355,6 @@ class Interpreter:
         self, defined: Runnable, operands: list[torch.Tensor], scalars: list[Any]
     ) -> Results:
         assert defined.workspace
-        if defined.kernel.needs_trial:
-            # First, since the trial's process would inherit the limit on growth.
-            self.unlocked(defined.kernel.stand_trial, self._threads)
         work = functools.partial(self.unlocked, defined.kernel.run, operands, scalars)
         return defined.workspace.run(work, self._heap, self._threads, self._confine)
 
