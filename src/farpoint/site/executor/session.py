@@ -439,7 +439,7 @@ class Session:
                 (cell,) = self._interpreter.ready(frame, [item.operand])
                 if not cell.label.is_open:
                     raise errors.ReleaseRefused("a generator's state must be an open value")
-                generator.install().set_state(self._datasets.value(cell, _GENERATOR_LAYOUT, 0)[0])
+                generator.load(self._datasets.value(cell, _GENERATOR_LAYOUT, 0)[0])
             generator.failure = None
         except Exception as error:
             generator.failure = self._failure_of(error, "seeding")
