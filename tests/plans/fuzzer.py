@@ -80,6 +80,7 @@ class _Writer:
     def __init__(self, seed):
         self._chance = random.Random(seed)
         self._is_closed = self._chance.random() < _CLOSED_SHARE
+        self._sizes = [4, 4, 5] if seed % 4 == 3 else [4]
         self._suffixes = itertools.count()
         self._setups, self._changes, self._reports = [], [], []
 
@@ -138,10 +139,10 @@ class _Writer:
     def _phase(self, is_scheduled):
         chance, calls = self._chance, []
         is_steady = self._is_closed or chance.random() < 0.5
-        for _ in range(chance.randint(7, 12)):
-            rows, start = chance.sample(range(32), 4), chance.randrange(28)
+        for size in self._sizes * chance.randint(7, 12):
+            rows, start = chance.sample(range(32), size), chance.randrange(28)
             number = 0.5 if is_steady else chance.choice([0.5, 2, chance.random()])
-            call = f"step(torch.tensor({rows}), scans[{start}:{start + 4}], {number})"
+            call = f"step(torch.tensor({rows}), scans[{start}:{start + size}], {number})"
             calls.append(f"in_a_thread(lambda: {call})" if chance.random() < 0.03 else call)
             calls += ["scheduler.step()"] * is_scheduled
         kinds = [*self._changes, *self._changes, ingredients.TRAINING_CHANGES]

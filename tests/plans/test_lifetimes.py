@@ -111,6 +111,38 @@ def test_gradients_that_nobody_holds_keep_their_ids(device):
     assert len(set(ids[-4:])) == 1
 
 
+def test_batches_of_two_sizes_refill_the_same_gradients(device):
+    model = network(device)
+    step = fp.plan(trainer(model, optim.SGD(model.parameters(), 0.1), *dataset(device)))
+    ids = []
+    for size in (8, 8, 5) * WARM_CALLS:
+        step(draw_rows(size))
+        ids.append(model[0].weight.grad._location[0].id)
+    assert len(set(ids[-9:])) == 1
+
+
+@pytest.mark.parametrize("hold_every", [4, 100])
+def test_cases_that_take_turns_leave_each_its_own_gradients(device, hold_every):
+    def program(plan):
+        model, (scans, _) = network(device), dataset(device)
+        parts = {1: model[0], 3: model}
+
+        @plan
+        def step(rows, depth):
+            parts[depth].zero_grad()
+            parts[depth](scans[rows]).square().mean().backward()
+
+        seen = []
+        for number, (size, depth) in enumerate([(8, 3), (5, 3), (8, 1), (5, 1), (5, 3)] * 12):
+            step(draw_rows(size), depth)
+            gradients = [each.grad for each in model.parameters()]
+            seen += gradients if number % hold_every == 0 else [it.clone() for it in gradients]
+            del gradients
+        return seen
+
+    assert compare(program).skips >= 30
+
+
 def test_a_returned_loss_still_has_its_spent_graph(device):
     def program(plan):
         model, (scans, _) = network(device), dataset(device)

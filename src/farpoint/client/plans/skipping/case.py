@@ -93,6 +93,7 @@ class Case:
         self._written_elsewhere = [it for it in effects.written if it[0] is not Table.SNAPSHOT]
         self._new_results = effects.allocations[: effects.result_count]
         self._new_gradients = effects.allocations[effects.result_count :]
+        self._gradient_form = effects.gradients, self._new_gradients
         named = chain(effects.written, *(share.held for share in self._shares))
         self._reads_gradients = reads_gradients = any(
             table is Table.GRADIENTS for table, _ in named
@@ -120,7 +121,7 @@ class Case:
             if (values := self._values(sources, lookups, undo)) is None:
                 _roll_back(undo)
                 return MISS
-            reused = self._reusable_ids(gradients, lookups)
+            reused = self._reusable_ids(snapshot, gradients, lookups)
             if reused is None and effects.gradients and not self._reads_gradients:
                 # As the function does, so that the old and the new need not fit together.
                 for leaf, _ in effects.gradients:
@@ -192,12 +193,19 @@ class Case:
     def _held_ids(self, tables: tuple[list[Storage], ...]) -> HeldIds:
         return [tuple([tables[table][at].id for table, at in it.held]) for it in self._shares]
 
-    def _reusable_ids(self, gradients: Gradients, lookups: _Lookups) -> HeldIds | None:
+    def _reusable_ids(
+        self, snapshot: Snapshot, gradients: Gradients, lookups: _Lookups
+    ) -> HeldIds | None:
         """The last replay's held ids, unless it is plain that its gradients are in use."""
         held = lookups.held or gradients.held.get(self._token)
-        if held is None or not self.effects.gradients:
+        if not self.effects.gradients:
             return held
-        return held if gradients.may_be_unshared() else None
+        if held is None and self._can_refill_gradients and gradients.form == self._gradient_form:
+            # Another case made them, as that of an epoch's short last batch does.
+            new: Any = [None] * self.effects.result_count + gradients.own_storages()
+            held = gradients.held[self._token] = self._held_ids((snapshot.storages, [], [], new))
+            del new
+        return held if held and gradients.may_be_unshared() else None
 
     def _remember_ids(
         self,
@@ -215,6 +223,7 @@ class Case:
             if not self._can_refill_gradients:
                 return None
             gradients = Gradients(snapshot, fresh)
+            gradients.form = self._gradient_form
         gradients.held[self._token] = ids
         return gradients
 

@@ -48,6 +48,8 @@ class Gradients:
         )
         self.held: dict[object, list[tuple[int, ...]]] = {}
         """By a case's token: the ids to replay it with, for each of its sites."""
+        self.form: Hashable = None
+        """If a replay made them: equal for every case that makes gradients of the same kind."""
         self._own: list[Pointer] = []
         self._own_parts: list[object] = []
         self._least_references = 0
@@ -111,6 +113,10 @@ class Gradients:
         self._same_references = Shortcut(
             (self._own_parts, layouts.references), (own, layouts.tensor_references)
         )
+
+    def own_storages(self) -> list[Storage]:
+        """Those that a replay made, in its order."""
+        return [each._location[0] for each in self._own]
 
     def may_be_unshared(self) -> bool:
         shortcut = self._same_references

@@ -153,6 +153,8 @@ class Shadow:
         self._twin: Any = object.__new__(type(optimizer))
         self._groups: dict[int, tuple[dict[str, Any], dict[str, Any]]] = {}
         self._last_settings: list[Any] = []
+        self._is_settled = False
+        """Whether the log holds for as long as the settings are the last ones."""
         self._before: list[bytes | None] = []
         states: dict[_StandIn, dict[str, Any]] = {}
         vars(self._twin).update(vars(optimizer), state=states)
@@ -172,25 +174,24 @@ class Shadow:
         """The operations and numbers of the step after `load`. None if they cannot be known."""
         log = self._log
         settings = [value for group, _ in self._groups.values() for value in group.values()]
-        if not self._counters and _are_same_plain(settings, self._last_settings):
+        is_unchanged = not self._counters and _are_same_plain(settings, self._last_settings)
+        if is_unchanged and self._is_settled:
             return log.calls, log.numbers
         if None in self._before:
             return None
-        log.calls, log.numbers, self._last_settings = [], [], []
+        log.calls, log.numbers, self._is_settled, self._last_settings = [], [], False, settings
         self._twin.param_groups = [group | own for group, own in self._groups.values()]
         try:
             self._step(self._twin)
         except READING_ERRORS:
             # The real step comes next. It may read values, or make its state, or raise this too.
             return None
-        if self._counters:
-            return log.calls, log.numbers
-        pairs = (
-            (it, group["params"]) for group, _ in self._groups.values() for it in group.values()
-        )
         # A list of parameters is guarded. Any other value that can change in place is not.
-        if all(is_tunable(each) or type(each) in PLAIN or each is params for each, params in pairs):
-            self._last_settings = settings
+        self._is_settled = is_unchanged and all(
+            is_tunable(each) or type(each) in PLAIN or each is group["params"]
+            for group, _ in self._groups.values()
+            for each in group.values()
+        )
         return log.calls, log.numbers
 
     def advance(self, undo: Undo) -> None:
