@@ -82,7 +82,7 @@ class _Walk:
         self.snapshot = Snapshot(fingerprints)
         self._ran, self._guards = ran, self.snapshot.guards
         self._tokens: list[Any] = []
-        self._pending: list[tuple[Any, bool, object]] = []
+        self._pending: deque[tuple[Any, bool, object]] = deque()
         """Each value, whether the user's code can load it, and the name that leads to it."""
         self._whole: set[int] = set()
         self._hidden: set[str] = set()
@@ -100,17 +100,11 @@ class _Walk:
         guards = self._guards
         guards.attribute(*pytorch.HOOK_COUNTER)
         self._tokens += guards.elements(guards.entry(vars(warnings), "filters"))
-        self._push([Pointer], False, "Tensor")
-        # The last are visited first, and the user's values are the likeliest not to be closed.
-        for author in (Author.LISTED, Author.USER):
-            for ran in self._ran.values():
-                if ran.author is author:
-                    self._add_globals(ran)
         self._push(roots, True, "its arguments")
-        while self._pending:
-            self._visit(*self._pending.pop())
-            if len(self._tokens) > VALUES_MAX:
-                raise NotClosed(f"it can reach over {VALUES_MAX} values")
+        # The user's nearest values come first, since they are the likeliest not to be closed.
+        self._follow(Author.USER)
+        self._push([Pointer], False, "Tensor")
+        self._follow(Author.LISTED)
         self._check_hidden()
         # A snapshot must not be all that keeps a weak reference alive.
         numbers = [self.snapshot.visits.get(id(each)) for each in self._referents]
@@ -121,6 +115,16 @@ class _Walk:
             self._tokens.append(guards.contents(lambda: tuple(np.geterr().values())))
         guards.seal()
         self.snapshot.fingerprint = self.snapshot.fingerprints.of(self._tokens)
+
+    def _follow(self, author: Author) -> None:
+        """Visit all that is pending, and the globals of this author's code, breadth first."""
+        for ran in self._ran.values():
+            if ran.author is author:
+                self._add_globals(ran)
+        while self._pending:
+            self._visit(*self._pending.popleft())
+            if len(self._tokens) > VALUES_MAX:
+                raise NotClosed(f"it can reach over {VALUES_MAX} values")
 
     def _push(self, values: Iterable[Any], is_whole: bool, name: object) -> None:
         for value in values:
