@@ -175,9 +175,6 @@ class Skipper:
             _remember(self._scopes, key, scope, _SCOPES_MAX)
             expire = functools.partial(_expire, weakref.ref(self), weakref.ref(scope), key, courier)
             courier.loop.post(functools.partial(courier.loop.later, HOLD_S, expire))
-            if not self._cases:
-                scope.used_at = courier.loop.now()
-                return None
         scope.used_at = courier.loop.now()
         return scope
 
