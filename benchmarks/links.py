@@ -13,7 +13,7 @@ import typer
 
 import farpoint as fp
 
-SETTLE_S = 6
+SETTLE_S = 10
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 

@@ -1,9 +1,12 @@
 """Who gets what of a full link. Site a's has one queue each way, and time is simulated."""
 
+import math
+
 import pytest
 import torch
 
 import farpoint as fp
+from farpoint.site.door.link_shares import LinkShares
 from farpoint.wire.activity import Activity
 from farpoint.wire.limits import MIB
 from tests.simulation.scenes import ones
@@ -120,11 +123,18 @@ def test_a_session_that_ends_leaves_no_backlog_for_the_link(world):
     assert not world.sites["a"].door.peers.undelivered
 
 
-def test_a_queue_that_other_traffic_keeps_does_not_starve_the_site(world):
-    loads = [Load(world, name, "b", "a") for name in ("ada", "bob")]
-    run(world, loads, 5)
-    world.network.line_delay_s = lambda *_: 0.2
-    assert sum(run(world, loads, 20)) > 0.7
+def test_a_queue_that_other_traffic_keeps_does_not_starve_the_site():
+    def part_carried(is_governed):
+        with World() as world:
+            world.network.give_line("a", LINE_BYTES_S)
+            if not is_governed:
+                world.patch(LinkShares, "bytes_s", math.inf)
+            loads = [Load(world, name, "b", "a") for name in ("ada", "bob")]
+            run(world, loads, 5)
+            world.network.line_delay_s = lambda *_: 0.2
+            return sum(run(world, loads, 20))
+
+    assert part_carried(True) > 0.8 * part_carried(False) > 0.5
 
 
 def test_a_fast_site_does_not_take_a_thin_peers_queue_for_its_own(world):

@@ -10,9 +10,9 @@ def links_to_b(world):
     return sorted(len(link.flows) for link in world.sites["a"].door.peers._links.get("b", []))
 
 
-def test_small_parcels_share_a_link_and_large_ones_have_one_for_each_session(world):
-    clients = [world.connect(f"r{number}") for number in range(10)]
-    sizes = [4] * 5 + [10_000] * 3 + [100_000] * 2
+def test_parcels_of_one_size_share_a_link_and_large_ones_follow_their_sessions(world):
+    clients = [world.connect(f"r{number}") for number in range(13)]
+    sizes = [4] * 6 + [10_000] * 2 + [100_000] * 5
     sources = [ones(client, "a", sizes[number]) * number for number, client in enumerate(clients)]
     world.cut("a", "b", 5)
     copies = [
@@ -20,8 +20,8 @@ def test_small_parcels_share_a_link_and_large_ones_have_one_for_each_session(wor
         for source, client in zip(sources, clients, strict=True)
     ]
     world.run(2)
-    assert links_to_b(world) == [1, 1, 3, 5]
-    assert [sum(each).tolist() for each in copies] == [[3 * n] * sizes[n] for n in range(10)]
+    assert links_to_b(world) == [1, 2, 4, 6]
+    assert [sum(each).tolist() for each in copies] == [[3 * n] * sizes[n] for n in range(13)]
     world.run(15)
     assert links_to_b(world) == [0]
 

@@ -18,10 +18,12 @@ _PERIOD_S = 0.1
 _QUEUED_READINGS_MIN, _QUEUED_PERIOD_S_MAX = 3, 1.0
 """On a link so thin that readings are rare, a period with a long queue waits for more."""
 _SHORT_QUEUE_S, _LONG_QUEUE_S = 0.003, 0.02
+_SHORT_QUEUE_BYTES = 16 * KIB
+"""Two turns, which on a thin link take longer than that."""
 _UNDELAYED_PART = 0.3
 """A queue counts if all but this part of the bytes met it."""
 _DRAIN_S, _DRAIN_GAIN_MIN = 0.5, 0.5
-_GAIN_MIN = 0.92
+_GAIN_MIN = 0.94
 _FALL = 0.6
 """What a short queue leaves of the rate above its least."""
 _RISE, _RISE_GROWTH, _RISE_MAX = 0.005, 1.4, 0.25
@@ -35,6 +37,8 @@ _LOAD_S, _PROOF_S = 1.0, 30.0
 _UNNEEDED_S = 10.0
 """A rate that has held nobody back for this long is lifted."""
 _STUBBORN_PERIODS, _SHORTER = 30, 0.8
+_STUBBORN_CUT = 0.01
+"""For each period in which the queue is no shorter, in case the capacity was put too high."""
 _STANDING_DOWN_S = 20.0
 """For this long after a queue that would not drain, TCP competes with the other traffic."""
 
@@ -47,13 +51,15 @@ class _LongQueue:
         """Since it last became shorter."""
         self._bytes_s: list[float] = []
         self._longest_s = 0.0
+        self._was_always_busy = False
 
     @property
     def samples(self) -> list[float]:
         """What the link carried. It may have idled in the first period, and in the last."""
-        return self._bytes_s[1:-1]
+        return self._bytes_s[1 : None if self._was_always_busy else -1]
 
-    def add(self, queue_s: float, bytes_s: float, is_limited: bool) -> None:
+    def add(self, queue_s: float, bytes_s: float, elapsed_s: float, is_limited: bool) -> None:
+        self._was_always_busy = queue_s >= elapsed_s
         # Later ones may measure the limit, if the queue is other traffic's.
         if len(self._bytes_s) < _SAMPLES_MAX:
             self._bytes_s.append(bytes_s)
@@ -104,7 +110,7 @@ class LinkRate:
             self._needed_at = now
         is_elsewhere = not self._long and _CHANGE_MIN * bytes_s < self._proven_bytes_s
         if is_long and not is_elsewhere and now >= self._stands_down_until:
-            self._drain(queue_s, bytes_s, now)
+            self._drain(queue_s, bytes_s, elapsed_s, now)
         else:
             self._cruise(queue_s, now)
         self._readings, self._period_start, self.has_held_back = [], now, False
@@ -116,16 +122,17 @@ class LinkRate:
             (prompt_bytes - _BURST_BYTES) / elapsed_s,
         )
 
-    def _drain(self, queue_s: float, bytes_s: float, now: float) -> None:
+    def _drain(self, queue_s: float, bytes_s: float, elapsed_s: float, now: float) -> None:
         long = self._long = self._long or _LongQueue()
-        long.add(queue_s, bytes_s, self.is_applied and self.bytes_s < math.inf)
+        long.add(queue_s, bytes_s, elapsed_s, self.is_applied and self.bytes_s < math.inf)
         self._rise = _RISE
         if long.stubborn_periods > _STUBBORN_PERIODS:
             self.bytes_s, self._stands_down_until = math.inf, now + _STANDING_DOWN_S
             self.capacity_bytes_s, self._long = self._settled_bytes_s or None, None
         elif long.samples:
             self.capacity_bytes_s = self._estimate(long.samples)[0]
-            gain = max(min(1 - queue_s / _DRAIN_S, _GAIN_MIN), _DRAIN_GAIN_MIN)
+            gain = min(1 - queue_s / _DRAIN_S, _GAIN_MIN) - long.stubborn_periods * _STUBBORN_CUT
+            gain = max(gain, _DRAIN_GAIN_MIN)
             self.bytes_s, self._needed_at = gain * self.capacity_bytes_s, now
         else:
             self._fall()
@@ -148,7 +155,7 @@ class LinkRate:
         self.capacity_bytes_s = capacity_bytes_s = self._settled_bytes_s or None
         if capacity_bytes_s is None or now - self._needed_at > _UNNEEDED_S:
             self.bytes_s = math.inf
-        elif queue_s >= _SHORT_QUEUE_S:
+        elif queue_s >= max(_SHORT_QUEUE_S, _SHORT_QUEUE_BYTES / capacity_bytes_s):
             self._fall()
         elif self.has_held_back:
             if self.bytes_s > capacity_bytes_s:

@@ -15,7 +15,7 @@ from farpoint.wire.network import Network
 
 _TURN_S = 0.0015
 """Of the link's time. It is how long one turn can delay a small parcel."""
-_TURN_BYTES = (4 * KIB, MIB)
+_TURN_BYTES = (8 * KIB, MIB)
 _SLACK_S = 0.003
 """A late timer may catch up this much, and a new flow may start this early."""
 _SAVED_S = 3.0
@@ -124,7 +124,9 @@ class LinkShares:
 
     def _serve(self, share: ResearcherShare, now: float) -> None:
         claim = heapq.heappop(share.claims)[-1]
-        size_bytes = claim.take(self._turn_bytes())
+        turn_bytes, ready_bytes = self._turn_bytes(), claim.ready_bytes
+        # A short rest goes in this turn, which saves a frame.
+        size_bytes = claim.take(ready_bytes if 2 * ready_bytes < 3 * turn_bytes else turn_bytes)
         self._charge(share, size_bytes, now, is_owed=share.paid_until <= now)
         share.waited(share.waiting_since)
         if size_bytes and claim.ready_bytes > 0:

@@ -30,8 +30,8 @@ _EXTRA_IDLE_S = 10.0
 """For the links to a site other than the first."""
 _FLOW_IDLE_S = 3.0
 _SIZE_CLASSES_BYTES = (16 * KIB, 256 * KIB)
-_SESSIONS_A_LINK = (256, 16, 1)
-"""For each class of size. TCP's window bounds what one connection carries."""
+_SESSIONS_A_LINK = (256, 16, 4)
+"""For each class of size. TCP's window bounds what one connection carries, unless a link does."""
 _LINKS_A_CLASS_MAX = 16
 _SAMPLES_SMOOTHED = 8
 _LIGHT_TICKS_MAX = 8
@@ -88,6 +88,11 @@ class _Link:
     def undelivered(self) -> int:
         return sum(len(flow.undelivered) for flow in self.flows.values())
 
+    @property
+    def is_scarce(self) -> bool:
+        """Whether either site's link to the world is."""
+        return self.peers.site_link.is_scarce or self.caller.is_link_scarce
+
     def pace(self) -> None:
         self.is_paced, self._light_ticks = True, 0
         self.throttle = self.throttle or self.caller.pace()
@@ -140,7 +145,7 @@ class Peers:
         """`settle` is called once for each delivery, when it is made or cannot be."""
         self.settle = settle
         self._network = network
-        self._site_link = site_link
+        self.site_link = site_link
         self.site_name = site_name
         self._flows: dict[tuple[str, str], _SessionFlow] = {}
         """By session and site: the flow that took the last parcel."""
@@ -160,7 +165,7 @@ class Peers:
         source, counted_bytes = transfer.stream, len(transfer.parcel)
         size_bytes = counted_bytes * len(transfer.destinations)
         is_bulk = self._bursts.add(source, size_bytes, self._network.now())
-        is_paced = is_bulk and not self._site_link.is_contended
+        is_paced = is_bulk and not self.site_link.is_contended
         parcel = frames.decode_parcel(transfer.parcel)
         data, parcel.data, is_first = parcel.data, frames.NO_BYTES, not parcel.start
         for to in transfer.destinations:
@@ -171,12 +176,7 @@ class Peers:
 
     def sources_on_scarce_links(self) -> set[str]:
         """The sessions that have lately sent over a scarce link, this site's or a peer's."""
-        is_own_scarce = self._site_link.is_scarce
-        return {
-            source
-            for (source, _), flow in self._flows.items()
-            if is_own_scarce or flow.link.caller.is_link_scarce
-        }
+        return {source for (source, _), flow in self._flows.items() if flow.link.is_scarce}
 
     def drop(self, source: str) -> None:
         """The session has ended, so its client has cancelled what it was still to receive."""
@@ -269,7 +269,7 @@ class Peers:
             return flow
         link = self._link_for(source, site, size_class)
         if (flow := link.flows.get(source)) is None:
-            share = self._site_link.user(delivery.researcher).outgoing
+            share = self.site_link.user(delivery.researcher).outgoing
             flow = link.flows[source] = _SessionFlow(link, share, size_class)
         flow.size_class, self._flows[key] = size_class, flow
         return flow
@@ -284,13 +284,13 @@ class Peers:
             elif not classes:
                 unused.append(link)
         for link in alike:
-            if len(link.flows) < _SESSIONS_A_LINK[size_class]:
+            if link.is_scarce or len(link.flows) < _SESSIONS_A_LINK[size_class]:
                 return link
         if len(alike) >= _LINKS_A_CLASS_MAX:
             return min(alike, key=lambda link: len(link.flows))
         if unused:
             return max(unused, key=lambda link: source in link.flows)
         links.append(link := _Link(self._network, site, self))
-        link.caller.flows.gauge = self._site_link
+        link.caller.flows.gauge = self.site_link
         link.caller.tick()
         return link

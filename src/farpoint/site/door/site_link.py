@@ -109,9 +109,7 @@ class _Inflow:
         return self.waiting_bytes
 
     def take(self, bytes_max: int) -> int:
-        # A short rest goes with this grant, which saves a frame.
-        size_bytes = self.waiting_bytes if 2 * self.waiting_bytes < 3 * bytes_max else bytes_max
-        if size_bytes:
+        if size_bytes := min(self.waiting_bytes, bytes_max):
             self.waiting_bytes -= size_bytes
             self._grant(frames.Grant(self._number, size_bytes))
         return size_bytes
