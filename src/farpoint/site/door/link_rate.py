@@ -2,7 +2,8 @@
 
 Nobody configures the link's speed. It is what the link carries while a long queue stands before
 it. The rate then stays a little under that, rises while there is no queue, and falls when a short
-one appears. A short queue may be jitter, so it can lower the rate only a little.
+one appears. A short queue may be jitter, so it can lower the rate only a little, and that least
+rate creeps up until a long queue confirms it.
 
 A delay does not say whose queue it is. It is the other end's if this link has lately carried far
 more without one, and other traffic's if sending less does not shorten it.
@@ -27,6 +28,8 @@ _GAIN_MIN = 0.94
 _FALL = 0.6
 """What a short queue leaves of the rate above its least."""
 _RISE, _RISE_GROWTH, _RISE_MAX = 0.005, 1.4, 0.25
+_PROBE_PERIODS, _PROBE_REST_PERIODS = 100, 100
+_CONFIRMING_GAIN_MAX, _PROBE_GAIN_MAX = 1.25, 4.0
 _SAMPLES_MAX = 16
 _CHANGE_MIN = 2.0
 """Rates that differ by this factor are not those of one link."""
@@ -49,6 +52,7 @@ class _LongQueue:
     def __init__(self) -> None:
         self.stubborn_periods = 0
         """Since it last became shorter."""
+        self.cut = 0.0
         self._bytes_s: list[float] = []
         self._longest_s = 0.0
         self._was_always_busy = False
@@ -65,9 +69,30 @@ class _LongQueue:
             self._bytes_s.append(bytes_s)
         if queue_s >= _SHORTER * self._longest_s:
             self.stubborn_periods += is_limited
+            self.cut += is_limited * _STUBBORN_CUT
             self._longest_s = max(self._longest_s, queue_s)
         else:
             self.stubborn_periods, self._longest_s = 0, queue_s
+
+
+class _Probe:
+    """Raises the least rate, faster and faster, in case the capacity was put too low."""
+
+    def __init__(self) -> None:
+        self._periods = 0
+        """In which the rate held somebody back. It is negative during a rest."""
+
+    @property
+    def gain(self) -> float:
+        return min(_GAIN_MIN + (max(self._periods, 0) / _PROBE_PERIODS) ** 2, _PROBE_GAIN_MAX)
+
+    def advance(self) -> None:
+        self._periods += 1
+
+    def meet_long_queue(self) -> None:
+        if self._periods > 0:
+            is_confirmed = 1 <= self.gain < _CONFIRMING_GAIN_MAX
+            self._periods = -_PROBE_REST_PERIODS * is_confirmed
 
 
 class LinkRate:
@@ -83,6 +108,7 @@ class LinkRate:
         """In this period. The scheduler sets it."""
         self._readings: list[tuple[float, int]] = []
         self._period_start = self._needed_at = self._stands_down_until = -math.inf
+        self._probe = _Probe()
         self._long: _LongQueue | None = None
         self._settled_bytes_s, self._settled_samples = 0.0, 0
         """The capacity by the long queues that are over."""
@@ -108,6 +134,8 @@ class LinkRate:
         self._note_what_is_proven(elapsed_s)
         if self.has_held_back:
             self._needed_at = now
+            if not self._long:
+                self._probe.advance()
         is_elsewhere = not self._long and _CHANGE_MIN * bytes_s < self._proven_bytes_s
         if is_long and not is_elsewhere and now >= self._stands_down_until:
             self._drain(queue_s, bytes_s, elapsed_s, now)
@@ -130,8 +158,9 @@ class LinkRate:
             self.bytes_s, self._stands_down_until = math.inf, now + _STANDING_DOWN_S
             self.capacity_bytes_s, self._long = self._settled_bytes_s or None, None
         elif long.samples:
+            self._probe.meet_long_queue()
             self.capacity_bytes_s = self._estimate(long.samples)[0]
-            gain = min(1 - queue_s / _DRAIN_S, _GAIN_MIN) - long.stubborn_periods * _STUBBORN_CUT
+            gain = min(1 - queue_s / _DRAIN_S, _GAIN_MIN) - long.cut
             gain = max(gain, _DRAIN_GAIN_MIN)
             self.bytes_s, self._needed_at = gain * self.capacity_bytes_s, now
         else:
@@ -160,12 +189,15 @@ class LinkRate:
         elif self.has_held_back:
             if self.bytes_s > capacity_bytes_s:
                 self._rise = min(self._rise * _RISE_GROWTH, _RISE_MAX)
-            self.bytes_s = max(self.bytes_s * (1 + self._rise), _GAIN_MIN * capacity_bytes_s)
+            self.bytes_s = max(self.bytes_s * (1 + self._rise), self._least_bytes_s())
+
+    def _least_bytes_s(self) -> float:
+        return self._probe.gain * (self.capacity_bytes_s or 0)
 
     def _fall(self) -> None:
         if self.capacity_bytes_s:
             self._rise = _RISE
-            least = _GAIN_MIN * self.capacity_bytes_s
+            least = self._least_bytes_s()
             self.bytes_s = least + _FALL * max(self.bytes_s - least, 0)
 
 
