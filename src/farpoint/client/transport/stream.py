@@ -319,8 +319,9 @@ class Stream:
         self.room_bytes = limits.CREDIT_BYTES - self._unexecuted_bytes
         has_room = self.room_bytes > 0 and not self.failure
         self.room = window - self._unexecuted_work if has_room else 0
-        # Waking only when half is free keeps batches large at full load.
-        if self.failure or self.room >= window // 2:
+        # Waking only when half is free keeps batches large at full load. A slow site would take
+        # many seconds over that half, in which the issuing thread could report no progress.
+        if self.failure or self.room >= max(min(window, self._work_lately) // 2, 1):
             while self._credit_waiters:
                 self._credit_waiters.pop().finish(Answer(0))
 
