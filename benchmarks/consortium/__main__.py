@@ -1,3 +1,4 @@
+import tempfile
 from pathlib import Path
 
 import msgspec
@@ -39,6 +40,7 @@ def mixed(
     researchers: int = 300,
     seconds: int = 60,
     capped: bool = True,
+    advised: bool = False,
     mbit_s: list[float] | None = None,
     site_cores: int = 0,
     heavy: int | None = None,
@@ -69,13 +71,18 @@ def mixed(
     Best possible. This is the highest rate that any schedule could give the slowest 1%, with 80%
     of every share guaranteed at all times. A stall's limit is 3 s, or three rounds at the share.
 
+    `--advised` runs three times: exact; with each job set as `fp.advise` says for its step and its
+    mean at the equal share, by hand too; and exact with uncapped links.
+
     `--site-cores` gives each site that many cores of its own, and the researchers the rest. Without
     it, every session is owed an equal part of all. For real machines, `prepare --mixed` prints the
-    link to give each, and `serve`, `work`, `measure` and `summarize` follow it.
+    link to give each, and `serve`, `work`, `measure`, `summarize` and `advise` follow it.
     """
     options = {"checked": checked, "heavy": heavy, "mbit_s": mbit_s}
     mix = mixed_load.draw(sites, researchers, seconds, seed, **options)
-    runs.on_this_machine(mix if capped else mix.uncapped(), site_cores, costs)
+    run = runs.with_and_without_advice if advised else runs.on_this_machine
+    with tempfile.TemporaryDirectory() as scratch:
+        run(mix if capped else mix.uncapped(), site_cores, costs or Path(scratch))
 
 
 @app.command()
@@ -135,6 +142,7 @@ app.command(help="For real machines: time one part of the mix's jobs, on an idle
     machines.measure
 )
 app.command(help="For real machines: report on the gathered records.")(machines.summarize)
+app.command(help="For real machines: prepare the advised mix from an exact run.")(machines.advise)
 
 if __name__ == "__main__":
     torch.set_num_threads(1)

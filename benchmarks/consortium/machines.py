@@ -10,6 +10,7 @@ Sites and researchers are set up with the commands of the steward's guide, so an
 import contextlib
 import io
 import os
+import shutil
 import sys
 import time
 from importlib import metadata
@@ -100,8 +101,13 @@ def _import_and_grant(load: Load, number: int) -> None:
 
 
 def measure(root: Path, part: int, parts: int, out: Path) -> None:
-    out.mkdir(parents=True, exist_ok=True)
     costs.measure(_load(root).researchers[part::parts], out)
+
+
+def advise(root: Path, folder: Path, start_at: float, advised_root: Path) -> None:
+    mix = runs.gather(_load(root), folder, start_at, folder).advised_mix()
+    shutil.copytree(root, advised_root)
+    (advised_root / "load.json").write_bytes(msgspec.json.encode(mix))
 
 
 def work(root: Path, part: int, parts: int, start_at: float, seconds: float, out: Path) -> None:
@@ -127,7 +133,7 @@ def work(root: Path, part: int, parts: int, start_at: float, seconds: float, out
 def summarize(root: Path, folder: Path, start_at: float, seconds: float) -> None:
     load = _load(root, seconds)
     if isinstance(load, Mix):
-        runs.summarize(load, folder, start_at)
+        runs.summarize(runs.gather(load, folder, start_at, folder))
         return
     records, expected = crowd.records_in(folder), len(load.researchers)
     if len(records) != expected:

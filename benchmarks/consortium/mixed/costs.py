@@ -40,8 +40,7 @@ class Cost(msgspec.Struct, frozen=True):
 def _alone(job: Job, sites: int) -> Job:
     """With no waiting for losses, and at one site no means."""
     job = replace(job, sites=list(range(sites)), reads_loss=False)
-    no_means = {"average_every": 2**40, "average_bits": None, "overlap_rounds": False}
-    return job if sites > 1 else replace(job, **no_means)
+    return job if sites > 1 else replace(job, average_every=2**40, average_bits=None)
 
 
 def plain_s(job: Job) -> float:
@@ -56,6 +55,7 @@ def plain_s(job: Job) -> float:
 
 def measure(jobs: Sequence[Job], out: Path) -> None:
     """Time the jobs on this machine, and write their costs in a folder."""
+    out.mkdir(parents=True, exist_ok=True)
     count = min(max(len(os.sched_getaffinity(0)) // 2, 1), len(jobs))
     for part in crowd.in_parallel(_measure, [jobs[part::count] for part in range(count)]):
         for job, cost in part:

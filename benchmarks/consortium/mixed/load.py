@@ -49,12 +49,7 @@ class Job(Researcher, frozen=True, kw_only=True):
     is_checked: bool = False
     """Fetches its weights before it leaves, to be compared with one machine's."""
     average_bits: int | None = None
-    overlap_rounds: bool = False
-    """These two are set only by advice."""
-
-    @property
-    def sends_changes(self) -> bool:
-        return bool(self.average_bits or self.overlap_rounds)
+    """Set only by advice."""
 
     @property
     def link_bytes(self) -> float:

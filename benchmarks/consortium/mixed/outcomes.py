@@ -7,7 +7,9 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+from msgspec.structs import replace
 
+import farpoint as fp
 from benchmarks.consortium import report
 from benchmarks.consortium.mixed import cores, shares
 from benchmarks.consortium.mixed.costs import Cost
@@ -114,6 +116,17 @@ class Outcome:
             for earlier, later in report.gaps(self.record, *self.span)
         )
 
+    def advised_job(self) -> Job:
+        """With the Trainer's advice for a step and a mean at the equal share, if it has any."""
+        job, rates = self.job, self.parts[self.job.judged[len(self.job.judged) // 2]]
+        mean_s = job.average_every / _least(rates, links=True)
+        step_s = 1 / _least(rates, links=False)
+        if advice := fp.advise(step_s=step_s, mean_s=mean_s, every=job.average_every):
+            return replace(
+                job, average_every=advice.average_every, average_bits=advice.average_bits
+            )
+        return job
+
     @property
     def client_cores(self) -> float:
         begin, end = self.span
@@ -176,6 +189,11 @@ class Evidence:
         pairs = zip(self.records, shares.equal_parts(demands, capacities), strict=True)
         best = shares.best_for_slowest(demands, capacities, report.slowest_rank(len(demands)))
         return [Outcome(record, self.start_at, end_at, parts) for record, parts in pairs], best
+
+    def advised_mix(self) -> Mix:
+        outcomes, _ = self.judge(plain=False)
+        jobs = sorted((each.advised_job() for each in outcomes), key=lambda job: job.name)
+        return replace(self.mix, researchers=jobs)
 
     @cached_property
     def _probe_s(self) -> float:

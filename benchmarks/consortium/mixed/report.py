@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 from rich import box
@@ -15,6 +16,10 @@ from benchmarks.consortium.mixed.outcomes import Evidence, Outcome
 LISTED = 6
 
 
+def slowest_rate(outcomes: Sequence[Outcome]) -> float:
+    return sorted(each.rate for each in outcomes)[report.slowest_rank(len(outcomes)) - 1]
+
+
 def print_all(evidence: Evidence) -> None:
     outcomes, best = evidence.judge(plain=False)
     plain_outcomes, plain_best = evidence.judge(plain=True)
@@ -25,10 +30,12 @@ def print_all(evidence: Evidence) -> None:
     _print_lowest("worst stalls", evidence, outcomes, lambda each: -each.stall_over_limit)
     _print_processors(evidence, outcomes)
     print(f"{sum(len(each.record.evaluated_at) for each in outcomes)} evaluations and checkpoints")
+    if advised := Counter(each.job.average_bits for each in outcomes if each.job.average_bits):
+        print("following advice:", ", ".join(f"{n} in {bits} bits" for bits, n in advised.items()))
     report.print_errors(list(evidence.records))
     _print_waits(evidence, outcomes)
     rank = report.slowest_rank(len(outcomes))
-    rates = sorted(each.rate for each in outcomes)
+    slowest, median = slowest_rate(outcomes), statistics.median(each.rate for each in outcomes)
     for basis, own, most in (
         ("in plain PyTorch", plain_outcomes, plain_best),
         ("at a site", outcomes, best),
@@ -38,11 +45,11 @@ def print_all(evidence: Evidence) -> None:
             f"at the step's cost {basis}: rate over equal share is {ratios[:3][-1]:.2f} for the "
             f"third lowest, {ratios[0]:.2f} lowest, {statistics.median(ratios):.2f} median, and "
             f"under 0.8 for {sum(ratio < 0.8 for ratio in ratios)}; the slowest 1% get "
-            f"{rates[rank - 1] / most:.0%} of the best possible {most:.2f} steps/s"
+            f"{slowest / most:.0%} of the best possible {most:.2f} steps/s"
         )
     counted = sorted(each.counted_rate for each in outcomes)[rank - 1]
-    print(f"median {statistics.median(rates):.1f} steps/s; slowest 1% by whole steps {counted:.2f}")
-    print(f"slowest 1%: {rates[rank - 1]:.2f} steps/s")
+    print(f"median {median:.1f} steps/s; slowest 1% by whole steps {counted:.2f}")
+    print(f"slowest 1%: {slowest:.2f} steps/s")
 
 
 def _print_table(titles: str, rows: Iterable[Iterable[object]]) -> None:
@@ -111,7 +118,8 @@ def _print_lowest(
             f"{job.name} {job.model}",
             " ".join(map(str, job.sites)),
             f"{job.arrives}-{job.leaves}",
-            f"{job.mean_bytes / 1000:.0f}/{job.average_every}",
+            f"{job.mean_bytes / 1000:.0f}/{job.average_every}"
+            + f"/{job.average_bits}b" * bool(job.average_bits),
             1000 * evidence.costs[job.name].site_s,
             habit,
             *(each.rate, each.over_share),

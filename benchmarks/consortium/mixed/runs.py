@@ -3,7 +3,6 @@
 import os
 import signal
 import subprocess
-import tempfile
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -31,7 +30,7 @@ def _on(own_cores: Iterable[int], function: Callable, *arguments: object) -> Non
     function(*arguments)
 
 
-def on_this_machine(mix: Mix, site_cores: int, costs_folder: Path | None) -> None:
+def on_this_machine(mix: Mix, site_cores: int, costs_folder: Path) -> outcomes.Evidence:
     names, all_cores = list(map(site_name, range(len(mix.rtt_ms)))), sorted(os.sched_getaffinity(0))
     own = {name: all_cores[n * site_cores :][:site_cores] for n, name in enumerate(names)}
     other_cores = all_cores[len(names) * site_cores :]
@@ -40,22 +39,30 @@ def on_this_machine(mix: Mix, site_cores: int, costs_folder: Path | None) -> Non
     settings = {"executors_max": site_cores, "sessions_per_executor": 1} if site_cores else {}
     # Release 0.1.0 takes only one cap for all.
     links = mix.mbit_s if len(set(mix.mbit_s)) > 1 else mix.mbit_s[0]
-    with tempfile.TemporaryDirectory() as scratch:
-        costs_folder = costs_folder or Path(scratch)
-        costs_folder.mkdir(parents=True, exist_ok=True)
-        known = costs.costs_in(costs_folder, mix.researchers)
-        if unknown := [job for job in mix.researchers if job.name not in known]:
-            costs.measure(unknown, costs_folder)
-        os.sched_setaffinity(0, other_cores)
-        with local.consortium(mix, links, models.synthetic, MIN_RECORDS, **settings) as run:
-            if site_cores:
-                with ThreadPoolExecutor(len(names)) as pool:
-                    list(pool.map(lambda name: _on(own[name], run.cluster.restart, name), names))
-            machines = _machines(run.cluster, own, other_cores)
-            start_at = _run(mix, run, machines, other_cores)
-            run.cluster.close()
-            os.sched_setaffinity(0, all_cores)
-            summarize(mix, run.folder, start_at, costs_folder)
+    known = costs.costs_in(costs_folder, mix.researchers)
+    if unknown := [job for job in mix.researchers if job.name not in known]:
+        costs.measure(unknown, costs_folder)
+    os.sched_setaffinity(0, other_cores)
+    with local.consortium(mix, links, models.synthetic, MIN_RECORDS, **settings) as run:
+        if site_cores:
+            with ThreadPoolExecutor(len(names)) as pool:
+                list(pool.map(lambda name: _on(own[name], run.cluster.restart, name), names))
+        start_at = _run(mix, run, _machines(run.cluster, own, other_cores), other_cores)
+        evidence = gather(mix, run.folder, start_at, costs_folder)
+    os.sched_setaffinity(0, all_cores)
+    summarize(evidence)
+    return evidence
+
+
+def with_and_without_advice(mix: Mix, site_cores: int, costs_folder: Path) -> None:
+    print("The exact mix")
+    exact = on_this_machine(mix, site_cores, costs_folder)
+    print("\nThe advised mix")
+    advised = on_this_machine(exact.advised_mix(), site_cores, costs_folder)
+    print("\nThe exact mix with uncapped links")
+    uncapped = on_this_machine(mix.uncapped(), site_cores, costs_folder)
+    rates = [report.slowest_rate(each.judge(plain=False)[0]) for each in (exact, advised, uncapped)]
+    print("\nslowest 1%, steps/s: {:.2f} exact, {:.2f} advised, {:.2f} uncapped".format(*rates))
 
 
 def _machines(
@@ -116,8 +123,8 @@ def work(mix: Mix, jobs: Sequence[Job], profiles: Path, start_at: float, out: Pa
         checkpoint.unlink()
 
 
-def summarize(mix: Mix, folder: Path, start_at: float, costs_folder: Path | None = None) -> None:
-    measured = costs.costs_in(costs_folder or folder, mix.researchers)
+def gather(mix: Mix, folder: Path, start_at: float, costs_folder: Path) -> outcomes.Evidence:
+    measured = costs.costs_in(costs_folder, mix.researchers)
     records, samples = crowd.records_in(folder, worker.Record), cores.samples_in(folder)
     machines = [ONE_POOL if ONE_POOL in samples else site_name(n) for n in range(len(mix.rtt_ms))]
     names = {job.name for job in mix.researchers}
@@ -128,5 +135,9 @@ def summarize(mix: Mix, folder: Path, start_at: float, costs_folder: Path | None
     ):
         if missing:
             raise SystemExit(f"no {kind} of {min(missing)}: gather every machine's output")
-    report.print_all(outcomes.Evidence(mix, start_at, records, measured, machines, samples))
-    crowd.check_sample(records, len(records), 0, worker.equals_one_machine)
+    return outcomes.Evidence(mix, start_at, records, measured, machines, samples)
+
+
+def summarize(evidence: outcomes.Evidence) -> None:
+    report.print_all(evidence)
+    crowd.check_sample(evidence.records, len(evidence.records), 0, worker.equals_one_machine)

@@ -44,8 +44,7 @@ def demand(
     *_, second_s, farthest_s = sorted(mix.rtt_ms[site] / 1000 for site in job.sites)
     one_way_s = (second_s + farthest_s) / 4
     sending_s = job.link_bytes / min(links["link", site] for site in job.sites)
-    phases_s = job.average_every * step_s, one_way_s + sending_s
-    round_s = max(phases_s) if job.overlap_rounds else sum(phases_s)
+    round_s = job.average_every * step_s + one_way_s + sending_s
     if job.reads_loss:
         round_s = max(round_s, job.average_every * (step_s + farthest_s))
     round_s = max(round_s, job.average_every * client_s)

@@ -84,9 +84,13 @@ class Loop:
                 losses.append(loss.detach())
             if averages_gradients:
                 set_to_mean([[parameter.grad for parameter in own] for own in parameters])
+            if not codes_gradients:
+                update()
+            return losses
+
+        def update() -> None:
             for optimizer in optimizers:
                 optimizer.step()
-            return losses
 
         @torch.no_grad()
         def set_to_mean(tensors: list[list[Tensor]]) -> None:
@@ -96,13 +100,14 @@ class Loop:
 
         # The plans name only what a script's globals would be: `self` and `job` would slow them.
         max_grad_norm = job.max_grad_norm
-        averages_gradients = job.average_every == 1 and not job.sends_changes
+        averages_gradients = job.average_every == 1 and not job.average_bits
+        codes_gradients = job.average_every == 1 and bool(job.average_bits)
         optimizers, parameters = self.optimizers, self.parameters
         average, criterion = self.average, self.criterion
-        self._train = wrap(train)
+        self._train, self._update = wrap(train), wrap(update) if codes_gradients else None
         self._average_weights = wrap(lambda: set_to_mean(parameters))
-        self._averager = job.sends_changes and fp.Averager(
-            copies, job.average_every, bits=job.average_bits, overlap=job.overlap_rounds
+        self._averager = job.average_bits and fp.Averager(
+            copies, job.average_every, bits=job.average_bits, gradients=codes_gradients
         )
 
     average: Callable[[list[list[Tensor]]], list[list[Tensor]]]
@@ -110,12 +115,15 @@ class Loop:
 
     def advance(self) -> list[Tensor]:
         losses = self._train([next(own) for own in self.batches])
+        if self._averager:
+            self._averager.step()
+        if self._update:
+            self._update()
         for scheduler in self.schedulers:
             scheduler.step()
         self.step += 1
-        if self._averager:
-            self._averager.step()
-        elif self.job.average_every > 1 and self.step % self.job.average_every == 0:
+        every = self.job.average_every
+        if not self._averager and every > 1 and self.step % every == 0:
             self._average_weights()
         return losses
 
@@ -148,8 +156,10 @@ class OnOneMachine(Loop):
             raise ValueError(f"{self.job.name} diverged, so equal weights would prove nothing")
         if not self.job.uses_trainer:
             return super().digest()
-        sites_differ = self.step % self.job.average_every or self.job.overlap_rounds
-        return _digest((self.average(self.parameters) if sites_differ else self.parameters)[0])
+        if self._averager:
+            return _digest(self._averager.common_weights())
+        is_mid_round = self.step % self.job.average_every
+        return _digest((self.average(self.parameters) if is_mid_round else self.parameters)[0])
 
 
 class ByHand(Loop):
@@ -204,7 +214,6 @@ class WithTrainer:
         self, job: Job, session: "fp.Session", checkpoint: Path | None, done: Callable[[int], None]
     ) -> None:
         self._done = done
-        advised = {"average_bits": job.average_bits, "overlap_rounds": job.overlap_rounds}
         self._trainer = fp.Trainer(
             session,
             job.build(),
@@ -219,7 +228,7 @@ class WithTrainer:
             seed=job.seed,
             checkpoint=checkpoint,
             checkpoint_every=2**62,  # Each `fit` ends with one.
-            **advised if job.sends_changes else {},
+            **{"average_bits": job.average_bits} if job.average_bits else {},  # Not in 0.1.0.
         )
 
     @property
