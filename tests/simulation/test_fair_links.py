@@ -7,8 +7,10 @@ import torch
 
 import farpoint as fp
 from farpoint.site.door.link_shares import LinkShares
+from farpoint.wire import frames
 from farpoint.wire.activity import Activity
-from farpoint.wire.limits import MIB
+from farpoint.wire.limits import BEAT_S, LEASE_S, MIB
+from tests.simulation.raw import RawConnection, hello
 from tests.simulation.scenes import ones
 from tests.simulation.world import World
 
@@ -121,6 +123,36 @@ def test_a_session_that_ends_leaves_no_backlog_for_the_link(world):
     ada.session.close()
     world.run(2)
     assert not world.sites["a"].door.peers.undelivered
+
+
+def test_a_peer_that_is_blocked_gets_none_of_the_backlog(world):
+    ada = world.connect("ada")
+    arrival = fp.fetch(torch.rand(10 * MIB, device=ada.device("a")).to(ada.device("b"))[0])
+    world.run(3)
+    world.sites["a"].door.block(["b"])
+    world.run(2)
+    assert not world.sites["a"].door.peers.undelivered
+    with pytest.raises(fp.AccessDenied, match="blocked b"):
+        world.result(arrival)
+
+
+def test_renewals_pass_the_bulk_of_a_full_link(world):
+    ways = [("b", "a"), ("a", "b"), (None, "a"), ("a", None)]
+    loads = [Load(world, f"r{number}", *way) for number, way in enumerate(ways * 2)]
+    sessions, left_s = world.sites["a"].door.sessions.values(), []
+    run(world, loads, 10)
+    run(world, loads, 10, lambda: left_s.extend(s.lease.expires_at - world.now for s in sessions))
+    assert min(left_s) > LEASE_S - 2 * BEAT_S
+
+
+def test_a_client_that_invents_its_echoes_does_not_set_the_links_rate(world):
+    loads = [Load(world, name, "a", "b") for name in ("ada", "bob")]
+    raw = RawConnection(world, "a", "eve")
+    raw.say(hello())
+    run(world, loads, 10)
+    run(world, loads, 5, lambda: raw.connection.write(frames.framed(frames.Echo(1.0, 1 << 40))))
+    rate = world.sites["a"].door.link.outgoing.rate
+    assert rate.bytes_s == pytest.approx(LINE_BYTES_S, rel=0.15)
 
 
 def test_a_queue_that_other_traffic_keeps_does_not_starve_the_site():

@@ -137,7 +137,7 @@ class Multiplexer:
         self._undelivered: deque[Outflow] = deque()
         """For each message that the channel has whole."""
         self._stamp_due_at = 0.0
-        self._unstamped_bytes = 0
+        self._unstamped_bytes = self._unechoed_bytes = 0
 
     def open(self, delivered: Callable[[], None], share: Share | None = None) -> Outflow:
         """`delivered` is called for each of the flow's messages, once the other end has it all."""
@@ -189,8 +189,11 @@ class Multiplexer:
             self._connection.write(frames.framed(echo))
 
     def echoed(self, echo: frames.Echo) -> None:
+        # A receiver's word counts for no more than it was sent.
+        size_bytes = min(echo.size_bytes, self._unechoed_bytes)
+        self._unechoed_bytes -= size_bytes
         if self.gauge:
-            self.gauge.went_out(echo.queue_s, echo.size_bytes)
+            self.gauge.went_out(echo.queue_s, size_bytes)
 
     def offer(self, flow: Outflow, size_bytes: int) -> None:
         """The flow has a new message."""
@@ -217,7 +220,8 @@ class Multiplexer:
             self._stamp_due_at, self._unstamped_bytes = now + _STAMP_S, 0
             wants_echo = self.gauge is not None and self.gauge.wants_echoes
             self._connection.write(frames.framed(frames.Stamp(now, wants_echo)))
-        self._unstamped_bytes += len(payload)
+        self._unstamped_bytes += len(lead) + len(payload)
+        self._unechoed_bytes += len(lead) + len(payload)
         del self._backlog[flow]
         if flow.waiting_bytes:
             self._backlog[flow] = None

@@ -207,7 +207,7 @@ class Door:
                     ack = frames.Ack(tenancy.lease.flows.channel.received)
                     connection.write(frames.framed(ack))
                 self._end(tenancy, failure)
-        self.peers.blocked = self._blocked
+        self.peers.block(self._blocked)
 
     def shut_down(self) -> None:
         """Each executor finishes its saves and exits, and then its clients are told."""

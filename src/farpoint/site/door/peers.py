@@ -66,6 +66,10 @@ class _SessionFlow:
         self.used_at = link.used_at
         self.outflow = link.caller.flows.open(self._delivered, share)
 
+    def take_back(self) -> list[Delivery]:
+        """The parcels of which nothing has been sent."""
+        return [self.undelivered.pop() for _ in range(self.outflow.drop_unstarted())][::-1]
+
     def _delivered(self) -> None:
         assert self.link.caller.incarnation
         self.link.peers.settle(self.undelivered.popleft(), self.link.caller.incarnation)
@@ -150,8 +154,7 @@ class Peers:
         self._flows: dict[tuple[str, str], _SessionFlow] = {}
         """By session and site: the flow that took the last parcel."""
         self._links: dict[str, list[_Link]] = {}
-        self.blocked: Mapping[str, Failure] = {}
-        """Sites that get no new parcels, each with the refusal."""
+        self._blocked: Mapping[str, Failure] = {}
         self._bursts = Bursts()
         self._pacer = Pacer()
         self._is_pacing = False
@@ -182,8 +185,15 @@ class Peers:
         """The session has ended, so its client has cancelled what it was still to receive."""
         for link in self._every_link():
             if flow := link.flows.get(source):
-                for _ in range(flow.outflow.drop_unstarted()):
-                    flow.undelivered.pop()
+                flow.take_back()
+
+    def block(self, refusals: Mapping[str, Failure]) -> None:
+        """These sites get no parcel that has not begun to leave."""
+        self._blocked = refusals
+        for link in self._every_link():
+            for flow in link.flows.values() if link.site in refusals else ():
+                for delivery in flow.take_back():
+                    self._deliver(delivery, is_paced=False)
 
     def tick(self) -> None:
         every, now = self._every_link(), self._network.now()
@@ -231,7 +241,7 @@ class Peers:
         self.settle(delivery, msgspec.structs.replace(failure, origin=origin))
 
     def _deliver(self, delivery: Delivery, is_paced: bool) -> None:
-        if refusal := self.blocked.get(delivery.destination.site):
+        if refusal := self._blocked.get(delivery.destination.site):
             self._fail(delivery, Failure.of(errors.AccessDenied, refusal.message))
             return
         flow = self._flow_for(delivery)
