@@ -1,11 +1,14 @@
 """What one site's part of a job's step costs: in plain PyTorch, and alone at a site."""
 
+import contextlib
 import math
 import os
 import statistics
+import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -21,6 +24,7 @@ WARM_UP_EPOCHS = 4
 """Enough for the short last batch to be replayed too."""
 WARM_UP_STEPS = 12
 SITES_MAX = 3
+PROBE_EVERY_S = 0.04
 COSTLY_MEANS_EVERY = 8
 """Means that are rarer than this are left out, since timing whole rounds would take long."""
 
@@ -47,17 +51,18 @@ def plain_s(job: Job) -> float:
     loop, times = training.OnOneMachine(_alone(job, 1)), []
     loop.advance()
     while sum(times) < MEASURED_S / 3:
-        began = time.process_time()
+        began = time.thread_time()
         loop.advance()
-        times.append(time.process_time() - began)
+        times.append(time.thread_time() - began)
     return statistics.median(times)
 
 
 def measure(jobs: Sequence[Job], out: Path) -> None:
     """Time the jobs on this machine, and write their costs in a folder."""
     out.mkdir(parents=True, exist_ok=True)
-    count = min(max(len(os.sched_getaffinity(0)) // 2, 1), len(jobs))
-    for part in crowd.in_parallel(_measure, [jobs[part::count] for part in range(count)]):
+    own = sorted(os.sched_getaffinity(0))[: len(jobs)]
+    parts = [(core, jobs[number :: len(own)]) for number, core in enumerate(own)]
+    for part in crowd.in_parallel(_measure, parts):
         for job, cost in part:
             (out / _file_name(job)).write_bytes(msgspec.json.encode(cost))
 
@@ -79,8 +84,10 @@ def _file_name(job: Job) -> str:
     return f"cost-{job.name}-{job.seed}{means}.json"
 
 
-def _measure(jobs: Sequence[Job]) -> list[tuple[Job, Cost]]:
-    """Runs the jobs one after another, at sites of their own."""
+def _measure(part: tuple[int, Sequence[Job]]) -> list[tuple[Job, Cost]]:
+    """Runs the jobs one after another, with their sites and the probe all on one core."""
+    core, jobs = part
+    os.sched_setaffinity(0, [core])
     with fp.LocalCluster(sites=SITES_MAX, rtt_ms=0) as cluster:
         for number, site in enumerate(cluster.site_names):
             for dataset in {job.dataset for job in jobs}:
@@ -90,7 +97,9 @@ def _measure(jobs: Sequence[Job]) -> list[tuple[Job, Cost]]:
 
 
 def _cost(cluster: "fp.LocalCluster", job: Job) -> Cost:
-    plain = plain_s(job)
+    with _probing() as probes:
+        plain = plain_s(job)
+    plain_probe_s = statistics.harmonic_mean(probes.times_s)
     has_means = _has_costly_means(job)
     sites = min(len(job.sites), SITES_MAX) if has_means else 1
     doors = [cluster.pids(site)[0] for site in cluster.site_names[:sites]]
@@ -101,10 +110,29 @@ def _cost(cluster: "fp.LocalCluster", job: Job) -> Cost:
     with cluster.connect() as session:
         loop = training.at_sites(_alone(job, sites), session, None, lambda step: None)
         loop.train_until(warm_up)
-        probes_s = [cores.probe_s() for _ in range(5)]
         site_s, client_s = cores.executors_cpu_s(doors), time.process_time()
-        loop.train_until(loop.step + steps)
-        client_s, site_s = time.process_time() - client_s, cores.executors_cpu_s(doors) - site_s
-        probes_s += [cores.probe_s() for _ in range(5)]
-    parts = steps * sites
-    return Cost(plain, site_s / parts, client_s / parts, statistics.median(probes_s))
+        with _probing() as probes:
+            loop.train_until(loop.step + steps)
+        client_s = time.process_time() - client_s - probes.used_s
+        site_s = cores.executors_cpu_s(doors) - site_s
+    parts, probe_s = steps * sites, statistics.harmonic_mean(probes.times_s)
+    return Cost(plain * probe_s / plain_probe_s, site_s / parts, client_s / parts, probe_s)
+
+
+@contextlib.contextmanager
+def _probing() -> Iterator[SimpleNamespace]:
+    """A virtual core's speed changes from one second to the next, so it is probed throughout."""
+    probes, stop = SimpleNamespace(times_s=[cores.probe_s()], used_s=0.0), threading.Event()
+
+    def probe() -> None:
+        while not stop.wait(PROBE_EVERY_S):
+            probes.times_s.append(cores.probe_s())
+        probes.used_s = time.thread_time()
+
+    thread = threading.Thread(target=probe)
+    thread.start()
+    try:
+        yield probes
+    finally:
+        stop.set()
+        thread.join()
