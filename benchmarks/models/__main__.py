@@ -29,8 +29,8 @@ class Settings:
 def measure(cluster, workers, name: str, settings: Settings) -> float:
     """Prints a line, and gives the site's speed over that of the fastest plain loop."""
     which = name, settings.is_large, settings.seed
-    for worker in workers.values():
-        modes = worker.submit(plain.load, settings.modes, settings.threads, *which).result()
+    order = plain.load, settings.modes, settings.threads, *which
+    modes, *_ = (load.result() for load in [worker.submit(*order) for worker in workers.values()])
 
     def fastest(mode: str, steps: int) -> float:
         pools = workers.values()

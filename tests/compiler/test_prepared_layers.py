@@ -6,7 +6,7 @@ import pytest
 import torch
 from torch import nn
 
-from farpoint.site.compiler import compile_block, onednn, proof, symbols, tape
+from farpoint.site.compiler import compile_block, compiling_bytes, onednn, proof, symbols, tape
 from tests.compiler import blocks, random_layers
 from tests.compiler.test_equal_bits import assert_faithful, threads, used_outputs  # noqa: F401
 from tests.compiler.test_runner import fresh_proofs  # noqa: F401
@@ -78,3 +78,9 @@ def test_a_runner_keeps_its_primitives_after_the_cache_has_dropped_them(fresh_pr
     gc.collect()
     prepared("upward")
     assert_faithful(runner, traced.block, traced.fresh_inputs(), [], [None])
+
+
+@pytest.mark.parametrize("function", [nn.GELU(), torch.clone, nn.Conv2d(8, 8, 3)])
+def test_the_memory_for_a_large_layers_trial_is_reserved(function):
+    data = torch.zeros(8, 8, 300, 300)
+    assert compiling_bytes(blocks.trace(lambda: [function(data)]).block) >= 3 * data.nbytes

@@ -176,3 +176,14 @@ def test_a_convolutions_layout_is_checked_though_another_thread_count_gave_it():
             assert layout_of(call.run((expected,))[0]) == expected
     finally:
         torch.set_num_threads(before)
+
+
+@pytest.mark.parametrize("odd", [0.0, -torch.inf, torch.inf, torch.nan])
+def test_attentions_softmax_gives_the_same_bits_once_it_is_specialised(odd):
+    scores = torch.randn(3, 5, 37)
+    scores[1, 2], scores[2, 0, 4] = odd, odd
+    layouts = (layout_of(scores),)
+    kernel = kernel_for("_safe_softmax.default", SELF | {"dim": -1}, layouts, layouts)
+    expected = torch.ops.aten._safe_softmax(scores, -1).view(torch.int32)
+    for _ in range(CALLS_BEFORE_SPECIALISING + 1):
+        assert torch.equal(kernel.run([scores], ())[0].view(torch.int32), expected)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 
-from farpoint.site.compiler import tape
+from farpoint.site.compiler import maps, tape
 from farpoint.site.compiler.recipe import SMALL_BYTES_MAX, Call, Operand, Recipe, Source
 from farpoint.site.compiler.tape import Instruction, Place, Returns
 from farpoint.wire.layout import Layout
@@ -13,7 +13,8 @@ _Axis = tuple[int, int, int]
 
 def guesses(call: Call) -> Iterator[Recipe]:
     # Copying a bool may normalise its byte.
-    if "bool" in call.dtypes or (call.threads > 1 and call.largest_bytes > SMALL_BYTES_MAX):
+    is_shared_out = call.threads > 1 and call.largest_bytes > SMALL_BYTES_MAX
+    if "bool" in call.dtypes or (is_shared_out and _RULES[call.packet] is not _zeros):
         return
     instructions = _RULES[call.packet](call)
     if instructions is not None:
@@ -62,7 +63,10 @@ def _copy(call: Call, to: Place, source: Place, run: int, axes: Sequence[_Axis])
     return tape.own("copy_axes", (to, source, table, len(joined) - 1), Returns.NOTHING)
 
 
-def clear(dense: Operand) -> Instruction:
+def clear(call: Call, dense: Operand) -> Instruction:
+    words, rest = divmod(dense.layout.span_bytes, 4)
+    if call.threads > 1 and dense.layout.span_bytes > SMALL_BYTES_MAX and not rest:
+        return maps.fill_floats(dense.place, call.source(0), words)
     return tape.call("clear", tape.routine("memset"), (dense.place, 0, dense.layout.span_bytes))
 
 
@@ -83,7 +87,7 @@ def _with_axis(source: Source, axis: int) -> Operand:
 
 def _zeros(call: Call) -> Sequence[Instruction]:
     """A site's `empty` gives zeros."""
-    return [clear(Operand(call.to, call.destination))]
+    return [clear(call, Operand(call.to, call.destination))]
 
 
 def _clone(call: Call) -> Sequence[Instruction] | None:

@@ -197,8 +197,8 @@ def plus_zero(call: Call, to: Operand, source: Place) -> Instruction:
     return sum_of(call, to, source, call.source(0).place, Form.NUMBER)
 
 
-def fill_one_float(to: Place, value: Source) -> Instruction:
-    return Instruction("fill", (to, to, to, to, value.place), Map(1, Form.FULL, 4))
+def fill_floats(to: Place, value: Source, count: int = 1) -> Instruction:
+    return Instruction("fill", (to, to, to, to, value.place), Map(count, Form.FULL, 4))
 
 
 def _forms(b: Layout | None, whole: Layout) -> Sequence[tuple[int, ...]]:

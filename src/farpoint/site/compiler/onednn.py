@@ -164,7 +164,9 @@ class Sequencer:
                     exports.append((places[argument], form, operand.place, own))
                 if argument in accumulated:
                     whole = Layout.contiguous("uint8", (size_bytes(form),))
-                    self.instructions.append(copies.clear(Operand(places[argument], whole)))
+                    self.instructions.append(
+                        copies.clear(self._call, Operand(places[argument], whole))
+                    )
             self._execute(description, places)
             for export in exports:
                 self._reorder(*export)

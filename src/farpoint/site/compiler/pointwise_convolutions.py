@@ -49,7 +49,7 @@ def guesses(call: Call) -> Iterator[Recipe]:
             instructions.append(_product(call, buffer, _transposed(weights), gradient, adds=False))
             instructions.append(maps.plus_zero(call, to, buffer))
     if for_weights:
-        instructions.append(copies.clear(for_weights))
+        instructions.append(copies.clear(call, for_weights))
         for gradient, record in zip(gradients, map(_transposed, sources), strict=True):
             instructions.append(_product(call, for_weights.place, gradient, record, adds=True))
     if not for_bias:

@@ -94,7 +94,7 @@ def _lstm(call: Call, sequencer: onednn.Sequencer) -> bool:
     opaque: dict[int, tuple[int, int]] = {Argument.WORKSPACE: workspace.place}
     if is_forward:
         # It is not written in full, and a session may fetch it.
-        sequencer.instructions.append(copies.clear(workspace))
+        sequencer.instructions.append(copies.clear(call, workspace))
         sequencer.run(forward, dict(operands[:6]), dict(operands[6:]), opaque)
         return True
     backward = onednn.describe(
@@ -110,7 +110,7 @@ def _lstm(call: Call, sequencer: onednn.Sequencer) -> bool:
         packed = Operand(
             places[-1], Layout.contiguous("float32", own.layout.shape) if own else layout
         )
-        fill = copies.strided(call, packed, own.located) if own else copies.clear(packed)
+        fill = copies.strided(call, packed, own.located) if own else copies.clear(call, packed)
         sequencer.instructions.append(fill)
     keys = [Argument.GRADIENT + key for key in layouts]
     gradients = [*zip(keys, map(Operand, places, layouts.values()), strict=True)]

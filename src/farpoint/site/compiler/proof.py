@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from farpoint.site.compiler import copies, gathered_maps, maps, onednn, recipes, tape
-from farpoint.site.compiler.recipe import LARGE_BYTES_MAX, Recipe, destinations
+from farpoint.site.compiler.recipe import Recipe, destinations
 from farpoint.site.compiler.tape import Form, Instruction, Map, Returns
 from farpoint.site.kernels import shared_verdicts
 from farpoint.site.kernels.kernels import KERNELS_CACHED_MAX, Kernel, prepare
@@ -47,6 +47,8 @@ SAMPLE_BYTES_COUNTED_MIN = 32 << 20
 
 # A primitive holds generated code, which no quota counts.
 _PRIMITIVES_CACHED_MAX = 256
+# oneDNN pads a few channels to sixteen.
+_SCRATCH_RATIO_MAX = 2
 _NEVER_DECLINE_NAN = ("gather", "gemm")
 
 _SPECIAL = (0, -0.0, 1, -1, np.inf, -np.inf, np.nan)
@@ -81,16 +83,20 @@ def has_primitive(kernel: Kernel) -> bool:
 
 def sample_bytes(kernel: Kernel) -> int:
     """About the most memory that `proven` takes, where that is much."""
-    size_bytes = sum(each.span_bytes for each in kernel.operands) + 3 * kernel.result_bytes
-    if size_bytes < SAMPLE_BYTES_COUNTED_MIN or kernel.operation.elementwise:
+    size_bytes, packet = _trial_bytes(kernel), kernel.operation.packet.removesuffix("_")
+    if size_bytes < SAMPLE_BYTES_COUNTED_MIN or packet in maps.PACKETS:
         return 0
     if has_primitive(kernel):
-        return 2 * size_bytes if kernel.result_bytes <= 3 * LARGE_BYTES_MAX else 0
+        return (1 + _SCRATCH_RATIO_MAX) * size_bytes if recipes.is_affordable(kernel) else 0
     try:
         guesses = recipes.guesses(kernel)
     except Exception:  # Then there is nothing to prove.
         return 0
     return size_bytes if any(_affordable(kernel, each) is kernel for each in guesses) else 0
+
+
+def _trial_bytes(kernel: Kernel) -> int:
+    return sum(each.span_bytes for each in kernel.operands) + 3 * kernel.result_bytes
 
 
 def _first_that_holds(kernel: Kernel, offsets: tuple[int, ...], threads: int) -> Recipe | None:
@@ -127,6 +133,10 @@ def _guesses(kernel: Kernel, threads: int) -> list[Recipe]:
 def _holds(
     kernel: Kernel, recipe: Recipe, choice: int, offsets: tuple[int, ...], threads: int
 ) -> bool:
+    if recipe.scratch_bytes > max(
+        SAMPLE_BYTES_COUNTED_MIN, _SCRATCH_RATIO_MAX * _trial_bytes(kernel)
+    ):
+        return False
     if recipe.elements and not _formula_agrees(_flattened(kernel, recipe, GRID_ELEMENTS), choice):
         return False
     return _agrees(_affordable(kernel, recipe), choice, offsets, threads)

@@ -52,11 +52,17 @@ def guesses(kernel: Kernel) -> list[Recipe]:
     return _own_guesses(Call(kernel))
 
 
+def is_affordable(kernel: Kernel) -> bool:
+    """Whether its proof may run at full size. An LSTM's workspace dwarfs its other tensors."""
+    most_bytes = LARGE_BYTES_MAX * (4 if "rnn" in kernel.operation.packet else 1)
+    return all(each.span_bytes <= most_bytes for each in (*kernel.operands, *destinations(kernel)))
+
+
 def _own_guesses(call: Call) -> list[Recipe]:
     for family in (maps, convolutions, copies, draws, layers, primitives, products):
         if call.packet in family.PACKETS:
-            is_affordable = family is maps or call.largest_bytes <= LARGE_BYTES_MAX
-            return list(family.guesses(call)) if is_affordable else []
+            may_try = family is maps or is_affordable(call.kernel)
+            return list(family.guesses(call)) if may_try else []
     # Copying a bool may normalise its byte.
     if call.packet not in _SMALL_RULES or call.destination.dtype == "bool":
         return []
@@ -128,7 +134,7 @@ def _nll(call: Call) -> Sequence[Instruction]:
         sources = (arguments["grad_output"], targets, arguments["total_weight"])
         return [Instruction("nll_backward", (call.to, *(item.place for item in sources)), shape)]
     return [
-        maps.fill_one_float(call.second, call.source(shape[0])),
+        maps.fill_floats(call.second, call.source(shape[0])),
         Instruction("nll", (call.to, scores.place, targets.place), shape),
     ]
 

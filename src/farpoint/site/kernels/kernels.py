@@ -7,6 +7,7 @@ generated function that does nothing but call it: its layouts depend on the sign
 
 import contextlib
 import functools
+import math
 from collections.abc import Iterator, Sequence
 from typing import Any, ClassVar
 
@@ -61,6 +62,14 @@ def _take_rows(table: Tensor, indices: list[Tensor]) -> Tensor:
     with contextlib.suppress(IndexError, RuntimeError):
         return torch.index_select(table, 0, indices[0])
     return table[indices[0]]
+
+
+def _safe_softmax(scores: Tensor, dim: int, dtype: torch.dtype | None = None) -> Tensor:
+    """It differs from `softmax` only in rows where that gives NaNs, and takes twice as long."""
+    result = torch.softmax(scores, dim, dtype)
+    if math.isnan(result.sum()):
+        result = torch.ops.aten._safe_softmax(scores, dim, dtype)
+    return result
 
 
 def _filled(value: object, tensors: Sequence[object], scalars: Sequence[object]) -> object:
@@ -183,6 +192,8 @@ class Kernel:
             function = self._source.fastest_function(tensors, scalars)
             if self._takes_rows():
                 function = _take_rows
+            elif self.operation.packet == "_safe_softmax" and self._is_contiguous():
+                function = _safe_softmax
             function = switches.applying(self.signature.switches, function)
             self.run = self._source.runner(function, self.scalar_kinds, single, self._run_carefully)
 
@@ -190,11 +201,12 @@ class Kernel:
         """Whether this is `scans[rows]` on contiguous tensors, which starts every step."""
         if self.operation.name != "index.Tensor" or self._bound["indices"] != [Operand(1)]:
             return False
-        layouts = (*self.operands, *(self.results or ()))
         rows = self.operands[1]
-        return (rows.dtype, len(rows.shape)) == ("int64", 1) and all(
-            layout == Layout.contiguous(layout.dtype, layout.shape) for layout in layouts
-        )
+        return (rows.dtype, len(rows.shape)) == ("int64", 1) and self._is_contiguous()
+
+    def _is_contiguous(self) -> bool:
+        layouts = (*self.operands, *(self.results or ()))
+        return all(layout == Layout.contiguous(layout.dtype, layout.shape) for layout in layouts)
 
     def stand_trial(self, threads: int) -> None:
         if threads not in self._refusals:
