@@ -54,6 +54,8 @@ def test_bad_rows_and_terms(data, rows, terms, cause):
 def test_functions_that_do_not_fit(clinic, data):
     total, other = torch.zeros(4, device=clinic.device), clinic.session.sites["site-01"].device
     norm = nn.BatchNorm1d(1).to(clinic.device)
+    # The error names where the process first made such a call, so no other test has this shape.
+    totals = torch.zeros(37, 4, device=clinic.device)
     for function, cause in [
         (lambda record: record["x"] * record["y"].item(), "read a value"),
         (lambda record: record["x"] if record["y"] > 3 else -record["x"], "read a value"),
@@ -61,7 +63,7 @@ def test_functions_that_do_not_fit(clinic, data):
         (lambda record: record["x"][record["x"] > 0].sum(), "shape depends"),
         (lambda record: record["x"].to(other), "between sites"),
         (lambda record: torch.ones(1, device=other), "may not use tensors at site-01"),
-        (lambda record: total.add_(record["x"]), "may not write.*test_refusals.py"),
+        (lambda record: totals.add_(record["x"]), "may not write.*test_refusals.py"),
         (lambda record: total[:2].copy_(record["x"][:2]), "may not write"),
         (lambda record: norm(record["x"][None, None]), "BatchNorm"),
         (lambda record: clinic.site.manual_seed(0), "seed"),
@@ -72,7 +74,7 @@ def test_functions_that_do_not_fit(clinic, data):
     ]:
         with pytest.raises(fp.PlanError, match=cause):
             data.sum(function, range(20), **TERMS)
-    assert not total.cpu().any() and not norm.running_mean.cpu().any()
+    assert not any(each.cpu().any() for each in (total, totals, norm.running_mean))
 
 
 def test_a_tensor_that_an_earlier_function_kept(clinic, data):
