@@ -84,3 +84,13 @@ def test_a_runner_keeps_its_primitives_after_the_cache_has_dropped_them(fresh_pr
 def test_the_memory_for_a_large_layers_trial_is_reserved(function):
     data = torch.zeros(8, 8, 300, 300)
     assert compiling_bytes(blocks.trace(lambda: [function(data)]).block) >= 3 * data.nbytes
+
+
+def test_kernels_run_while_too_many_primitives_are_held(monkeypatch, fresh_proofs):  # noqa: F811
+    gc.collect()
+    monkeypatch.setattr(onednn, "PRIMITIVES_MAX", len(onednn._primitives) + 12)
+    assert prepared("residual") == [True, True]
+    assert prepared("depthwise") == [False, False]
+    proof._proven_primitive.cache_clear()
+    gc.collect()
+    assert prepared("series")[0]

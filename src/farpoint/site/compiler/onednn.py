@@ -40,6 +40,8 @@ _MAJOR_VERSION = 3
 _CPU = _IN_ORDER = _USERS_SCRATCHPAD = _ANY_FORMAT = 1
 _FLOAT32, _ARGUMENT_QUERY, _AXES_MAX = 3, 255, 12
 TRAINING = 64
+PRIMITIVES_MAX = 4096
+"""In one process. Each holds about 30 KB of generated code, which no quota counts."""
 
 
 class Argument(enum.IntEnum):
@@ -94,6 +96,9 @@ class Handle:
         self.address = self._as_parameter_.value or 0
         if f"{kind}_destroy" in _FUNCTIONS:
             weakref.finalize(self, _call, f"{kind}_destroy", self._as_parameter_).atexit = False
+
+
+_primitives: "weakref.WeakSet[Handle]" = weakref.WeakSet()
 
 
 def _new(kind: str, *arguments: object) -> Handle:
@@ -194,7 +199,10 @@ class Sequencer:
         self._execute(description, {Argument.SOURCE: source, Argument.RESULT: to})
 
     def _execute(self, description: Handle, places: Mapping[int, Place]) -> None:
+        if len(_primitives) >= PRIMITIVES_MAX:
+            raise Unsupported("too many primitives are prepared")
         (engine, stream, _), primitive = _context(), _new("primitive", description)
+        _primitives.add(primitive)
         with self._call.temporary_scratch():
             if scratch_bytes := size_bytes(format_of(description, Argument.SCRATCHPAD)):
                 places = {**places, Argument.SCRATCHPAD: self._call.scratch(scratch_bytes)}
