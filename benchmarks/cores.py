@@ -5,8 +5,10 @@ The site gets the first `--cores` of those that the command may use, and the cli
 
 import contextlib
 import itertools
+import math
 import multiprocessing
 import os
+import signal
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +23,7 @@ import farpoint as fp
 from benchmarks import harness
 
 SITE = "site-00"
+SESSIONS_A_PROCESS = 100
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 _processes = multiprocessing.get_context("spawn")
 
@@ -37,10 +40,15 @@ def _site(cores: int) -> Iterator[fp.LocalCluster]:
         yield cluster
 
 
-def _products(size: int) -> Callable[[torch.device], Callable[[], object]]:
+def _products(size: int, count: int) -> Callable[[torch.device], Callable[[], object]]:
     def prepare(device: torch.device) -> Callable[[], object]:
         square = torch.ones(size, size, device=device)
-        return lambda: harness.check_equal([(square @ square)[0, 0]], [torch.tensor(1.0 * size)])
+
+        def multiply() -> None:
+            total = sum((square @ square)[0, 0] for _ in range(count))
+            harness.check_equal([total], [torch.tensor(1.0 * size * count)])
+
+        return multiply
 
     return prepare
 
@@ -60,10 +68,14 @@ def _new_plans(device: torch.device) -> Callable[[], object]:
     return record_and_compile
 
 
-WORK = {"short kernels": _products(600), "long kernels": _products(5000), "plans": _new_plans}
+WORK = {
+    "short kernels": _products(600, 50),
+    "long kernels": _products(5000, 1),
+    "plans": _new_plans,
+}
 
 
-def _keep_busy(profiles: list[Path], work: str, is_started, must_stop) -> None:
+def _keep_busy(profiles: list[Path], work: str, is_started) -> None:
     """A session for each profile."""
     torch.set_num_threads(1)
 
@@ -72,7 +84,7 @@ def _keep_busy(profiles: list[Path], work: str, is_started, must_stop) -> None:
             step = WORK[work](session.sites[SITE].device)
             session.synchronize()
             is_started.set()
-            while not must_stop.is_set():
+            while True:
                 step()
 
     with ThreadPoolExecutor(len(profiles)) as threads:
@@ -80,19 +92,25 @@ def _keep_busy(profiles: list[Path], work: str, is_started, must_stop) -> None:
 
 
 @contextlib.contextmanager
-def _busy(profiles: list[Path], work: str) -> Iterator[None]:
-    is_started, must_stop = _processes.Event(), _processes.Event()
-    process = _processes.Process(target=_keep_busy, args=(profiles, work, is_started, must_stop))
+def _running(client: Callable[..., None], *arguments: object) -> Iterator[None]:
+    process = _processes.Process(target=client, args=arguments)
     process.start()
-    is_started.wait(60)
-    time.sleep(3)
     try:
         yield
         if not process.is_alive():
-            raise SystemExit("WRONG: the busy sessions failed")
+            raise SystemExit("WRONG: a client failed")
     finally:
         process.kill()
         process.join()
+
+
+@contextlib.contextmanager
+def _busy(profiles: list[Path], work: str) -> Iterator[None]:
+    is_started = _processes.Event()
+    with _running(_keep_busy, profiles, work, is_started):
+        is_started.wait(60)
+        time.sleep(3)
+        yield
 
 
 def _percentiles(times_s: list[float]) -> str:
@@ -139,23 +157,37 @@ def sessions(cores: int = 2, others: int = 5, many: int = 10, seconds: float = 1
     print(f"{many} sessions: {own:.2f} cores; one: {min(rest):.2f} to {max(rest):.2f}")
 
 
+def _arrive(profiles: list[Path], within_s: float, together, results) -> None:
+    torch.set_num_threads(1)
+    opened = list(map(fp.connect, profiles))
+    together.wait()
+    first_at = time.perf_counter()
+
+    def first_answer_s(number: int) -> float:
+        due_at = first_at + within_s * number / len(opened)
+        time.sleep(max(due_at - time.perf_counter(), 0))
+        ones = torch.ones(4, device=opened[number].sites[SITE].device)
+        harness.check_equal([ones.sum()], [torch.tensor(4.0)])
+        return time.perf_counter() - due_at
+
+    with ThreadPoolExecutor(len(opened)) as threads:
+        results.put(list(threads.map(first_answer_s, range(len(opened)))))
+    signal.pause()
+
+
 @app.command()
 def arrivals(cores: int = 4, researchers: int = 250, within_s: float = 5) -> None:
     """The time to a first answer for researchers who arrive together, and the site's memory."""
     with _site(cores) as cluster, contextlib.ExitStack() as stack:
         profiles = [cluster.profile(f"r{number}") for number in range(researchers)]
-        opened = [stack.enter_context(fp.connect(profile)) for profile in profiles]
-        first_at = time.perf_counter()
-
-        def arrive(number: int) -> float:
-            due_at = first_at + within_s * number / researchers
-            time.sleep(max(due_at - time.perf_counter(), 0))
-            ones = torch.ones(4, device=opened[number].sites[SITE].device)
-            harness.check_equal([ones.sum()], [torch.tensor(4.0)])
-            return time.perf_counter() - due_at
-
-        with ThreadPoolExecutor(researchers) as threads:
-            print(f"first answer: {_percentiles(list(threads.map(arrive, range(researchers))))}")
+        count = math.ceil(researchers / SESSIONS_A_PROCESS)
+        together, results = _processes.Barrier(count), _processes.Queue()
+        for part in range(count):
+            stack.enter_context(
+                _running(_arrive, profiles[part::count], within_s, together, results)
+            )
+        times_s = [each for _ in range(count) for each in results.get(timeout=120)]
+        print(f"first answer: {_percentiles(times_s)}")
         time.sleep(3)
         processes = list(map(psutil.Process, cluster.pids(SITE)))
         before_s = cluster.cpu_seconds()["sites"]

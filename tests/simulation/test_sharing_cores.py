@@ -26,6 +26,15 @@ def test_each_gets_an_equal_share_of_full_cores_whatever_a_step_costs(usable):
     assert sum(used.values()) > 0.97 * usable
 
 
+def test_those_who_often_wait_for_means_neither_gain_nor_stall():
+    machine = Machine(2, 1.5)
+    for burst in (1, 3, 10, 100):
+        machine.crowd(10, 0.004, pause_s=0.08, burst=burst)
+    used = settled(machine)
+    assert min(used.values()) > 0.85 * 1.5 / 40
+    assert max(job.longest_gap_s for job in machine.jobs) < 1.5
+
+
 @pytest.mark.parametrize("cost_s", [0.004, 0.3])
 @pytest.mark.parametrize("others", [1, 10])
 def test_ten_sessions_get_no_more_than_one(others, cost_s):

@@ -2,6 +2,7 @@
 
 import heapq
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -13,8 +14,9 @@ _MARGIN = 1.25
 """A step costs more at a crowded site than alone, since it finds the caches cold."""
 _SAVED_S = 2.0
 """A share of this much time can be saved up, as while a mean is on its way."""
-_UNSERVED_S = 0.5
-"""Payments shrink once the queue is owed this much of each core, and stop at three times that."""
+_UNSERVED_PART = 0.6
+"""Payments shrink as those who want a core save up all the same, and stop at this part of what
+they may save. Everybody would otherwise reach the limit, and the queue would lose its order."""
 _SLOWEST_PART = 0.05
 """So many of the researchers are paid twice, since a full site has nothing spare for them."""
 _REFUNDS_S_MAX, _REFUNDS_GROWTH = 1.5, 0.1
@@ -84,14 +86,14 @@ class Allowances:
             self._divide(slots, income_s * (1 + (name in slowest)), share, now)
         for slot in busy:
             if table.state[slot] == WAITING:
-                table.update_rank(slot)
+                table.update_rank(slot, now)
 
     def _affordable_part(self, busy: set[int]) -> float:
         """The cores may give less than is promised, as if the door needs one. So all get less."""
         if len(busy) <= self._cores:
             return 1
-        unserved_s = sum(max(self._table.balance_s(slot), 0) for slot in busy) / self._cores
-        return min(max((3 - unserved_s / _UNSERVED_S) / 2, 0), 1)
+        saved = statistics.median_high(map(self._table.saved_part, busy))
+        return min(max(1 - saved / _UNSERVED_PART, 0), 1)
 
     def _set_limits(self, groups: Iterable[set[int]], saved_s: float, now: float) -> None:
         """A researcher's executors divide what one may save by their use, and sum their steps."""

@@ -1,7 +1,7 @@
 """An executor's part: it asks before each turn, and hands its core on when it stops.
 
-- One that is within its allowance goes first, and of those the one that has saved up most. When
-  work has just reached it, it starts at once, beside whoever is running.
+- One that is within its allowance goes first, and of those the one that has saved up most. A light
+  one starts at once, beside whoever is running.
 - One that is past its allowance runs only on a core that is spare. The fewest steps a second go
   first, and the time is free.
 - A turn cannot be cut short. One that overruns holds up nobody who is within their allowance.
@@ -20,9 +20,11 @@ _LAPSED_S = 1.5
 """An executor that has not computed for this long is stopped, or waits for a disk."""
 _RECHECK_S = 1.0
 """How often one that is far back in the queue makes sure that the queue is moving."""
-_WARMING_S = 0.0005
-"""This much is free after each pause. Refilling the caches is a cost of the crowd, which would
-otherwise fall mostly on those with short turns."""
+_LIGHT_S, _LIGHT_WEIGHT = 0.002, 0.25
+"""An executor is light if it has lately computed less than this between two pauses."""
+_WARMING_S = 0.0015
+"""Half of a turn after a pause is free, up to this. Refilling the caches is a cost of the crowd,
+which would otherwise fall mostly on those with short turns."""
 _REFUNDED_PART = 0.8
 """Of what goes beyond a step's usual cost. First steps, compiling and evaluations take tenths of a
 second, which on a share of a busy site would be a stall of many seconds."""
@@ -50,7 +52,8 @@ class CoreQueue:
     def start_afresh(self) -> None:
         """For a session that finds the executor empty, and owes nothing for earlier ones."""
         self._steps = RecentRate()
-        self._usual_step_s = self._step_s = self._step_part = self._warming_s = 0.0
+        self._usual_step_s = self._step_s = self._step_part = 0.0
+        self._warming_s = self._burst_s = 0.0
         self._table.charged_s[self._slot] = self._table.allowed_s[self._slot] - OPENING_S
 
     @property
@@ -64,12 +67,14 @@ class CoreQueue:
         if self._state != IDLE and now < self._asks_again_at and not is_handed_a_core:
             return self._state == RUNNING
         is_owed = table.balance_s(slot) > 0
-        if not (is_handed_a_core or (self._state == IDLE and is_owed) or self._join(now)):
+        passes_queue = self._state == IDLE and is_owed and self._burst_s < _LIGHT_S
+        if not (is_handed_a_core or passes_queue or self._join(now)):
             return False
         if not is_owed:
             table.charged_s[slot] = table.allowed_s[slot]
         if self._state != RUNNING:
             self._warming_s = _WARMING_S
+            self._burst_s *= 1 - _LIGHT_WEIGHT
         table.start(slot, now)
         self._state, self._asks_again_at = RUNNING, now + _HELD_S
         return True
@@ -84,6 +89,7 @@ class CoreQueue:
 
     def charge(self, cpu_s: float, steps: float) -> None:
         self._steps.add(steps, self._now())
+        self._burst_s += cpu_s * _LIGHT_WEIGHT
         self._step_s += cpu_s
         self._step_part += steps
         table, slot, usual_s = self._table, self._slot, _USUAL_SPREAD * self._usual_step_s
@@ -117,7 +123,7 @@ class CoreQueue:
         table.steps_per_s[slot] = self._steps.per_s(now)
         if not was_waiting:
             table.state[slot] = WAITING
-        table.update_rank(slot)
+        table.update_rank(slot, now)
         if not was_waiting or now - table.handed_out_at > _OVERRUN_S / 2:
             self._hand_out(table.states(), now)
         if states.count(WAITING) <= self._places:

@@ -14,6 +14,8 @@ from farpoint.site.memory.ledger import SLOTS
 IDLE, WAITING, RUNNING = range(3)
 OPENING_S = 0.02
 """Any executor may save this much, and a new one has it, so a light turn never waits."""
+_AGEING_PER_S = 0.1
+"""Of two that have saved about as much, the one whose last turn is longer ago goes first."""
 _COLUMNS = 12
 _HEADER_NUMBERS = 3
 
@@ -94,9 +96,12 @@ class CoreTable:
     def pace(self, slot: int) -> float:
         return self.steps_per_s[slot] + self.other_steps_per_s[slot]
 
-    def update_rank(self, slot: int) -> None:
-        saved = self.balance_s(slot) / self.saved_s_max[slot]
-        self.rank[slot] = -saved if saved > 0 else self.pace(slot)
+    def saved_part(self, slot: int) -> float:
+        return self.balance_s(slot) / self.saved_s_max[slot]
+
+    def update_rank(self, slot: int, now: float) -> None:
+        saved, waited_s = self.saved_part(slot), now - self.started_at[slot]
+        self.rank[slot] = -saved - _AGEING_PER_S * waited_s if saved > 0 else self.pace(slot)
 
     def start(self, slot: int, now: float) -> None:
         self.started_at[slot] = self.computed_at[slot] = now
