@@ -2,6 +2,7 @@
 
 import torch
 
+import farpoint as fp
 from farpoint.wire.limits import MIB
 from tests.simulation.scenes import ones
 
@@ -67,3 +68,11 @@ def test_a_link_is_paced_from_a_bulk_until_small_parcels_take_over(world, ada):
     assert send(small, values[0], 2) == send(large, values[1], 1) == [paced]
     assert not send(small, values[0], 60)
     assert len(send(large, values[1], 1)) == 1
+
+
+def test_a_site_counts_as_crowded_while_many_are_about_to_send(world, ada):
+    pointers = [ones(world.connect(f"r{number}")) for number in range(8)] + [ones(ada)]
+    world.run(1)
+    assert fp.link_sharers(ada.device("a")) == 8
+    world.run(20)
+    assert fp.link_sharers(pointers[-1].device) <= 2

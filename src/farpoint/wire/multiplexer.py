@@ -6,6 +6,7 @@ it goes at once, and is granted afterwards. A longer one goes as the receiver gr
 Credit belongs to one connection, and starts afresh with the next.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from typing import Protocol
@@ -13,12 +14,13 @@ from typing import Protocol
 from farpoint.wire import frames
 from farpoint.wire.channel import Channel
 from farpoint.wire.delays import DelayMeter
-from farpoint.wire.limits import CHUNK_BYTES
+from farpoint.wire.limits import CHUNK_BYTES, KIB
 from farpoint.wire.network import Connection
 
 _ALLOWANCES_UNGRANTED_MAX = 4
 """A mean at every step sends about three messages before the first one's grant is back."""
-_STAMP_S = 0.01
+_STAMP_S, _STAMP_BYTES_MIN, _QUIET_STAMP_S = 0.01, 4 * KIB, 0.5
+"""A stamp goes before a chunk this often, or seldom if the chunks are few and short."""
 
 
 class Share(Protocol):
@@ -26,6 +28,9 @@ class Share(Protocol):
 
     @property
     def researcher(self) -> str: ...
+
+    @property
+    def is_limited(self) -> bool: ...
 
     def defers(self, flow: "Outflow") -> bool:
         """If so, it calls the flow's `take` when it is the flow's turn."""
@@ -79,11 +84,16 @@ class Outflow:
         """Send `lead` and `message` as one."""
         size_bytes = len(lead) + len(message)
         assert size_bytes
+        owner, share = self._owner, self.share
         if not self._messages:
+            is_free = owner.allowance_bytes is None and not (share and share.is_limited)
+            if is_free and size_bytes <= owner.channel.room_bytes:
+                owner.write(self, lead, memoryview(message), True)
+                return
             self._first_bytes = size_bytes
         self._messages.append((lead, memoryview(message)))
         self.waiting_bytes += size_bytes
-        self._owner.offer(self, size_bytes)
+        owner.offer(self, size_bytes)
 
     def take(self, bytes_max: int) -> int:
         """Send up to this much, if the receiver and the channel let it. Gives how much went."""
@@ -99,8 +109,6 @@ class Outflow:
         elif self._messages:
             self._first_bytes = sum(map(len, self._messages[0]))
         self.waiting_bytes -= size_bytes
-        if self.share:
-            self.share.count(size_bytes)
         self._owner.write(self, lead, payload, is_last)
         return size_bytes
 
@@ -136,7 +144,7 @@ class Multiplexer:
         """The flows with bytes waiting, in the order of their turns."""
         self._undelivered: deque[Outflow] = deque()
         """For each message that the channel has whole."""
-        self._stamp_due_at = 0.0
+        self._stamped_at = -math.inf
         self._unstamped_bytes = self._unechoed_bytes = 0
 
     def open(self, delivered: Callable[[], None], share: Share | None = None) -> Outflow:
@@ -158,7 +166,7 @@ class Multiplexer:
         self._backlog.clear()
 
     def attach(self, connection: Connection, ack: int) -> None:
-        self._connection, self._stamp_due_at = connection, 0.0
+        self._connection, self._stamped_at = connection, -math.inf
         self.meter, self.queue_s = DelayMeter(), 0.0
         for flow in self._flows.values():
             flow.owed_bytes = flow.unannounced_bytes = 0
@@ -197,12 +205,12 @@ class Multiplexer:
 
     def offer(self, flow: Outflow, size_bytes: int) -> None:
         """The flow has a new message."""
-        self._backlog[flow] = None
         if (allowance := self.allowance_bytes) is not None:
             flow.unannounced_bytes += size_bytes
             # Short messages are announced together, which saves most of their frames.
             if 2 * flow.unannounced_bytes > allowance:
                 self._announce(flow)
+        self._backlog[flow] = None
         self._write_flows(deque([flow]))
 
     def withdraw(self, flow: Outflow) -> None:
@@ -215,14 +223,18 @@ class Multiplexer:
         self._announce_backlog()
 
     def write(self, flow: Outflow, lead: bytes, payload: memoryview, is_last: bool) -> None:
-        now = self._now()
-        if self._connection and (now >= self._stamp_due_at or self._unstamped_bytes >= CHUNK_BYTES):
-            self._stamp_due_at, self._unstamped_bytes = now + _STAMP_S, 0
+        now, size_bytes = self._now(), len(lead) + len(payload)
+        is_busy = self._unstamped_bytes + size_bytes >= _STAMP_BYTES_MIN
+        is_due = now - self._stamped_at >= (_STAMP_S if is_busy else _QUIET_STAMP_S)
+        if self._connection and (is_due or self._unstamped_bytes >= CHUNK_BYTES):
+            self._stamped_at, self._unstamped_bytes = now, 0
             wants_echo = self.gauge is not None and self.gauge.wants_echoes
             self._connection.write(frames.framed(frames.Stamp(now, wants_echo)))
-        self._unstamped_bytes += len(lead) + len(payload)
-        self._unechoed_bytes += len(lead) + len(payload)
-        del self._backlog[flow]
+        self._unstamped_bytes += size_bytes
+        self._unechoed_bytes += size_bytes
+        if flow.share:
+            flow.share.count(size_bytes)
+        self._backlog.pop(flow, None)
         if flow.waiting_bytes:
             self._backlog[flow] = None
         if is_last:

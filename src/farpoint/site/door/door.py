@@ -27,6 +27,8 @@ _HELLO_TIMEOUT_S = 20.0
 _ENDINGS_REMEMBERED = 65_536
 _PEER_LINKS_MAX = 16_384
 _STALL_S = 1.0
+_NEW_S = 8.0
+"""About how long a session takes to its first mean."""
 _COMPRESSING_S = 60.0
 """After a session last sent over a scarce link. It outlasts the steps between two means."""
 
@@ -157,7 +159,7 @@ class Door:
                 self._hang_up(connection)
         self.accounts.tick(session.identity.name for session in self.sessions.values())
         self.link.tick(len(self.sessions))
-        self.peers.tick()
+        self.peers.tick(sum(now - each.lease.began_at < _NEW_S for each in self.sessions.values()))
         self._order_compression(now)
         self.parking.tick(now)
         if self._shutdown is None:

@@ -18,7 +18,7 @@ from farpoint.wire.replies import Failure
 
 class Lease:
     def __init__(self, incarnation: str, link: SiteLink, message_bytes_max: int) -> None:
-        now = link.now()
+        now = self.began_at = link.now()
         self.expires_at = now + LEASE_S
         self.flows = Multiplexer(message_bytes_max, link.now)
         self.flows.gauge = self._link = link

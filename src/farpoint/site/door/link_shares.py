@@ -52,6 +52,10 @@ class ResearcherShare:
         self.waiting_since = 0.0
         self._link = link
 
+    @property
+    def is_limited(self) -> bool:
+        return self._link.bytes_s < math.inf
+
     def defers(self, claim: Claim) -> bool:
         """Whether the claim must take turns. If so, it is given them."""
         return self._link.defers(self, claim)

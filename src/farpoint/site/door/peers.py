@@ -134,8 +134,9 @@ class Sharers:
         self.count = 1
         self._mean = 0.0
 
-    def sample(self, senders: int) -> None:
-        self._mean += (senders - self._mean) / _SAMPLES_SMOOTHED
+    def sample(self, senders: int, newcomers: int) -> None:
+        """Newcomers count before they send, or all would route their first means through here."""
+        self._mean = max(self._mean + (senders - self._mean) / _SAMPLES_SMOOTHED, newcomers)
         while self._mean > 1.6 * self.count:
             self.count *= 2
         while self._mean < 0.4 * self.count and self.count > 1:
@@ -195,14 +196,15 @@ class Peers:
                 for delivery in flow.take_back():
                     self._deliver(delivery, is_paced=False)
 
-    def tick(self) -> None:
+    def tick(self, newcomers: int) -> None:
         every, now = self._every_link(), self._network.now()
         self._flows = {
             key: flow
             for key, flow in self._flows.items()
             if flow.undelivered or now - flow.used_at <= _FLOW_IDLE_S
         }
-        self.sharers.sample(len({key[0] for key, flow in self._flows.items() if flow.undelivered}))
+        senders = {source for (source, _), flow in self._flows.items() if flow.undelivered}
+        self.sharers.sample(len(senders), newcomers)
         self._bursts.tick(now)
         for link in every:
             idle_s = _IDLE_S if link is self._links[link.site][0] else _EXTRA_IDLE_S
