@@ -11,8 +11,8 @@ import torch
 
 from benchmarks import harness
 
-LAYERS = 56
-"""Each makes 10 intermediates in the forward pass, and 17 in the backward pass."""
+LAYERS = 60
+"""Each makes 10 intermediates in the forward pass, and 15 in the backward pass."""
 MB = 1e6
 
 

@@ -16,6 +16,7 @@ from benchmarks.gated import MB
 from farpoint import reference
 
 WARM_UP = 8
+TRIMMED_AFTER_S = 3
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 
@@ -113,7 +114,7 @@ def large_step(state: torch.Tensor) -> None:
 @app.command()
 def large(
     rtt_ms: float = 40,
-    steps: int = 20,
+    steps: int = 30,
     threads: int = 1,
     plan: bool = True,
     compiled: Annotated[bool, typer.Option(help="also time torch.compile")] = True,
@@ -142,6 +143,9 @@ def large(
         session.synchronize()
         with gated.growth_of(psutil.Process().children(recursive=True)) as site_mb:
             harness.timed(step, [None] * WARM_UP, 0, session.synchronize)
+        time.sleep(TRIMMED_AFTER_S)
+        with gated.growth_of(psutil.Process().children(recursive=True)) as replay_mb:
+            harness.timed(step, [None] * WARM_UP, 0, session.synchronize)
         for _ in range(3):
             ours = harness.timed(step, [None] * (steps + 1), 1, session.synchronize).steps_s
             line = f"{ours:.1f} steps/s"
@@ -152,12 +156,12 @@ def large(
             print(line, flush=True)
         torch.set_num_threads(threads)
         plain_step, expected = gated.training("cpu", layers, seed)
-        for _ in range(WARM_UP + 3 * (steps + 1)):
+        for _ in range(2 * WARM_UP + 3 * (steps + 1)):
             plain_step(None)
         harness.check_equal([gains, gains.grad], [expected, expected.grad])
         print(f"round trip {harness.round_trip_ms(site):.1f} ms; bit-equal")
         peaks = "".join(f", {mode} {plain_mb[mode, 'glibc']:.0f}" for mode in modes)
-        print(f"peak MB over idle: site, with its recordings, {site_mb():.0f}{peaks}")
+        print(f"peak MB over idle: site {site_mb():.0f} at first, then {replay_mb():.0f}{peaks}")
 
 
 @app.command()

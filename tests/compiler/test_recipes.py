@@ -34,6 +34,14 @@ def seeded():
     torch.manual_seed(0)
 
 
+def test_square_roots_beside_zeros_are_mkls():
+    values = torch.arange(0, 0x7F800000, 509, dtype=torch.int32).view(torch.float32)
+    values[::3], values[1::7] = 0.0, -0.0
+    if opcodes(lambda: [values.sqrt()]) != ["sqrt"]:
+        pytest.skip("this PyTorch has no MKL")
+    assert differences("sqrt", values) == 0
+
+
 @pytest.mark.parametrize("function", ["exp", "tanh"])
 def test_our_routines_are_mkls_on_floats_of_every_size_and_in_runs_of_every_length(function):
     if not maps.has_own(function):

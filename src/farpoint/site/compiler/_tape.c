@@ -44,7 +44,7 @@ enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
     X(sigmoid, 1 / (1 + c)) /* From here on, c is exp(-b). */                \
     X(silu, a / (1 + c))                                                     \
     X(silu_backward, a * (1 / (1 + c)) * fma(b, 1 - 1 / (1 + c), (Real)1))
-#define OTHERS(X) X(exp,) X(tanh,) X(vml,) X(sum_tile,)                      \
+#define OTHERS(X) X(exp,) X(tanh,) X(sqrt,) X(vml,) X(sum_tile,)             \
     X(call,) X(gather,) X(sum_rows,) X(nll,) X(nll_backward,)                \
     X(log_softmax,) X(log_softmax_backward,) X(gemm,)
 
@@ -102,6 +102,16 @@ static inline uint16_t to_bfloat16(float number) {
     return (bits + 0x7FFF + (bits >> 16 & 1)) >> 16;
 }
 
+/* MKL takes a slow path for each zero, and an optimizer's state often has many. */
+VECTORISED static void sqrt_as(Vml *reference, int count, const float *from, float *out) {
+    _Alignas(64) float others[TILE_ELEMENTS];
+    int32_t has_zero = 0;
+    for (int i = 0; i < count; i++) has_zero |= -(from[i] == 0);
+    if (has_zero) for (int i = 0; i < count; i++) others[i] = from[i] == 0 ? 1 : from[i];
+    reference(count, has_zero ? others : from, out, VML_MODE);
+    if (has_zero) for (int i = 0; i < count; i++) out[i] = from[i] == 0 ? from[i] : out[i];
+}
+
 #define COMPUTE(result, index, formula, b_value)                             \
     {                                                                        \
         const int i = index;                                                 \
@@ -150,7 +160,7 @@ static inline uint16_t to_bfloat16(float number) {
             FORMULAS(AS_CASE)                                                \
         default:                                                             \
             if (in->opcode == OP_vml) ((Vml *)in->map.routine)(count, as, out, VML_MODE); \
-            else (in->opcode == OP_exp ? exp_as : tanh_as)(                  \
+            else (in->opcode == OP_exp ? exp_as : in->opcode == OP_tanh ? tanh_as : sqrt_as)( \
                 (Vml *)in->map.routine, count, (const float *)as, (float *)out); \
             for (int i = 0; i < count; i++) nan |= -(Flag)(out[i] != out[i]); \
         }                                                                    \

@@ -121,7 +121,7 @@ def guesses(call: Call) -> Iterator[Recipe]:
         address = tape.routine(_VML_PREFIXES[whole.dtype] + _VML_NAMES[call.packet])
         if not address:
             return
-        if whole.dtype == "float32" and has_own(call.packet):
+        if whole.dtype == "float32" and (call.packet == "sqrt" or has_own(call.packet)):
             opcode = call.packet
     places = (call.to, a.place, b.place, c.place, s.place)
     if opcode in BY_EXP:
