@@ -28,7 +28,8 @@ FULL_BYTES = 8 << 20
 """What such a link carries in both delays of a split sum between distant sites."""
 UNEVEN_GAIN_MIN = 1.2
 """Equal links can be measured this far apart, and equal shares are then the best."""
-PIECE_BYTES = 8 << 20
+PIECE_BYTES, SUMMERS_A_PIECE = 4 << 20, 8
+"""A short piece leaves early. With more summers it is longer, since each share is a transfer."""
 AHEAD_BYTES = 16 << 20
 """Sent before the oldest piece is summed, so that the links stay busy while the sites add."""
 
@@ -174,8 +175,8 @@ def _bundles(columns: list[list[Tensor]]) -> list[_Bundle]:
         positions.setdefault((kind, *[tensor.device for tensor in column]), []).append(position)
     bundles = []
     for group in positions.values():
-        # The largest go first, so that they are copied out while the rest are still on their way.
-        group.sort(key=lambda position: -columns[position][0].numel())
+        # A backward pass makes the last gradients first, and a plan sends them meanwhile.
+        group.reverse()
         tensors = [list(own) for own in zip(*[columns[each] for each in group], strict=True)]
         bundles.append(_Bundle(group, tensors, [[] for _ in tensors]))
     return bundles
@@ -187,7 +188,8 @@ def _send(bundle: _Bundle) -> Iterator[_Piece]:
     first, homes = flats[0][0], tuple(own[0].device for own in flats)
     total = sum(flat.shape[0] for flat in flats[0])
     summers = () if first.is_complex() else fp.consult(summers_of, homes, total * first.itemsize)
-    longest = total + 1 if first.is_complex() else PIECE_BYTES // first.itemsize
+    piece_bytes = PIECE_BYTES * math.ceil((len(summers) or 1) / SUMMERS_A_PIECE)
+    longest = total + 1 if first.is_complex() else piece_bytes // first.itemsize
     pieces = [
         packing.equal_lengths(length, len(summers) or 1)
         for length in packing.lengths_up_to(total, longest)
