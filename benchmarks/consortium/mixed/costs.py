@@ -42,8 +42,8 @@ class Cost(msgspec.Struct, frozen=True):
 
 
 def _alone(job: Job, sites: int) -> Job:
-    """With no waiting for losses, and at one site no means."""
-    job = replace(job, sites=list(range(sites)), reads_loss=False)
+    """At one site it takes no means."""
+    job = replace(job, sites=list(range(sites)))
     return job if sites > 1 else replace(job, average_every=2**40, average_bits=None)
 
 
