@@ -23,7 +23,7 @@ from benchmarks.consortium import crowd, local, report
 from benchmarks.consortium.load import Load, site_name
 from benchmarks.consortium.local import SETTLE_S
 from benchmarks.consortium.mixed import costs, models, runs
-from benchmarks.consortium.mixed.load import MIN_RECORDS, Mix
+from benchmarks.consortium.mixed.load import MIN_RECORDS, Job, Mix
 
 (_COMMAND,) = metadata.entry_points(group="console_scripts", name="farpoint")
 
@@ -100,8 +100,13 @@ def _import_and_grant(load: Load, number: int) -> None:
             _farpoint("site", "grant", researcher.dataset, researcher.name, *terms)
 
 
+def _part(mix: Mix, part: int, parts: int) -> list[Job]:
+    """Not in the order of their names, which would give each machine only some of the kinds."""
+    return sorted(mix.researchers, key=lambda job: job.seed)[part::parts]
+
+
 def measure(root: Path, part: int, parts: int, out: Path) -> None:
-    costs.measure(_load(root).researchers[part::parts], out)
+    costs.measure(_part(_load(root), part, parts), out)
 
 
 def advise(root: Path, folder: Path, start_at: float, advised_root: Path) -> None:
@@ -117,7 +122,7 @@ def work(root: Path, part: int, parts: int, start_at: float, seconds: float, out
         raise SystemExit("the start time passed during the imports: choose a later one")
     load = _load(root, seconds)
     if isinstance(load, Mix):
-        runs.work(load, load.researchers[part::parts], root / "researchers", start_at, out)
+        runs.work(load, _part(load, part, parts), root / "researchers", start_at, out)
         return
     stop_at = start_at + SETTLE_S + seconds + 2
     processes = [

@@ -42,6 +42,10 @@ class Usage:
     probe_s: float
 
     @property
+    def busy(self) -> float:
+        return 1 - self.idle / self.cores
+
+    @property
     def left_to_executors(self) -> float:
         return self.executors + self.idle
 

@@ -25,8 +25,8 @@ WARM_UP_EPOCHS = 4
 WARM_UP_STEPS = 12
 SITES_MAX = 3
 PROBE_EVERY_S = 0.04
-COSTLY_MEANS_EVERY = 8
-"""Means that are rarer than this are left out, since timing whole rounds would take long."""
+ROUND_S_MAX = 0.15
+"""The means of longer rounds are left out: they add little, and whole rounds take long to time."""
 
 
 class Cost(msgspec.Struct, frozen=True):
@@ -74,14 +74,9 @@ def costs_in(folder: Path, jobs: Iterable[Job]) -> dict[str, Cost]:
     return {name: msgspec.json.decode(path.read_bytes(), type=Cost) for name, path in found.items()}
 
 
-def _has_costly_means(job: Job) -> bool:
-    return job.average_every <= COSTLY_MEANS_EVERY and job.model != models.HEAVY
-
-
 def _file_name(job: Job) -> str:
-    """Advice changes a job's means, and so can change its cost."""
-    means = f"-{job.average_every}-{job.average_bits}" * _has_costly_means(job)
-    return f"cost-{job.name}-{job.seed}{means}.json"
+    """Advice changes a job's means, and so its cost."""
+    return f"cost-{job.name}-{job.seed}-{job.average_every}-{job.average_bits or 32}.json"
 
 
 def _measure(part: tuple[int, Sequence[Job]]) -> list[tuple[Job, Cost]]:
@@ -100,12 +95,12 @@ def _cost(cluster: "fp.LocalCluster", job: Job) -> Cost:
     with _probing() as probes:
         plain = plain_s(job)
     plain_probe_s = statistics.harmonic_mean(probes.times_s)
-    has_means = _has_costly_means(job)
+    has_means = job.average_every * plain <= ROUND_S_MAX
     sites = min(len(job.sites), SITES_MAX) if has_means else 1
     doors = [cluster.pids(site)[0] for site in cluster.site_names[:sites]]
     epoch = 1 if job.uses_trainer else math.ceil(job.epoch_records / job.batch)
     whole = job.average_every if has_means else epoch
-    steps = whole * math.ceil(max(MEASURED_S / plain, 3) / whole)
+    steps = whole * math.ceil(max(MEASURED_S / plain / sites**0.5, 3) / whole)
     warm_up = max(WARM_UP_EPOCHS * max(epoch, whole), WARM_UP_STEPS, steps // 2)
     with cluster.connect() as session:
         loop = training.at_sites(_alone(job, sites), session, None, lambda step: None)

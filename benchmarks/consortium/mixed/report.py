@@ -97,7 +97,7 @@ def _print_sites(evidence: Evidence, outcomes: Sequence[Outcome]) -> None:
         return [
             site_name(site),
             sessions[site],
-            f"{1 - usage.idle / usage.cores:.0%} of {usage.cores}",
+            f"{usage.busy:.0%} of {usage.cores}",
             *(usage.executors, usage.doors, evidence.speed(machine)),
             f"{links[site] or math.inf:.0f}",
             *(f"{each:.0f}" if each else "" for each in mbit_s),
@@ -144,9 +144,11 @@ def _print_processors(evidence: Evidence, outcomes: Sequence[Outcome]) -> None:
         f"executors used {used:.1f} cores: {used / plain:.2f} times plain PyTorch's for those "
         f"steps, and {used / alone:.2f} times their cost alone at a site"
     )
-    if clients := [usage for name, usage in evidence.usage.items() if name not in sites]:
-        busiest = max(1 - usage.idle / usage.cores for usage in clients)
-        print(f"the researchers' busiest machine was {busiest:.0%} busy")
+    if clients := [
+        (u.busy, evidence.speed(n)) for n, u in evidence.usage.items() if n not in sites
+    ]:
+        busy, speed = max(clients)
+        print(f"the researchers' busiest machine was {busy:.0%} busy, at a speed of {speed:.2f}")
     if sent := sum(evidence.usage[name].sent for name in sites):
         steps_s = [(_steps_s(evidence, each), each.job) for each in outcomes]
         useful = sum(s / j.average_every * j.link_bytes * len(j.sites) for s, j in steps_s)
