@@ -8,7 +8,7 @@ import torch
 from torch import nn
 
 import farpoint as fp
-from farpoint.training import averaging
+from farpoint.training import averaging, routes
 
 DTYPES = [torch.float16, torch.bfloat16, torch.float32, torch.float64, torch.complex64]
 SHAPES = [(), (1,), (0, 3), (7,), (33, 5), (3, 67, 11)]
@@ -52,7 +52,7 @@ def route(request, monkeypatch):
         monkeypatch.setattr(averaging, "PIECE_BYTES", 2000)
         monkeypatch.setattr(averaging, "AHEAD_BYTES", 3000)
     if request.param == "split":
-        monkeypatch.setattr(averaging, "SPLIT_SAVING_BYTES", 0)
+        monkeypatch.setattr(routes, "SPLIT_SAVING_BYTES", 0)
     if chosen := {"one summer": _last, "two summers": _first_and_last}.get(request.param):
         monkeypatch.setattr(averaging, "summers_of", chosen)
 
@@ -110,9 +110,21 @@ def test_a_value_larger_than_the_credit_is_split(devices):
         ([64, 64, 64, 64], 110_000, (0, 1, 2, 3)),
     ],
 )
-def test_the_quietest_sites_add_up(monkeypatch, sharers, size_bytes, summers):
-    monkeypatch.setattr(fp, "link_sharers", sharers.__getitem__)
-    assert averaging.summers_of(range(len(sharers)), size_bytes) == summers
+def test_the_quietest_sites_add_up(sharers, size_bytes, summers):
+    assert routes.best_summers(sharers, size_bytes) == summers
+
+
+def test_a_route_is_kept_until_another_is_clearly_better(monkeypatch):
+    for sharers, summers in [
+        ([256, 4, 64, 8], (1,)),
+        ([256, 16, 64, 2], (1,)),
+        ([256, 128, 64, 2], (3,)),
+        ([16, 1, 1, 4], (3,)),
+        ([8, 1, 1, 1], ()),
+        ([16, 1, 1, 4], ()),
+    ]:
+        monkeypatch.setattr(fp, "link_sharers", sharers.__getitem__)
+        assert routes.summers_of(range(4), 110_000) == summers
 
 
 def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
@@ -124,7 +136,7 @@ def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
         moved = [value.to(home) for value, home in zip(values, homes, strict=True)]
         mean = fp.plan(lambda: fp.average(moved))
 
-        def run_until(summers, crowd):
+        def run_until(wanted, crowd):
             deadline, replays = time.monotonic() + 60, 0
             while replays < 2:
                 assert time.monotonic() < deadline
@@ -134,18 +146,18 @@ def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
                 before = mean.replays
                 for got in mean():
                     assert_bits(got, formula(values))
-                is_wanted = averaging.summers_of(homes, values[0].nbytes) == summers
+                is_wanted = averaging.summers_of(homes, values[0].nbytes) in wanted
                 replays += is_wanted and mean.replays > before
 
-        run_until((), [])
+        run_until([()], [])
         for _ in range(5):
-            run_until((), [])
+            run_until([()], [])
         assert mean.skips
         recordings, matched = mean.recordings, mean.replays - mean.skips
-        run_until((1,), others)
+        run_until([(1,), (2,)], others)
         assert mean.replays - mean.skips > matched, "the Python must run again to find the route"
         assert mean.recordings == recordings and fp.link_sharers(homes[0]) >= 4
-        run_until((), [])
+        run_until([()], [])
 
 
 def test_structure_is_kept_and_keys_are_matched_by_name():

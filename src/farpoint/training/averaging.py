@@ -17,17 +17,12 @@ from torch import Tensor
 
 import farpoint as fp
 from farpoint.training import nesting, packing
+from farpoint.training.routes import summers_of
 
 K = TypeVar("K")
 V = TypeVar("V")
 Weights = Sequence[float] | None
 
-SPLIT_SAVING_BYTES = 2 << 20
-"""A split sum takes a second one-way delay, in which a link of 1 Gbit/s carries about this much."""
-FULL_BYTES = 8 << 20
-"""What such a link carries in both delays of a split sum between distant sites."""
-UNEVEN_GAIN_MIN = 1.2
-"""Equal links can be measured this far apart, and equal shares are then the best."""
 PIECE_BYTES, SUMMERS_A_PIECE = 4 << 20, 8
 """A short piece leaves early. With more summers it is longer, since each share is a transfer."""
 AHEAD_BYTES = 16 << 20
@@ -80,29 +75,6 @@ def mean_of(terms: Sequence[Tensor], weights: Weights) -> Tensor:
     if weights is not None:
         terms = [weight * term for weight, term in zip(weights, terms, strict=True)]
     return sum(terms[1:], terms[0]) / (len(terms) if weights is None else sum(weights))
-
-
-def summers_of(homes: Sequence[torch.device], size_bytes: int) -> tuple[int, ...]:
-    """The sites that each add up an equal share and send its mean. None, if all send to all.
-
-    The choice is the one that leaves the most crowded link the least to carry.
-    """
-    sharers = [fp.link_sharers(home) for home in homes]
-    sites, most = len(homes), max(sharers)
-    quietest = sorted(range(sites), key=sharers.__getitem__)
-
-    def load(count: int) -> float:
-        """A summer sends its share to all and the rest once. Any other site sends one whole."""
-        return max(sharers[quietest[count - 1]] * (1 + (sites - 2) / count), most)
-
-    count = min(range(1, sites + 1), key=load)
-    if load(sites) < UNEVEN_GAIN_MIN * load(count):
-        count = sites
-    whole_bytes = most * (sites - 1) * size_bytes
-    saving_bytes = whole_bytes - load(count) * size_bytes
-    # Others' bytes pass while this mean is on its way, so they count only on a link that is full.
-    is_worth = saving_bytes > SPLIT_SAVING_BYTES * (1 if whole_bytes > FULL_BYTES else most)
-    return tuple(sorted(quietest[:count])) if is_worth else ()
 
 
 def checked_weights(weights: Any, keys: list[Any]) -> Weights:

@@ -13,7 +13,8 @@ import torch
 from torch import Tensor
 
 from farpoint.training import packing, quantising
-from farpoint.training.averaging import PIECE_BYTES, Weights, mean_of, summers_of
+from farpoint.training.averaging import PIECE_BYTES, Weights, mean_of
+from farpoint.training.routes import summers_of
 
 Route = tuple[tuple[int, int], ...]
 """For each share in order, the site that adds it up and its number of blocks."""
