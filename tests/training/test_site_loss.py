@@ -1,8 +1,10 @@
 """Sites die and return. Afterwards, the reported events are played on one machine."""
 
 import pytest
+import torch
 
 import farpoint as fp
+from farpoint.training import run, saving, snapshots
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine
 from tests.training.test_trainer import modes
@@ -24,6 +26,18 @@ def sites(fragile):
     for site in fragile.site_names:
         if not fragile.pids(site):
             fragile.restart(site)
+
+
+@pytest.fixture
+def as_if_large(monkeypatch):
+    monkeypatch.setattr(run, "ONE_COPY_BYTES_MIN", 0)
+    monkeypatch.setattr(saving, "PORTION_BYTES_MIN", 50)
+
+
+@pytest.fixture(params=["small", "large"])
+def either_size(request):
+    if request.param == "large":
+        request.getfixturevalue("as_if_large")
 
 
 def trainer_on(session, **settings):
@@ -66,7 +80,7 @@ def test_by_default_a_loss_raises_and_the_checkpoint_resumes(sites, tmp_path, wh
 
 
 @modes
-def test_training_goes_on_without_a_site_and_takes_it_back(sites, mode, caplog):
+def test_training_goes_on_without_a_site_and_takes_it_back(sites, mode, caplog, either_size):
     with sites.connect() as session:
         trainer, seen = trainer_on(session, on_site_loss="continue", **mode), []
         trainer.fit(60, once_at(12, lambda: sites.kill("site-00")))
@@ -85,7 +99,7 @@ def test_training_goes_on_without_a_site_and_takes_it_back(sites, mode, caplog):
     assert "lost site-00" in caplog.text and "site-00 is back" in caplog.text
 
 
-def test_a_site_that_restarts_during_a_fit_returns_during_it(sites, tmp_path):
+def test_a_site_that_restarts_during_a_fit_returns_during_it(sites, tmp_path, either_size):
     settings = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", "checkpoint_every": 7}
     with sites.connect() as session:
         trainer = trainer_on(session, **settings)
@@ -119,7 +133,7 @@ def test_short_fits_that_start_in_mid_round_take_a_site_back(sites):
         assert_same(trainer, played(trainer, average_every=3))
 
 
-def test_two_sites_die_together_and_then_the_last(sites):
+def test_two_sites_die_together_and_then_the_last(sites, either_size):
     with pytest.raises(LOSSES), sites.connect() as session:
         trainer = trainer_on(session, on_site_loss="continue")
         trainer.fit(30, once_at(8, lambda: [sites.kill(s) for s in ("site-00", "site-02")]))
@@ -129,6 +143,64 @@ def test_two_sites_die_together_and_then_the_last(sites):
         trainer.fit(40)
     assert {event.site for event in trainer.events} == {"site-00", "site-02"}
     assert 30 in trainer.losses and 31 not in trainer.losses
+
+
+def test_a_site_that_dies_between_two_copies_costs_no_step(sites, as_if_large, monkeypatch):
+    def frozen_after_a_crash(state):
+        if trainer.step == 5 and sites.pids("site-00"):
+            sites.kill("site-00")
+            assert fp.fetch(state["generator"]).exception()
+        return frozen(state)
+
+    with sites.connect() as session:
+        trainer, frozen = trainer_on(session, on_site_loss="continue"), snapshots.frozen
+        monkeypatch.setattr(snapshots, "frozen", frozen_after_a_crash)
+        trainer.fit(10)
+        assert [(event.site, event.step) for event in trainer.events] == [("site-00", 5)]
+        assert_same(trainer, played(trainer))
+
+
+def test_ctrl_c_between_two_copies_loses_nothing(sites, as_if_large, monkeypatch):
+    def interrupted(state):
+        raise KeyboardInterrupt
+
+    with sites.connect() as session:
+        trainer = trainer_on(session, on_site_loss="continue")
+        trainer.fit(4)
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(snapshots, "frozen", interrupted)
+            trainer.fit(10)
+        trainer.fit(10, once_at(6, lambda: sites.kill("site-01")))
+        assert [event.step for event in trainer.events] == [5]
+        assert_same(trainer, played(trainer))
+
+
+def test_a_checkpoint_that_a_lost_site_cut_short_is_written_anew(sites, as_if_large, tmp_path):
+    def report(event):
+        kill(event)
+        if (tmp_path / "run").exists():
+            raise StopIteration
+
+    kill = once_at(41, lambda: sites.kill("site-01"))
+    settings = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", "checkpoint_every": 40}
+    with sites.connect() as session, pytest.raises(StopIteration):
+        (trainer := trainer_on(session, **settings)).fit(79, report)
+    assert len(trainer.events) == 1
+
+
+def test_a_large_model_fits_in_the_room_for_one_copy():
+    """The model and its optimizer take 3 times its size, as does a copy, and a step about 4."""
+    model = torch.nn.Sequential(
+        *[torch.nn.Linear(a, b) for a, b in [(12, 512), *[(512, 512)] * 16, (512, 2)]]
+    )
+    quota_bytes = 12 * sum(each.nbytes for each in model.parameters())
+    with fp.LocalCluster(sites=2, session_memory_bytes=quota_bytes) as cluster:
+        one_machine.add_wards(cluster)
+        with cluster.connect() as session:
+            given = {"loss": one_machine.loss, "optimizer": one_machine.adamw}
+            trainer = fp.Trainer(session, model, "ward", **given, on_site_loss="continue")
+            trainer.fit(8, once_at(6, lambda: cluster.kill("site-01")))
+            assert (trainer.step, trainer.sites) == (8, ["site-00"])
 
 
 def test_a_silent_site_is_left_out_when_its_lease_ends(sites):

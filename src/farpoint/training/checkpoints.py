@@ -5,10 +5,10 @@ import os
 import re
 import secrets
 import tempfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import safetensors
 import safetensors.torch
@@ -49,10 +49,8 @@ class OnDisk:
         parts = {site: _parts_of(index, site, fields) for site in index["sites"]}
         return _snapshot_of(index, parts)
 
-    def write(self, snapshot: Snapshot) -> None:
-        fields = _fields_of(snapshot, list(snapshot.parts))
-        arrivals = {name: fp.fetch(tensor) for name, tensor in fields.items()}
-        values = {name: arrival.result() for name, arrival in arrivals.items()}
+    def write(self, values: Mapping[str, Tensor]) -> None:
+        """Takes the values of a snapshot's fields."""
         data = safetensors.torch.save({**values, "checksum": _checksum(values)})
         folder = self._path.parent
         descriptor, draft = tempfile.mkstemp(".partial", f".{self._path.name}.", folder)
@@ -110,7 +108,8 @@ class AtSites:
         save = f"{self._name}@{snapshot.step}-{secrets.token_hex(4)}"
 
         def store(site: str) -> None:
-            self._sites[site].save(save, _fields_of(snapshot, [site]))
+            fields = copies_of_fields(snapshot, [site])
+            self._sites[site].save(save, {name: copy for name, (copy,) in fields.items()})
 
         def prune(site: str) -> None:
             for other in found[site].result().keys() - {save}:
@@ -140,21 +139,24 @@ class AtSites:
         return {match[0]: int(match[1]) for match in matches if match}
 
 
-def _fields_of(snapshot: Snapshot, sites: Sequence[str]) -> dict[str, Tensor]:
-    """These sites' parts as named tensors, with the common ones once, and an index to them."""
-    fields: dict[str, Tensor] = {}
+def copies_of_fields(snapshot: Snapshot, sites: Sequence[str]) -> dict[str, list[Tensor]]:
+    """These sites' parts as named tensors, and an index. A common one has a copy at each site."""
+    fields: dict[str, list[Tensor]] = {}
     entries: list[dict[str, Any]] = []
     numbers: dict[str, dict[str, int]] = {site: {} for site in sites}
 
     def named(segments: list[Tensor]) -> list[str]:
         names = [str(number) for number in range(len(fields), len(fields) + len(segments))]
-        fields.update(zip(names, segments, strict=True))
+        fields.update({name: [each] for name, each in zip(names, segments, strict=True)})
         return names
 
     for site in sites:
         for name, part in snapshot.parts[site].items():
             if name in snapshot.common and site != sites[0]:
-                numbers[site][name] = numbers[sites[0]][name]
+                numbers[site][name] = number = numbers[sites[0]][name]
+                if part.outline == entries[number]["outline"]:
+                    for field, copy in zip(entries[number]["at_site"], part.at_site, strict=True):
+                        fields[field].append(copy)
             else:
                 numbers[site][name] = len(entries)
                 at_site, local = named(part.at_site), named(part.local)
@@ -162,7 +164,7 @@ def _fields_of(snapshot: Snapshot, sites: Sequence[str]) -> dict[str, Tensor]:
     index = {"format": FORMAT, "step": snapshot.step, "common": snapshot.common, **snapshot.notes}
     index |= {"members": list(snapshot.parts), "sites": numbers, "parts": entries}
     text = bytearray(json.dumps(index), "ascii")
-    return {**fields, "index": torch.frombuffer(text, dtype=torch.uint8)}
+    return {**fields, "index": [torch.frombuffer(text, dtype=torch.uint8)]}
 
 
 def _index_of(fields: Mapping[str, Tensor], source: str) -> Any:
@@ -199,12 +201,6 @@ def _checksum(fields: Mapping[str, Tensor]) -> Tensor:
 
 
 Keeper = OnDisk | AtSites
-
-
-class Saving(NamedTuple):
-    keeper: Keeper
-    every: int
-    terms: Callable[[], dict[str, Any]]
 
 
 def keeper_for(

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -21,9 +22,10 @@ from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
 from farpoint.training.round_means import COMMON_PART, GradientMeans, round_means
-from farpoint.training.state import Frozen, Snapshot
+from farpoint.training.state import Frozen, Snapshot, frozen
 
 _STATISTICS = ("running_mean", "running_var")
+_PACKED_ELEMENTS_MAX = 1 << 16
 
 
 class Federation:
@@ -75,9 +77,11 @@ class Federation:
         everyone = (learners, self._weights)
         self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
         self._delayed_step = fp.plan(functools.partial(steps.delayed_step, *everyone))
+        self._plans: list[Any] = [self._local_step, self._shared_step, self._delayed_step]
         if isinstance(self.round_means, GradientMeans):
             coded = (learners, self.round_means.coders, self._weights)
             self._coded_step = fp.plan(functools.partial(steps.coded_step, *coded))
+            self._plans.append(self._coded_step)
 
     @property
     def is_between_rounds(self) -> bool:
@@ -87,6 +91,13 @@ class Federation:
     def _has_equal_parameters(self) -> bool:
         """Apart from those that are kept local."""
         return self.is_between_rounds and not self._settings.overlap_rounds
+
+    def release(self) -> None:
+        """Free most of its memory now, for its successor. Plans keep it alive in cycles."""
+        for member in self.members:
+            member.learner.optimizer.state.clear()
+        for plan in self._plans:
+            plan.reset()
 
     def set_noise(self, clip: float, noise: float) -> None:
         for member in self.members:
@@ -119,13 +130,19 @@ class Federation:
 
     def snapshot(self) -> Snapshot:
         """A copy of each site's state, which stays at that site. Nothing waits."""
+        return self.snapshot_of({name: frozen(state) for name, state in self.states().items()})
+
+    def states(self) -> dict[str, dict[str, Any]]:
+        """By site, then by the part's name. They share their tensors with training."""
         underway = [(each.is_used, each.means(self._weights)) for each in self._underway]
-        parts, of_rounds = {}, self.round_means.states()
+        states, of_rounds = {}, self.round_means.states()
         for number, member in enumerate(self.members):
             state = member.state() | {"generator": self.generators.state(member.site)}
             state["underway"] = [(is_used, means[number]) for is_used, means in underway]
-            state |= of_rounds[number]
-            parts[member.site.name] = {name: Frozen.of(value) for name, value in state.items()}
+            states[member.site.name] = state | of_rounds[number]
+        return states
+
+    def snapshot_of(self, parts: dict[str, dict[str, Frozen]]) -> Snapshot:
         common = ["scheduler", "underway", COMMON_PART]
         common += ["parameters"] * (self._has_equal_parameters and not self._settings.keep_local)
         common += ["optimizer"] * self._settings.averages_gradients
@@ -209,7 +226,12 @@ def not_finite(answers: list[tuple[str, Future[Tensor]]]) -> list[str]:
 
 
 def _finiteness(tensors: list[Tensor]) -> list[Future[Tensor]]:
-    return [fp.fetch(segment.isfinite().all()) for segment in packing.pack(tensors)]
+    """A large tensor's extremes stand for it, which saves copying it. NaN is both of them."""
+    values: list[Tensor] = []
+    for each in tensors:
+        is_large = each.is_floating_point() and each.numel() > _PACKED_ELEMENTS_MAX
+        values += each.detach().aminmax() if is_large else [each]
+    return [fp.fetch(segment.isfinite().all()) for segment in packing.pack(values)]
 
 
 def _tensors(model: nn.Module) -> list[Tensor]:

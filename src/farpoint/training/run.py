@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn
 
 import farpoint as fp
-from farpoint.training.checkpoints import AtSites, Saving
+from farpoint.training.checkpoints import AtSites
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.federation import Federation, not_finite
 from farpoint.training.issued import Issued, Pace, fetch_losses
@@ -18,12 +18,15 @@ from farpoint.training.private_steps import check_budgets
 from farpoint.training.records import Records
 from farpoint.training.reporting import Reporter, Stopped
 from farpoint.training.roster import LOSSES, Roster, log
+from farpoint.training.saving import Saving
 from farpoint.training.side_by_side import at_each
 from farpoint.training.snapshots import RestorePoint, Rounds, Unconfirmed
 from farpoint.training.state import Snapshot
 
 ROUNDS_AHEAD_MAX = 4
 """Snapshots taken and not yet confirmed, beyond `delay`. Each is a copy of a site's state."""
+ONE_COPY_BYTES_MIN = 16 << 20
+"""With a model this large, waiting for each round costs little, and saves all copies but one."""
 
 
 class Run:
@@ -47,6 +50,8 @@ class Run:
         """With privacy: the step at which the pass that is under way ends."""
         self._session, self._recipe, self._saving = session, recipe, saving
         self._outlives_sites = outlives_sites
+        model_bytes = sum(each.nbytes for each in recipe.model.parameters())
+        self._keeps_one_copy = outlives_sites and model_bytes >= ONE_COPY_BYTES_MIN
         self._unreported: deque[Issued] = deque()
         self._pace = Pace()
         self._rounds = Rounds()
@@ -61,7 +66,9 @@ class Run:
             start = dataclasses.replace(start, own=self._own_state.capture())
             self._own_state.note_resumption(start.step, start.notes.get("target", start.step))
         self._restore_point = RestorePoint(start)
-        self._saved_step = self._finite_step = self.step
+        self._finite_step = self.step
+        if saving:
+            saving.step = self.step
         if start is None and saving and isinstance(saving.keeper, AtSites):
             self._save()
         elif outlives_sites or saving:
@@ -126,14 +133,26 @@ class Run:
     def _tidied(self) -> Iterator[None]:
         try:
             yield
-        except fp.FarpointError:
+        except Exception as error:
             self.federation.generators.put_away()
-            self._dismiss_failures()
+            self._salvage_checkpoint()
+            if isinstance(error, fp.FarpointError):
+                self._dismiss_failures()
             raise
         finally:
+            if self._saving:
+                self._saving.give_up()
             self.federation.generators.put_away()
             self.roster.hang_up()
             self._own_state.note_end_of_fit()
+
+    def _salvage_checkpoint(self) -> None:
+        """The one that is under way is from before whatever has just failed."""
+        try:
+            if self._saving:
+                self._saving.finish()
+        except (fp.FarpointError, OSError) as error:
+            log.warning("the checkpoint that was under way is not written: %s", error)
 
     def _take_in_edits_of_script(self) -> None:
         if self._own_state.accept_edits(self._target):
@@ -153,7 +172,7 @@ class Run:
         """The steps so far cannot be taken again, since what `loss` reads has changed."""
         if self._outlives_sites:
             self._confirm_now()
-        if not self.spending:
+        if not self.spending and not self._keeps_one_copy:
             self._restore_point.renew(self.federation)
 
     def _outliving(self, work: Callable[[], None]) -> None:
@@ -183,7 +202,9 @@ class Run:
             self._catch_up()
             if self.step >= steps:
                 break
-        if self._saving and self.step != self._saved_step:
+        if self._saving:
+            self._saving.finish()
+        if self._saving and self.step != self._saving.step:
             self._save()
         elif self._outlives_sites:
             self._confirm_now()
@@ -198,17 +219,22 @@ class Run:
         # Losses that travel together fail together, and a lost site must not take earlier ones.
         if self._outlives_sites or self.step % self._pace.steps_together == 0:
             fetch_losses(self._unreported)
-        is_due = self._saving and self.step % self._saving.every == 0
-        if is_due:
+        if saving := self._saving:
+            saving.go_on()
+        if saving and (self.step % saving.every == 0 or saving.is_owed):
             self._catch_up()
             if self.step == issued.step:
-                self._save()
+                self._begin_saving(self.spending)
+        elif self._keeps_one_copy and self.federation.is_between_rounds:
+            self._catch_up()
+            if self.step == issued.step:
+                self._confirm_now()
         else:
-            if self._restore_point.is_old and not self.spending:
+            if self._restore_point.is_old and not self.spending and not self._keeps_one_copy:
                 issued.finiteness = self.federation.finiteness()
                 issued.restore_point = self._restore_point.successor(self.federation)
             if self._outlives_sites and self.federation.is_between_rounds:
-                self._rounds.waiting.append(Unconfirmed.of(self.federation))
+                self._rounds.waiting.append(Unconfirmed.of(self.federation.snapshot()))
             self._rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
             # If steps cannot be taken again, none is issued ahead of a report.
             is_in_step = self._reporter.report and not self._own_state.can_go_back
@@ -223,7 +249,7 @@ class Run:
         datasets = [self.datasets[name] for name in self.federation.names]
         check_budgets(datasets, spending.noise**-2, "the next pass")
         self._spend(spending)
-        if not self._saving:
+        if not self._saving and not self._keeps_one_copy:
             self._restore_point.renew(self.federation)
         self._paid_until = (self.step // spending.steps_per_pass + 1) * spending.steps_per_pass
         self.federation.set_noise(spending.privacy.clip, spending.noise)
@@ -339,7 +365,9 @@ class Run:
         self.roster.settle((fp.FarpointError,))
 
     def _confirm_now(self) -> Snapshot:
-        self._rounds.waiting.append(Unconfirmed.of(self.federation))
+        if self._keeps_one_copy:
+            return self._rounds.replace(self.federation, self._restore_point)
+        self._rounds.waiting.append(Unconfirmed.of(self.federation.snapshot()))
         self._rounds.confirm(ahead=0)
         snapshot = self._rounds.last
         assert snapshot
@@ -348,7 +376,13 @@ class Run:
 
     def _save(self, spending: Spending | None = None) -> None:
         assert self._saving
-        snapshot, spending = self._confirm_now(), spending or self.spending
+        self._begin_saving(spending or self.spending)
+        self._saving.finish()
+
+    def _begin_saving(self, spending: Spending | None) -> None:
+        assert self._saving
+        self._saving.finish()
+        snapshot = self._confirm_now()
         terms = self._saving.terms()
         notes: dict[str, Any] = {
             "terms": terms,
@@ -356,9 +390,10 @@ class Run:
         }
         notes["target"] = self._target
         saved = self._own_state.for_checkpoint(snapshot)
-        self._saving.keeper.write(dataclasses.replace(saved, notes=notes))
-        self._saved_step = self.step
         self._restore_point = RestorePoint(snapshot)
+        averaged_bytes = sum(each.nbytes for each in self.federation.members[0].averaged)
+        mean_bytes = averaged_bytes / self._recipe.settings.average_every
+        self._saving.begin(dataclasses.replace(saved, notes=notes), mean_bytes)
 
     def _leave_out_lost(self) -> bool:
         """Go back to the last confirmed round. False if no site is lost, or none is left."""
@@ -368,6 +403,7 @@ class Run:
             causes |= lost
             remaining = [name for name in names if name not in causes]
             self.federation.generators.put_away()
+            self._salvage_checkpoint()
             self.roster.settle()
             try:
                 self._rounds.confirm(ahead=0)
@@ -432,6 +468,7 @@ class Run:
     def _go_on_from(self, start: Snapshot | None, names: Iterable[str]) -> None:
         self.federation.generators.put_away()
         self._is_torn = True
+        self.federation.release()
         self.federation = self._federation_from(start, names)
         self._is_torn = False
         self._finite_step = min(self._finite_step, self.step)
@@ -474,3 +511,6 @@ class Run:
                 "a step was cut short, so the sites may disagree: make a new Trainer, which goes "
                 "on from the last checkpoint"
             )
+        if self._keeps_one_copy and not self._rounds.last:
+            # Ctrl-C came between the last copy and the next.
+            self._confirm_now()

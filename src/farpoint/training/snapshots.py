@@ -8,11 +8,15 @@ from typing import NamedTuple, Self
 from torch import Tensor
 
 import farpoint as fp
+from farpoint.training import packing
 from farpoint.training.federation import Federation
-from farpoint.training.state import Snapshot
+from farpoint.training.roster import LOSSES
+from farpoint.training.state import Snapshot, frozen, tensors_at_sites
 
 RESTORE_POINT_EVERY_S = 10.0
 """Going back to a step takes again the steps since the last restore point."""
+_PROMPT_BYTES_MAX = 256 << 20
+"""A larger state is copied that much less often, so that copying keeps its share of the time."""
 
 
 class Unconfirmed(NamedTuple):
@@ -20,17 +24,20 @@ class Unconfirmed(NamedTuple):
     proofs: list[Future[Tensor]]
 
     @classmethod
-    def of(cls, federation: Federation) -> Self:
+    def of(cls, snapshot: Snapshot) -> Self:
         """A failure spreads to all of a packed segment, so one element of each vouches for it."""
-        snapshot = federation.snapshot()
         parts = [part for own in snapshot.parts.values() for part in own.values()]
         return cls(snapshot, [fp.fetch(segment[:1]) for part in parts for segment in part.at_site])
 
     def confirmed(self) -> Snapshot:
-        """Every failure is looked at, so that none is left for the session to raise again."""
-        for failure in filter(None, [proof.exception() for proof in self.proofs]):
-            raise failure
+        _wait_for(self.proofs)
         return self.snapshot
+
+
+def _wait_for(proofs: list[Future[Tensor]]) -> None:
+    """Every failure is looked at, so that none is left for the session to raise again."""
+    for failure in filter(None, [proof.exception() for proof in proofs]):
+        raise failure
 
 
 class Rounds:
@@ -50,6 +57,32 @@ class Rounds:
     def restart(self, snapshot: Snapshot | None) -> None:
         self.last = snapshot
         self.waiting.clear()
+
+    def replace(self, federation: Federation, restore_point: "RestorePoint") -> Snapshot:
+        """Make the present state the only copy, for both uses. It must be finite and reported.
+
+        Once every site has confirmed its state, the loss of one cannot keep another from copying
+        its own. So the last copy can be freed first.
+        """
+        self.confirm(ahead=0)
+        states = federation.states()
+        corners = [
+            packing.pack([each[(0,) * each.dim()] for each in tensors if each.numel()])
+            for tensors in map(tensors_at_sites, states.values())
+        ]
+        _wait_for([fp.fetch(segment) for own in corners for segment in own])
+        self.last = restore_point.snapshot = None
+        parts, losses = {}, []
+        for site, state in states.items():
+            try:
+                parts[site] = frozen(state)
+            except LOSSES as loss:
+                losses.append(loss)
+        self.last = restore_point.snapshot = snapshot = federation.snapshot_of(parts)
+        if losses:
+            raise losses.pop()
+        self.waiting.append(Unconfirmed.of(snapshot))
+        return snapshot
 
 
 class RestorePoint:
@@ -76,9 +109,13 @@ class RestorePoint:
         """None if the state cannot be copied, which only makes going back slower."""
         self._due_s = time.monotonic() + RESTORE_POINT_EVERY_S
         try:
-            return Unconfirmed.of(federation)
+            snapshot = federation.snapshot()
         except TypeError:
             return None
+        parts = next(iter(snapshot.parts.values())).values()
+        size_bytes = sum(segment.nbytes for part in parts for segment in part.at_site)
+        self._due_s += RESTORE_POINT_EVERY_S * max(size_bytes / _PROMPT_BYTES_MAX - 1, 0)
+        return Unconfirmed.of(snapshot)
 
     def move_to(self, successor: Unconfirmed) -> None:
         try:

@@ -58,6 +58,17 @@ class Snapshot:
     """What the researcher's code has changed in Python. A checkpoint has that among its parts."""
 
 
+def frozen(parts: Mapping[str, Any]) -> dict[str, Frozen]:
+    return {name: Frozen.of(value) for name, value in parts.items()}
+
+
+def tensors_at_sites(value: Any) -> list[Tensor]:
+    """Those that `Frozen` would copy there."""
+    at_site: list[Tensor] = []
+    _outline(value, at_site, [])
+    return at_site
+
+
 def load_optimizer(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:
     """`load_state_dict` would move and cast the state, NAdam's local `mu_product` included."""
     optimizer.load_state_dict({**saved, "state": {}})

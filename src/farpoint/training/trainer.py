@@ -26,6 +26,7 @@ from farpoint.training.progress import progress_bar
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
 from farpoint.training.run import Run
+from farpoint.training.saving import Saving
 from farpoint.training.settings import (
     Batch,
     Loss,
@@ -129,14 +130,14 @@ class Trainer(Generic[M]):
             code = Fingerprint(template, loss=loss, scheduler=scheduler, where=where)
             with own.shared.untouched():
                 run_terms = terms.terms_of(self._recipe, datasets, saved)
-            saving = checkpoints.Saving(
+            saving = Saving(
                 keeper, checkpoint_every, lambda: run_terms | {terms.CODE: code.lasting()}
             )
             if start:
                 compared = {terms.CODE: code.at_start()} if check_code else {}
                 terms.check_same(saved, run_terms | compared, datasets, keeper.title)
         spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
-        self._has_said_spending = False
+        self._saving, self._has_said_spending = saving, False
         self._link_watch = LinkWatch(settings, checkpoint_every if keeper else None)
         outlives_sites = on_site_loss == "continue"
         self._run = Run(
@@ -196,7 +197,10 @@ class Trainer(Generic[M]):
 
             def watch(event: Event) -> None:
                 show(event)
-                self._link_watch.note_step(event.step, self._federation.members)
+                if self._saving and self._saving.is_under_way:
+                    self._link_watch.restart()
+                else:
+                    self._link_watch.note_step(event.step, self._federation.members)
 
             self._link_watch.restart()
             self._run.fit(steps, report, watch)
