@@ -38,7 +38,8 @@ class RunState:
         A private run repeats no step: a pass that it begins again is another, with new noise.
         """
         names = {site.device: name for name, site in sites.items()}
-        self.shared = OwnState({"loss": loss, "model": model}, list(model.parameters()), names)
+        never_run = [*model.modules(), *model.parameters(), *_buffers_of(model)]
+        self.shared = OwnState({"loss": loss, "model": model}, never_run, names)
         self._of_models: dict[str, OwnState] = {}
         self._is_strict, self._repeats_steps = is_strict, repeats_steps
         self._resumed: _Resumption | None = None
@@ -110,11 +111,14 @@ class RunState:
 
     def _of_model(self, learner: Any) -> OwnState:
         model = learner.model
-        kept_by_member = [*learner.trained, *model.buffers()]
-        kept_by_member += [module._buffers for module in model.modules()]
-        skipped = [*kept_by_member, *self.shared.objects]
+        skipped = [*learner.trained, *_buffers_of(model), *self.shared.objects]
         return OwnState({"model": model}, skipped, self.shared.sites, goes_back=False)
 
     def _restore(self, state: OwnState, part: Frozen | None, home: torch.device | None) -> None:
         if part:
             portable.restore(state, part.thawed(_CPU), home, is_strict=self._is_strict)
+
+
+def _buffers_of(model: nn.Module) -> list[Any]:
+    """With the dictionaries that hold them."""
+    return [*model.buffers(), *(module._buffers for module in model.modules())]
