@@ -18,10 +18,16 @@ from farpoint.wire.tensors import layout_of
 from tests.compiler import blocks
 
 UNARY = (torch.sigmoid, torch.tanh, torch.relu, torch.neg, torch.sin, functional.silu)
-UNARY += (functional.leaky_relu, lambda x: x.tanh().square(), lambda x: 1 - x, lambda x: x / 3)
+UNARY += (
+    torch.abs,
+    functional.leaky_relu,
+    lambda x: x.tanh().square(),
+    lambda x: 1 - x,
+    lambda x: x / 3,
+)
 UNARY += (lambda x: (x * 1).mul_(0.5).add_(1).sigmoid_(), lambda x: x.flatten().view_as(x) * 2)
 BINARY = (torch.add, torch.sub, lambda x, y: x * y.tanh(), lambda x, y: x / (y.sigmoid() + 1))
-OBSTACLES = (functional.softplus, lambda x: x - x.mean(), lambda x: x.flip(0), torch.abs)
+OBSTACLES = (functional.softplus, lambda x: x - x.mean(), lambda x: x.flip(0))
 OBSTACLES += (lambda x: x + x[:1], lambda x: x.transpose(2, 3).tanh().transpose(2, 3))
 
 
@@ -54,7 +60,10 @@ def training_step(seed):
             if pick.random() < 0.1:
                 scratch, scale = x.detach() * 2, weights[1].detach() + 1
                 kept += [scratch.amin(), scratch.mul_(scale).mean(), scale.mul_(2), scratch]
-        loss = pick.choice((torch.sum, torch.mean))(values[-1])
+        if (criterion := pick.choice((torch.sum, torch.mean, None))) is None:
+            loss = functional.mse_loss(values[-1], image, reduction=pick.choice(("mean", "sum")))
+        else:
+            loss = criterion(values[-1])
         return [loss, *torch.autograd.grad(loss, weights, materialize_grads=True), *kept]
 
     return step

@@ -4,6 +4,7 @@ import collections
 
 import pytest
 import torch
+from torch.nn import functional
 
 from farpoint.site.compiler import Declined, TiledRunner, stretches, tape
 from farpoint.site.compiler.tile_loop import sums_agree
@@ -42,20 +43,26 @@ def test_sums_for_each_channel_have_pytorchs_order(batches):
     assert sums_agree(steps, count)
 
 
-def gated_runner(image, count):
+def gated_runner(image, count, loss=lambda x, y: (x - y).square().mean()):
     gains = torch.rand(12, 2).requires_grad_()
 
     def step():
         x = image
         for a, b in gains:
             x = torch.sigmoid(a * x + b) * x + torch.relu(image - x)
-        return torch.autograd.grad((x - image).square().mean(), gains)
+        return torch.autograd.grad(loss(x, image), gains)
 
     traced = blocks.trace(step)
     (stretch,) = stretches(traced.block.steps, count)
     part = part_of(traced.block, stretch)
     assert part.inputs == traced.block.inputs
     return TiledRunner(part, traced.layouts, count), traced.inputs
+
+
+@pytest.mark.parametrize("loss", [functional.mse_loss, lambda x, y: (x - y).abs().mean()])
+def test_the_usual_losses_keep_both_passes_in_one_loop(loss):
+    image = torch.rand(1024, 1024)
+    assert gated_runner(image, torch.get_num_threads(), loss)[0].peak_bytes < 3 * image.nbytes
 
 
 def test_no_intermediate_is_stored_whole(threads):  # noqa: F811

@@ -14,7 +14,7 @@
 
 #include "_tape.h"
 
-enum { PARALLEL_ELEMENTS_MIN = 32768, HELPED_LENGTH_MIN = 8 };
+enum { PARALLEL_ELEMENTS_MIN = 32768, HELPED_LENGTH_MIN = 8, STREAMS_MAX = 6 };
 enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
 
 /* Beyond this a number may have been rounded twice, or be one that PyTorch refuses. */
@@ -39,6 +39,8 @@ enum { SUM_COLUMNS = 32, SUM_RUN = 16, SUM_LEVELS = 4, NLL_LEVELS = 8 };
     X(lerp, fma(fabs(s) < 0.5f ? s : s - 1, b - a, fabs(s) < 0.5f ? a : b))  \
     X(addcmul, fma(s * b, c, a))                                             \
     X(addcdiv, a + s * b / c)                                                \
+    X(sgn, (a > 0 ? 1 : 0) - (a < 0 ? 1 : 0))                                \
+    X(mse_backward, s * (a - c) * b)                                         \
     X(spread, b)                                                             \
     X(pow, s == 1 ? a : s == 2 ? a * a : a * a * a)                          \
     X(sigmoid, 1 / (1 + c)) /* From here on, c is exp(-b). */                \
@@ -269,6 +271,8 @@ typedef struct {
     int64_t tiles, share, tiles_a_share;
     Claims *claims; /* For each thread's share, how many of its tiles are taken. */
     atomic_int declined;
+    int streams;
+    const char *starts[STREAMS_MAX]; /* Of the tensors whose next tiles are fetched ahead. */
 } Chain;
 
 /* Takes one tile through the whole chain while it is in the first-level cache. */
@@ -281,7 +285,13 @@ static void chain_tile(Chain *chain, int64_t tile) {
     int32_t done = 0;
     Aside aside;
     aside.home = 0, aside.current = 0;
-    while (done < length && map_tile(chain->machine, chain->first + done, first, count, &aside)) done++;
+    const int64_t size = chain->first->map.item_bytes, ahead = LEAST(end - first - count, TILE_ELEMENTS) * size;
+    for (; done < length; done++) {
+        for (int stream = 0; stream < chain->streams; stream++)
+            for (int at = ahead / 64 * done / length; at < ahead / 64 * (done + 1) / length; at++)
+                __builtin_prefetch(chain->starts[stream] + (first + count) * size + at * 64, 0, 2);
+        if (!map_tile(chain->machine, chain->first + done, first, count, &aside)) break;
+    }
     go_home(&aside);
     chain->machine->progress[tile] = done;
     if (done < length) chain->declined = 1;
@@ -311,6 +321,14 @@ static int run_chain(const Machine *machine, const Instruction *in) {
     const int64_t elements = in->map.elements, share = in->map.share ? in->map.share : elements;
     Chain chain = {machine, in, tiles_in(share), share, tiles_in(share)};
     if (share < elements) chain.tiles = elements / share * chain.tiles + tiles_in(elements % share);
+    /* Steps on a cached tile leave the memory idle, so the next tile is fetched meanwhile. */
+    for (int at = 0; in->map.chain_length > 1 && chain.tiles > 8 && at < 3 * LEAST(in->map.chain_length, 16); at++) {
+        if (at % 3 == 2 && in[at / 3].map.form != FULL) continue;
+        const char *start = place(machine, in + at / 3, at % 3);
+        int stream = 0;
+        while (stream < chain.streams && chain.starts[stream] != start) stream++;
+        if (stream == chain.streams && stream < STREAMS_MAX) chain.starts[chain.streams++] = start;
+    }
     if (machine->pool.threads > 1 && in->map.elements > PARALLEL_ELEMENTS_MIN) {
         Claims claims[machine->pool.threads];
         chain.claims = memset(claims, 0, sizeof claims);

@@ -12,6 +12,7 @@ from farpoint.site.compiler.recipe import Call, Operand, Recipe, Source
 from farpoint.site.compiler.tape import Form, Instruction, Map, Place
 from farpoint.site.kernels.block import Step
 from farpoint.wire.layout import Layout
+from farpoint.wire.operations import MEAN
 from farpoint.wire.tensors import memory
 
 # For each operation: its opcode, its arguments for a, b and c, and its argument or value for s.
@@ -33,6 +34,8 @@ _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | int]] = {
     "sigmoid": ("sigmoid", ("self",), 0),
     "silu": ("silu", ("self",), 0),
     "silu_backward": ("silu_backward", ("grad_output", "self"), 0),
+    "sgn": ("sgn", ("self",), 0),
+    "mse_loss_backward": ("mse_backward", ("self", "grad_output", "target"), "reduction"),
     "pow": ("pow", ("self",), "exponent"),
     "lerp": ("lerp", ("self", "end"), "weight"),
     "addcmul": ("addcmul", ("self", "tensor1", "tensor2"), "value"),
@@ -95,6 +98,8 @@ def guesses(call: Call) -> Iterator[Recipe]:
     opcode, names, scalar = _FORMULAS.get(call.packet, ("vml", ("self",), 0))
     given = [call.arguments.get(name) for name in names]
     given.append(call.arguments.get(scalar) if isinstance(scalar, str) else scalar)
+    if opcode == "mse_backward":
+        given[-1] = 2 / whole.elements if given[-1] == MEAN else 2
     takes_more = opcode != "fill" and call.arguments.keys() - {*names, scalar, "self_is_result"}
     if takes_more or any(type(value) not in (Source, int, float) for value in given):
         return
@@ -114,7 +119,8 @@ def guesses(call: Call) -> Iterator[Recipe]:
         sources.reverse()
     a, b, c = (*sources, sources[0], sources[0])[:3]
     # A compiler may lift a product of numbers out of a loop, and so round it apart from the rest.
-    if not (is_full(a) and is_full(c) and (is_full(b) or is_simple)) or s.layout is not None:
+    may_broadcast = is_simple or opcode == "mse_backward"
+    if not (is_full(a) and is_full(c) and (is_full(b) or may_broadcast)) or s.layout is not None:
         return
     address = 0
     if opcode == "vml":
