@@ -96,7 +96,8 @@ def _crowd_links(world, rng):
     world.patch(link_shares, "_TINY_BYTES", 30)
     world.patch(site_link.SiteLink, "_allowance_bytes", lambda _: rng.choice(allowances))
     world.patch(peers, "_SIZE_CLASSES_BYTES", (16, 40))
-    world.patch(site_link, "_SCARCE_THINNESS", rng.choice((1, 2)))
+    is_scarce = rng.random() < 0.5
+    world.patch(site_link, "_is_scarce", lambda _: is_scarce)
     world.patch(compression, "_BYTES_MIN", 1)
     world.patch(compression, "_KEPT_MAX", rng.choice((1, 10)))
 

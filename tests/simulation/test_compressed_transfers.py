@@ -34,6 +34,18 @@ def test_a_fast_link_gets_the_bytes_as_they_are():
         assert part_sent(world, world.connect("ada"), "a", "b") == pytest.approx(1, abs=0.01)
 
 
+def test_compression_ends_once_the_link_is_no_longer_the_limit():
+    with World() as world:
+        world.network.give_line("a", 1e6)
+        assert part_sent(world, ada := world.connect("ada"), "a", "b") < 0.9
+        for line in world.network.lines.values():
+            line.bytes_per_s = 125e6
+        world.run(45)
+        assert part_sent(world, ada, "a", "b") == pytest.approx(1, abs=0.01)
+        world.run(1)
+        assert fp.link_sharers(ada.device("b")) == 1
+
+
 def test_a_damaged_parcel_fails_its_transfer_alone():
     with World() as world:
         world.network.give_line("a", 1e6)

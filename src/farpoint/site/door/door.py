@@ -29,7 +29,7 @@ _PEER_LINKS_MAX = 16_384
 _STALL_S = 1.0
 _NEW_S = 8.0
 """About how long a session takes to its first mean."""
-_COMPRESSING_S = 60.0
+_COMPRESSING_S = 30.0
 """After a session last sent over a scarce link. It outlasts the steps between two means."""
 
 _log = logging.getLogger(__name__)

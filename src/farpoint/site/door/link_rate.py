@@ -33,6 +33,8 @@ _CONFIRMING_GAIN_MAX, _PROBE_GAIN_MAX = 1.25, 4.0
 _SAMPLES_MAX = 16
 _CHANGE_MIN = 2.0
 """Rates that differ by this factor are not those of one link."""
+_UNLIMITED_MARGIN = 1.4
+"""A capacity that no limit rests on is forgotten sooner. Busy cores look like a full link."""
 _BYTES_S_MIN = 64 * KIB
 _BURST_BYTES = 256 * KIB
 """A thin link may let this much pass at once."""
@@ -177,7 +179,8 @@ class LinkRate:
         if self._long and self._long.samples:
             self._settled_bytes_s, self._settled_samples = self._estimate(self._long.samples)
         self._long = None
-        if _CHANGE_MIN * self._settled_bytes_s < self._proven_bytes_s:
+        margin = _CHANGE_MIN if self.bytes_s < math.inf else _UNLIMITED_MARGIN
+        if margin * self._settled_bytes_s < self._proven_bytes_s:
             self._settled_bytes_s = 0.0
         elif self._settled_bytes_s:
             self._settled_bytes_s = max(self._settled_bytes_s, self.load_bytes_s)

@@ -209,7 +209,7 @@ class SiteLink:
         # It changes seldom, since a mean that changes its route runs its Python again.
         if not 1 / _THINNESS_STEP < thinness / self.thinness < _THINNESS_STEP:
             self.thinness = thinness
-        self.is_scarce = self.thinness >= _SCARCE_THINNESS or any(map(_is_full, directions))
+        self.is_scarce = any(map(_is_scarce, directions))
 
     def _allowance_bytes(self) -> int | None:
         """Messages that take s of the link's time at a load of u wait s*u/(1-u)/2 on average."""
@@ -226,6 +226,9 @@ def _thinness(direction: LinkShares) -> float:
     return min(max(ratio - 1, 1), _THINNESS_MAX)
 
 
-def _is_full(direction: LinkShares) -> bool:
-    load_bytes_s = direction.rate.load_bytes_s
-    return _FULL_LOAD * direction.bytes_s < load_bytes_s < _COMPRESSED_BYTES_S_MAX
+def _is_scarce(direction: LinkShares) -> bool:
+    rate = direction.rate
+    if rate.bytes_s == math.inf:
+        return False
+    is_full = _FULL_LOAD * rate.bytes_s < rate.load_bytes_s < _COMPRESSED_BYTES_S_MAX
+    return is_full or _thinness(direction) >= _SCARCE_THINNESS
