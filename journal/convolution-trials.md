@@ -34,7 +34,8 @@ dies. The verdict is cached. This also lets through the valid calls that the rul
 |---|---|
 | Allow only options known to be sound | Not built: it would refuse every dilated or anisotropic network |
 | Fork the executor for the trial | Not built: guard pages need a preloaded allocator, and OpenMP's pool does not survive a fork |
-| A process started on demand, which retires after 30 idle seconds (chosen) | 1.05 s for the first trial, then 3 to 8 ms for a small signature |
+| A process for each executor, started on demand, which retires after 30 idle seconds | 1.05 s for the first trial, then 3 to 8 ms for a small signature. Its executor froze meanwhile, and each executor tried each signature again. With an executor for each session it would load PyTorch hundreds of times |
+| One server for the site, which forks for each trial and keeps the verdicts (chosen, 3a0a54a) | About 2 s for a site's first trial, which no other session waits for |
 
 A second at the start of every CNN is too much, so ordinary float32 convolutions get no trial: alike
 on every axis, undilated, a stride of at most 2, and a kernel of at most 5, or 3 in three dimensions.
@@ -50,5 +51,5 @@ the thread count picks the library, and so the layout. Convolutions now keep tha
 - The class holds only at full precision, so a call that lets oneDNN lower it gets a trial (`site-review.md`).
 - The class is fitted too, on one processor and one PyTorch, though now on the safe side.
 - A call that only reads a little past a buffer is refused, though plain PyTorch usually survives it.
-- A trial's memory, as much as the call's own, is charged to no quota, and its executor waits for it.
+- A trial's memory, as much as the call's own, is charged to no quota, so a site runs two for each core at most.
 - A stray access that jumps the 256 KB between two blocks is not seen.

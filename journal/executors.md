@@ -1,5 +1,7 @@
 # Executors: generators, one lock, and blocks as calls
 
+Executors once held several sessions each. [Each session now has its own](sharing-cores.md), unless memory is short.
+
 **Frees during a long kernel.** Frees and teardown must go on while a kernel runs for minutes. A
 reader thread that handles every message would do it, but hands the interpreter lock back and forth
 for each one. Instead the main thread reads its own orders between turns, and holds one lock that it
