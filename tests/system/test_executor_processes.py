@@ -10,8 +10,9 @@ import torch.nn.functional as F
 
 import farpoint as fp
 from farpoint.site.kernels import shared_verdicts
+from farpoint.wire.limits import MIB
 from tests.operations.test_trials import dilated
-from tests.system.helpers import within
+from tests.system.helpers import private_bytes, within
 
 SITE = "site-00"
 
@@ -32,9 +33,8 @@ def test_endless_kernels_on_every_core_hold_up_no_neighbour(make_cluster):
         endless = [fp.fetch(ones(each, 1).expand(1 << 45).sum()) for each in heavy]
         assert within(20, lambda: light.sites[SITE].activity().cpu_s > 1)
         for number in range(50):
-            assert fp.fetch((ones(light, 300, 300) @ ones(light, 300)).sum() + number).result(
-                10
-            ) == (90_000 + number)
+            total = (ones(light, 300, 300) @ ones(light, 300)).sum() + number
+            assert fp.fetch(total).result(10) == 90_000 + number
         assert not any(each.done() for each in endless)
     assert within(10, lambda: len(cluster.executor_pids(SITE)) <= 1)
 
@@ -93,3 +93,26 @@ def test_forked_processes_share_verdicts_and_mix_none_up(monkeypatch):
     os.waitpid(child, 0)
     answers = [[check(kernel, number) for number in range(4)] for kernel in kernels]
     assert (answers, asked) == ([[True, False] * 2, [False, True] * 2], [3, 3])
+
+
+def test_a_crowd_keeps_no_more_freed_memory_than_the_quota_and_frees_promptly(make_cluster):
+    quota_bytes, step_elements = 1280 * MIB, 40 * MIB
+    cluster = make_cluster(sites=1, rtt_ms=0, memory_bytes=quota_bytes, executors_max=2)
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(contextlib.closing(cluster.connect())) for _ in range(20)]
+        assert [ones(each, 1).item() for each in crowd] == [1] * 20
+        assert len(cluster.executor_pids(SITE)) == 20
+        idle_bytes, most_bytes = private_bytes(cluster), 0
+        for session in crowd:
+            assert ones(session, step_elements)[-1].item() == 1
+            most_bytes = max(most_bytes, private_bytes(cluster) - idle_bytes)
+            # So that no executor is idle, which would give its memory back anyway.
+            assert [each.result() for each in [fp.fetch(ones(one, 1)) for one in crowd]] == [1] * 20
+        assert most_bytes < quota_bytes + 2 * 4 * step_elements
+
+        dropped = ones(crowd[0], step_elements)
+        crowd[0].synchronize()
+        endless = fp.fetch(ones(crowd[0], 1).expand(1 << 45).sum())
+        assert within(5, lambda: cluster.stats(SITE).bytes >= 4 * step_elements)
+        del dropped
+        assert within(5, lambda: cluster.stats(SITE).bytes < MIB) and not endless.done()
