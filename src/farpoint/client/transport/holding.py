@@ -7,7 +7,9 @@ the whole segment first. So nothing overtakes it, and nothing that was sent can 
 """
 
 from array import array
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from typing import get_args
 
 import msgspec
@@ -19,6 +21,8 @@ from farpoint.wire import instructions as ins
 CALLS_MAX = 65_536
 _CARRIED_BYTES_MAX = limits.CREDIT_BYTES // 4
 """Of uploads and transfers for one stream. What is held takes no credit until it is sent."""
+_EXCHANGED_BYTES_MAX = limits.VALUE_BYTES_MAX // 3
+"""Each way. This much is left out of that count, since sites that exchange values keep in step."""
 _STALLED_S = limits.HOLD_S / 2
 _HOLDABLE = frozenset(get_args(ins.PlanInstruction)) - {ins.Seed}
 
@@ -36,6 +40,31 @@ Part = Held | Run | int
 Segment = dict[Stream, list[Part]]
 
 
+@dataclass(slots=True)
+class Carried:
+    """What a segment's instructions move to and from one site."""
+
+    sent_bytes: int = 0
+    received_bytes: int = 0
+    other_bytes: int = 0
+
+    def add(self, instruction: object, size_bytes: int) -> None:
+        if type(instruction) is ins.Send:
+            self.sent_bytes += size_bytes
+        elif type(instruction) is ins.Receive:
+            self.received_bytes += size_bytes
+        else:
+            self.other_bytes += size_bytes
+
+    @property
+    def exchanged_bytes(self) -> int:
+        return min(self.sent_bytes, self.received_bytes, _EXCHANGED_BYTES_MAX)
+
+    @property
+    def one_way_bytes(self) -> int:
+        return self.sent_bytes + self.received_bytes + self.other_bytes - 2 * self.exchanged_bytes
+
+
 class Hold:
     """One call's use of one session. It is queued before the call's first entry and after its last.
 
@@ -49,7 +78,7 @@ class Hold:
         self.log: Segment | None = {} if keeps_log else None
         """All its segments as one. None once it has issued something that cannot be held."""
         self.calls = 0
-        self.carried_bytes: dict[Stream, int] = {}
+        self.carried: defaultdict[Stream, Carried] = defaultdict(Carried)
         self.first_at = self.last_at = 0.0
         self.has_begun = self.has_ended = self.is_over = False
 
@@ -155,7 +184,7 @@ class Holds(dict[Stream, Hold]):
             self._cut(hold)
             self.clear_way(stream)
             return stream.add(held.instruction, held.note)
-        carried_bytes = hold.carried_bytes.get(stream, 0)
+        carried_bytes = hold.carried[stream].one_way_bytes
         is_full = hold.calls >= hold.calls_max or carried_bytes >= _CARRIED_BYTES_MAX
         # A receive follows its send, and both must be replayed or neither.
         if is_full and kind is not ins.Receive:
@@ -163,7 +192,7 @@ class Holds(dict[Stream, Hold]):
         if kind is ins.Call:
             hold.calls += 1
         else:
-            hold.carried_bytes[stream] = hold.carried_bytes.get(stream, 0) + held.note.size_bytes
+            hold.carried[stream].add(held.instruction, held.note.size_bytes)
         self._take(hold, stream, held)
 
     def add_run(self, run: Run) -> None:
@@ -214,7 +243,8 @@ class Holds(dict[Stream, Hold]):
 
     def _cut(self, hold: Hold) -> None:
         if segment := hold.segment:
-            hold.segment, hold.calls, hold.carried_bytes = {}, 0, {}
+            hold.segment, hold.calls = {}, 0
+            hold.carried.clear()
             hold.send(segment)
 
     def _end(self, hold: Hold) -> None:

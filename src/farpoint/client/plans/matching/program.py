@@ -20,6 +20,7 @@ from farpoint.client.plans.matching.trace import (
     Trace,
 )
 from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.holding import Carried
 from farpoint.client.transport.storage import Place, Storage
 from farpoint.client.transport.stream import Note
 from farpoint.wire import frames, limits
@@ -29,6 +30,8 @@ _WORK_MAX = 256
 """A replay's weight in the backlog, where compiled calls are far cheaper than single ones."""
 _COMMAND_BYTES_MAX = limits.COMMAND_BYTES_MAX // 2
 """Half, since a command also carries the rest of its batch."""
+_EXCHANGE_BYTES_MAX = limits.CREDIT_BYTES // 2
+"""The credit that an exchange takes at most, so that the next call is issued while it runs."""
 _NUMBER_BYTES = 9
 _NO_DEVICE = torch.device("meta")
 
@@ -112,11 +115,15 @@ class Program:
         numbers = 2 * len(self.held) + len(self.passed) + self.pattern.input_count + 8
         size_bytes = _NUMBER_BYTES * numbers
         size_bytes += sum(layout.span_bytes + _NUMBER_BYTES for layout in self._register.uploads)
-        transfers = (it.layout for it in outline.others if isinstance(it, ins.Send | ins.Receive))
-        carried_bytes = sum(layout.elements * layout.item_bytes for layout in transfers)
+        carried = Carried()
+        for each in outline.others:
+            if isinstance(each, ins.Send | ins.Receive):
+                carried.add(each, each.layout.elements * each.layout.item_bytes)
+        carried_bytes = carried.sent_bytes + carried.received_bytes
         if size_bytes > _COMMAND_BYTES_MAX or carried_bytes > limits.VALUE_BYTES_MAX:
             raise TooLarge
-        return Note(work=min(len(outline.rows), _WORK_MAX), size_bytes=size_bytes + carried_bytes)
+        size_bytes += carried.one_way_bytes + min(2 * carried.exchanged_bytes, _EXCHANGE_BYTES_MAX)
+        return Note(work=min(len(outline.rows), _WORK_MAX), size_bytes=size_bytes)
 
 
 def _body(

@@ -2,13 +2,15 @@
 
 A send's round is the length of the longest chain of transfers that it depends on. A site makes
 all its sends of rounds up to n before it reads an arrival of round n, so the sites cannot
-deadlock, and no send waits behind an arrival that it does not need. All else keeps its order.
+deadlock, and no send waits behind an arrival that it does not need. All else keeps its order,
+unless the transfers are large: see `overlap`.
 """
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from farpoint.client.plans.matching.overlap import Overlap, with_ancestors
 from farpoint.client.plans.matching.trace import NO_DEFINITION, Outline, effects_of
 from farpoint.wire import instructions as ins
 
@@ -26,6 +28,7 @@ class Placement(NamedTuple):
 
 class Dependencies:
     def __init__(self, outline: Outline) -> None:
+        self._outline = outline
         self.needs: list[tuple[int, ...]] = []
         """For each instruction, the earlier ones that it must follow."""
         self.transfers: dict[int, bool] = {}
@@ -63,7 +66,9 @@ class Dependencies:
         rounds: list[int] = []
         arrivals = zip(placement.tickets, placement.rounds, strict=True)
         list(self.rounds(rounds, {ticket: at - 1 for ticket, at in arrivals}, placement.tickets))
-        return _Order(self, rounds).result
+        tickets = dict(zip(self.transfers, placement.tickets, strict=True))
+        overlap = Overlap(self._outline, self.needs, rounds, tickets)
+        return overlap.improved(_Order(self, rounds).result)
 
     def _accesses(self, outline: Outline) -> Iterator[tuple[list[int], list[int]]]:
         """The slots that each instruction reads and writes."""
@@ -127,12 +132,7 @@ class _Order:
                 self._place(index)
 
     def _place_with_ancestors(self, index: int) -> None:
-        missing, pending = set(), [index]
-        while pending:
-            if (each := pending.pop()) not in missing and each not in self._placed:
-                missing.add(each)
-                pending += self._needs[each]
-        for each in sorted(missing):
+        for each in with_ancestors([index], self._needs, self._placed):
             self._place(each)
 
     def _place(self, index: int) -> None:

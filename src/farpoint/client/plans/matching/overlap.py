@@ -1,0 +1,179 @@
+"""Reorders a site's instructions so that large transfers travel while it computes.
+
+The lead is what a site computes before its first transfer, such as a backward pass. It keeps its
+order. Three kinds of later work move into it, each with the instructions that it needs:
+
+- A send of round 0, as soon as the lead has made what it is copied from.
+- A send of round 1, such as a share's mean, once enough has been sent after the arrivals that it
+  reads. They have then most likely come, and if not, the link has work while the site waits.
+- Whatever else reads arrivals, such as a parameter's update, on the same terms.
+
+Sites cannot deadlock. One that waits within its lead for a ticket of round n has made its sends of
+rounds up to n with lower tickets, so a chain of waits leads to ever lower tickets or rounds.
+
+After a site's last send, the rest goes in the order in which its arrivals were sent.
+"""
+
+import itertools
+from collections import deque
+from collections.abc import Container, Iterable, Mapping, Sequence
+
+from farpoint.client.plans.matching.trace import NO_DEFINITION, Outline
+from farpoint.client.transport.stream import Definition
+from farpoint.wire import frames
+from farpoint.wire import instructions as ins
+from farpoint.wire.limits import MIB
+from farpoint.wire.signature import Signature
+
+SENT_BYTES_MIN = 2 * MIB
+"""With less, larger blocks at the site are worth more than an early start."""
+LAG_BYTES = 8 * MIB
+"""A link of 1 Gbit/s carries this much in about the delay between two continents."""
+_PACKING = {"cat", "clone", "zeros_like"}
+_NONE = -1
+
+_decode_signature: frames.Decoder[Signature] = frames.Decoder(Signature)
+
+
+class _Sends:
+    """A site's sends of one round, in the order of their tickets."""
+
+    def __init__(self, indices: Iterable[int]) -> None:
+        self.waiting = deque(indices)
+        self.settled_below = _NONE
+        """All with lower tickets are made, and `LAG_BYTES` have followed them."""
+        self._recent: deque[tuple[int, int]] = deque()
+        self._recent_bytes = 0
+
+    def note(self, ticket: int, size_bytes: int) -> None:
+        self._recent.append((ticket, size_bytes))
+        self._recent_bytes += size_bytes
+        while self._recent_bytes >= LAG_BYTES:
+            self.settled_below, size_bytes = self._recent.popleft()
+            self._recent_bytes -= size_bytes
+
+
+class Overlap:
+    def __init__(
+        self,
+        outline: Outline,
+        needs: Sequence[tuple[int, ...]],
+        rounds: Sequence[int],
+        tickets: Mapping[int, int],
+    ) -> None:
+        """`tickets` are by the index of each send and receive."""
+        self._outline, self._needs, self._rounds, self._tickets = outline, needs, rounds, tickets
+        transfers = (each for each in outline.others if isinstance(each, ins.Send | ins.Receive))
+        self._sent_bytes = {
+            index: each.layout.elements * each.layout.item_bytes
+            for index, each in zip(tickets, transfers, strict=True)
+            if isinstance(each, ins.Send)
+        }
+        self._placed = dict.fromkeys(each for each in tickets if each not in self._sent_bytes)
+        """In their new order, which begins with the receives."""
+        self._last_lead: list[int] = []
+        """For each instruction, the last of the lead that it needs, directly or not."""
+        self._last_ticket: list[int] = []
+        """And the last arrival."""
+
+    def improved(self, order: list[int]) -> list[int]:
+        """`order` makes all sends of a round before it reads an arrival of that round."""
+        if sum(self._sent_bytes.values()) < SENT_BYTES_MIN:
+            return order
+        lead_end = self._lead_end()
+        self._trace_needs(lead_end)
+        self._interleave(order, lead_end)
+        rest = deque(index for index in order if index not in self._placed)
+        unsent = self._sent_bytes.keys() - self._placed.keys()
+        while rest and (unsent or self._last_ticket[rest[0]] == _NONE):
+            unsent.discard(rest[0])
+            self._placed[rest.popleft()] = None
+        for _, group in itertools.groupby(self._readers(rest), self._last_ticket.__getitem__):
+            self._place(group)
+        self._place(rest)
+        return list(self._placed)
+
+    def _lead_end(self) -> int:
+        """The copies that pack the first piece are no part of the lead."""
+        definitions, keys = self._outline.definitions, self._outline.rows[:, 0].tolist()
+        end = 0
+        for index in range(min(self._sent_bytes)):
+            if index in self._tickets:
+                continue
+            if self._rounds[index]:
+                break
+            if keys[index] == NO_DEFINITION or not _packs(definitions[keys[index]]):
+                end = index + 1
+        return end
+
+    def _trace_needs(self, lead_end: int) -> None:
+        leads, tickets = self._last_lead, self._last_ticket
+        for index, earlier in enumerate(self._needs):
+            if index in self._tickets and index not in self._sent_bytes:
+                leads.append(_NONE)
+                tickets.append(self._tickets[index])
+            else:
+                last_lead = max(map(leads.__getitem__, earlier), default=_NONE)
+                leads.append(index if index < lead_end else last_lead)
+                tickets.append(max(map(tickets.__getitem__, earlier), default=_NONE))
+
+    def _interleave(self, order: list[int], lead_end: int) -> None:
+        """Follows `order` until the last send of round 0 is made."""
+        rounds, sends, placed = self._rounds, self._sent_bytes, self._placed
+        firsts, seconds = (_Sends(each for each in sends if rounds[each] == n) for n in (0, 1))
+        readers = deque(self._readers(each for each in order if rounds[each] <= 2))
+        lead = _NONE
+        for index in order:
+            if not firsts.waiting:
+                return
+            placed[index] = None
+            if index < lead_end and index not in self._tickets:
+                lead = index
+            is_in_lead = lead < lead_end - 1
+            while firsts.waiting and (
+                firsts.waiting[0] in placed
+                or (is_in_lead and self._last_lead[firsts.waiting[0]] <= lead)
+            ):
+                self._send_next(firsts)
+                while self._is_due(seconds.waiting, lead, firsts.settled_below):
+                    self._send_next(seconds)
+                below = seconds.settled_below if seconds.waiting else firsts.settled_below
+                due = []
+                while self._is_due(readers, lead, min(below, firsts.settled_below)):
+                    due.append(readers.popleft())
+                self._place(due)
+
+    def _send_next(self, sends: _Sends) -> None:
+        self._place([send := sends.waiting.popleft()])
+        sends.note(self._tickets[send], self._sent_bytes[send])
+
+    def _is_due(self, waiting: deque[int], lead: int, below: int) -> bool:
+        """Whether the first needs no more of the lead, and only arrivals below that ticket."""
+        return bool(waiting) and (
+            self._last_lead[waiting[0]] <= lead and self._last_ticket[waiting[0]] < below
+        )
+
+    def _readers(self, indices: Iterable[int]) -> list[int]:
+        """Those that need an arrival, in the order of the last that each needs."""
+        tickets = self._last_ticket
+        readers = (each for each in indices if tickets[each] != _NONE and each not in self._tickets)
+        return sorted(readers, key=tickets.__getitem__)
+
+    def _place(self, indices: Iterable[int]) -> None:
+        self._placed |= dict.fromkeys(with_ancestors(indices, self._needs, self._placed))
+
+
+def _packs(definition: Definition) -> bool:
+    return _decode_signature(definition.signature).operation.partition(".")[0] in _PACKING
+
+
+def with_ancestors(
+    indices: Iterable[int], needs: Sequence[tuple[int, ...]], placed: Container[int]
+) -> list[int]:
+    """These instructions and all that they need, but for those that are placed, in their order."""
+    missing, pending = set(), list(indices)
+    while pending:
+        if (each := pending.pop()) not in missing and each not in placed:
+            missing.add(each)
+            pending += needs[each]
+    return sorted(missing)
