@@ -5,6 +5,7 @@ import torch
 
 import farpoint as fp
 from farpoint.wire import compression
+from farpoint.wire.activity import Activity
 from tests.simulation.world import World
 
 VALUE = torch.randn(600_000, generator=torch.Generator().manual_seed(0))
@@ -44,6 +45,15 @@ def test_compression_ends_once_the_link_is_no_longer_the_limit():
         assert part_sent(world, ada, "a", "b") == pytest.approx(1, abs=0.01)
         world.run(1)
         assert fp.link_sharers(ada.device("b")) == 1
+
+
+def test_a_researcher_who_is_short_of_cores_does_not_compress():
+    with World() as world:
+        world.network.give_line("a", 1e6)
+        site = world.sites["a"]
+        site.process.every(1, lambda: site.door.accounts.of("ada").add(Activity(core_wait_s=0.9)))
+        part_sent(world, ada := world.connect("ada"), "a", "b")
+        assert part_sent(world, ada, "a", "b") == pytest.approx(1, abs=0.01)
 
 
 def test_a_damaged_parcel_fails_its_transfer_alone():

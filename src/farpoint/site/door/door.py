@@ -11,6 +11,7 @@ from farpoint import errors
 from farpoint.config import SiteConfig
 from farpoint.site import orders
 from farpoint.site.door.accounts import Accounts
+from farpoint.site.door.compressing import Compressing
 from farpoint.site.door.lease import Lease, refuse
 from farpoint.site.door.parking import Parking
 from farpoint.site.door.peers import Delivery, Peers
@@ -29,8 +30,6 @@ _PEER_LINKS_MAX = 16_384
 _STALL_S = 1.0
 _NEW_S = 8.0
 """About how long a session takes to its first mean."""
-_COMPRESSING_S = 30.0
-"""After a session last sent over a scarce link. It outlasts the steps between two means."""
 
 _log = logging.getLogger(__name__)
 
@@ -49,7 +48,7 @@ class Tenancy:
     ending: Failure | None = None
     """Set once it is over, while the executor is still freeing its objects."""
     usage: orders.Output | None = None
-    compresses_until: float = float("-inf")
+    compressing: Compressing = field(default_factory=Compressing)
     forwarded_bytes: int = 0
     drained_bytes: int = 0
     reply_sizes: deque[int] = field(default_factory=deque)
@@ -230,9 +229,10 @@ class Door:
     def _order_compression(self, now: float) -> None:
         for stream in self.peers.sources_on_scarce_links():
             session = self.sessions.get(stream)
-            if session and session.worker and now > session.compresses_until - _COMPRESSING_S / 2:
-                session.compresses_until = now + _COMPRESSING_S
-                session.worker.pipe.send(orders.Compress(stream, session.compresses_until))
+            if session and session.worker and session.compressing.is_due(now):
+                activity = self.accounts.of(session.identity.name).activity()
+                until = session.compressing.review(activity)
+                session.worker.pipe.send(orders.Compress(stream, until))
 
     def _has_expired(self, lease: Lease, now: float) -> bool:
         has_just_stalled = now - self._stalled_at < limits.STALL_GRACE_S

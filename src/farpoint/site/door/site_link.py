@@ -230,5 +230,5 @@ def _is_scarce(direction: LinkShares) -> bool:
     rate = direction.rate
     if rate.bytes_s == math.inf:
         return False
-    is_full = _FULL_LOAD * rate.bytes_s < rate.load_bytes_s < _COMPRESSED_BYTES_S_MAX
+    is_full = _FULL_LOAD * direction.bytes_s < rate.load_bytes_s < _COMPRESSED_BYTES_S_MAX
     return is_full or _thinness(direction) >= _SCARCE_THINNESS
