@@ -89,7 +89,7 @@ def step_seconds(mode: str, steps: int) -> float:
     job, loop = _loops["eager" if mode == "library" else mode]
     if mode == "library":
         return min(library_seconds(loop.step, rows) for rows in batches(job, 2))
-    seconds = 1 / harness.timed(loop.step, batches(job, steps + 1), 1).steps_s
+    seconds = 1 / harness.timed(loop.step, batches(job, steps), 0).steps_s
     time.sleep(0.05)  # OpenMP's threads spin for a while, and would slow whoever comes next.
     return seconds
 
