@@ -98,7 +98,9 @@ def main(
     for family, members in (FAMILIES | {"All": ARCHITECTURES}).items():
         if own := [ratios[name] for name in members if name in ratios]:
             speed, cpu = map(statistics.geometric_mean, zip(*own, strict=True))
-            print(f"{family:15}{speed:5.2f} x, and {cpu:.2f} x by the site's CPU, as geometric means")
+            print(
+                f"{family:15}{speed:5.2f} x, and {cpu:.2f} x by the site's CPU, as geometric means"
+            )
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ import torch
 
 from farpoint import errors
 from farpoint.site.executor.heap import Heap
-from farpoint.site.kernels.internals import trim_tensor_memory
+from farpoint.site.kernels.internals import headroom, trim_tensor_memory
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.wire import allow_list
 from farpoint.wire.limits import MIB
@@ -22,6 +22,8 @@ Results = Sequence[torch.Tensor | None]
 
 _FREE_BYTES = 32 * MIB
 """An executor runs one kernel at a time, and this much workspace counts as its own overhead."""
+CODE_BYTES = 16 * MIB
+"""Kept from tensors. Short of memory for its code, oneDNN fails for good or gives other bits."""
 _THREAD_BYTES = 16 * MIB
 _ELEMENTS_MIN = 1 << 19
 _ELEMENTWISE_ELEMENTS_MIN = 1 << 22
@@ -94,7 +96,10 @@ class Workspace:
                 break
             _start_threads(threads)
             try:
-                with confine(result_bytes + limit_bytes + free_bytes):
+                with (
+                    confine(result_bytes + limit_bytes + free_bytes + CODE_BYTES),
+                    headroom(CODE_BYTES),
+                ):
                     results = work()
             except (MemoryError, RuntimeError) as error:
                 self.least_bytes = max(self.least_bytes, _wanted_bytes(error))

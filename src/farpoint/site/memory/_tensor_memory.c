@@ -6,6 +6,7 @@
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <errno.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -85,6 +86,9 @@ static void zero_share(void *argument) {
     memset(block->start + from, 0, own + 1 < count ? block->bytes / count : block->bytes - from);
 }
 
+static size_t headroom_bytes;
+static void release(void *pointer);
+
 static int allocate(void **result, size_t alignment, size_t bytes) {
     char *start = 0;
     if (!is_in_use) has_allocated = 1;
@@ -106,6 +110,11 @@ static int allocate(void **result, size_t alignment, size_t bytes) {
     if (!start) {
         const int error = posix_memalign((void **)&start, alignment, bytes);
         if (error) return error;
+    }
+    if (headroom_bytes && bytes > SMALL_BYTES_MAX) {
+        void *probe = mmap(0, headroom_bytes, PROT_READ | PROT_WRITE, UNBACKED, -1, 0);
+        if (probe == MAP_FAILED) return release(start), ENOMEM;
+        munmap(probe, headroom_bytes);
     }
     if (zeroes) {
         if (bytes >= SHARED_BYTES_MIN && parallel && pthread_equal(pthread_self(), kernel_thread))
@@ -173,7 +182,13 @@ static PyObject *trim(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static PyObject *leave(PyObject *module, PyObject *size) {
+    headroom_bytes = PyLong_AsSize_t(size);
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef methods[] = {
+    {"leave", leave, METH_O, "Makes an allocation fail unless that many bytes can still be had."},
     {"install", install, METH_VARARGS, "Takes the handles of libc10 and libtorch_cpu."},
     {"begin", begin, METH_NOARGS, "The address of `zeroes`, or 0 if no tensor came and went here."},
     {"trim", trim, METH_NOARGS, "Gives the pages that no block uses back to the system."},
