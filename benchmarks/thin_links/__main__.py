@@ -9,9 +9,9 @@ from pathlib import Path
 import torch
 import typer
 
-from benchmarks.thin_links import timing
+from benchmarks.thin_links import coding, timing
 from benchmarks.thin_links.learning import Way, curve, held_out_accuracy
-from benchmarks.thin_links.tasks import TASKS
+from benchmarks.thin_links.tasks import SITES, TASKS
 
 SEEDS = range(3)
 REFERENCE = Way(10)
@@ -119,26 +119,18 @@ def race(curves: Path, task: str, ways: list[str], repeats: int = 3) -> None:
             before = timing.sent_bytes(site)
             seconds = timing.seconds_to_fit(trainer, steps)
             round_bytes = (timing.sent_bytes(site) - before) * by_name[name].every / steps
-            accuracy = held_out_accuracy(TASKS[task], list(map(trainer.model, trainer.sites)))
+            is_own = by_name[name].local_norms
+            models = (
+                list(map(trainer.model, trainer.sites)) if is_own else [trainer.model()] * SITES
+            )
+            accuracy = held_out_accuracy(TASKS[task], models)
             if accuracy != dict(own[name])[steps][seed]:
                 raise SystemExit("WRONG: the accuracy differs from one machine's")
             figures = f"{steps} steps in {seconds:.1f} s, {round_bytes / 1000:.1f} KB a round"
             print(f"{task}, {name}, seed {seed}: {figures}, accuracy {accuracy:.3f}", flush=True)
 
 
-@app.command()
-def cost(every: int = 10, rounds: int = 30, repeats: int = 3) -> None:
-    """The sites' CPU for one mean, transfers included, against that of a round's steps."""
-    with timing.consortium(None) as cluster, cluster.connect() as session:
-        for task, _ in itertools.product(TASKS, range(repeats)):
-            steps_ms = every * timing.step_cpu_ms(cluster, session, task, every * rounds)
-            means_ms = {
-                bits or "exact": timing.mean_cpu_ms(cluster, session, task, bits, 3 * rounds)
-                for bits in (None, 4, 1)
-            }
-            figures = [f"{bits} {ms:.2f} ms ({ms / steps_ms:.0%})" for bits, ms in means_ms.items()]
-            print(f"{task}: {every} steps {steps_ms:.1f} ms; a mean:", ", ".join(figures))
-
+app.command()(coding.cost)
 
 if __name__ == "__main__":
     torch.set_num_threads(1)

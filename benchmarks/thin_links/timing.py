@@ -7,13 +7,12 @@ from collections.abc import Iterator
 from torch import nn
 
 import farpoint as fp
-from benchmarks import harness
 from benchmarks.thin_links import tasks
 from benchmarks.thin_links.learning import Way, first_model
 from farpoint.training import quantising
 
 MBIT_S, RTT_MS = 2, 40
-WARM_UP_STEPS, WARM_UP_ROUNDS = 50, 10
+WARM_UP_STEPS = 50
 ACTIVITY_AGE_S = 2
 
 
@@ -57,29 +56,6 @@ def local_step_s(session: "fp.Session", name: str, steps: int = 1000) -> float:
 def sent_bytes(site: "fp.Site") -> int:
     time.sleep(ACTIVITY_AGE_S)
     return site.activity().sent_bytes
-
-
-def step_cpu_ms(cluster: "fp.LocalCluster", session: "fp.Session", name: str, steps: int) -> float:
-    trainer = trainer_for(session, name, Way(1 << 40), 0)
-    timing = harness.timed(
-        lambda last: trainer.fit(last, progress=False),
-        [WARM_UP_STEPS, WARM_UP_STEPS + steps],
-        1,
-        cluster=cluster,
-    )
-    return timing.sites_cpu_ms / steps / tasks.SITES
-
-
-def mean_cpu_ms(
-    cluster: "fp.LocalCluster", session: "fp.Session", name: str, bits: int | None, rounds: int
-) -> float:
-    models = fp.replicate(tasks.TASKS[name].model(), session.sites)
-    averager = fp.Averager(models, bits=bits)
-    inputs = range(WARM_UP_ROUNDS + rounds)
-    timing = harness.timed(
-        lambda _: averager.step(), inputs, WARM_UP_ROUNDS, session.synchronize, cluster
-    )
-    return timing.sites_cpu_ms / tasks.SITES
 
 
 def mean_bytes(model: nn.Module, bits: int | None) -> int:

@@ -3,6 +3,7 @@
 import copy
 import io
 import itertools
+import time
 
 import pytest
 import torch
@@ -10,7 +11,7 @@ from torch import nn, optim
 
 import farpoint as fp
 from farpoint.training import coded_sum
-from tests.training.one_machine import ChangesOnOneMachine, loss, scans_of
+from tests.training.one_machine import ChangesOnOneMachine, add_wards, loss, scans_of
 
 
 def nadam(parameters):
@@ -160,6 +161,47 @@ def test_a_file_resumes_it_at_any_step(session, wards, choice):
         averager.load_state_dict(states[0])
     loop.run(6, averager)
     assert_equals_one_machine(loop, wide(), averager.steps, 3, **choice)
+
+
+def test_with_overlap_sites_compute_while_the_mean_cannot_arrive(make_cluster):
+    cluster = make_cluster(sites=2, rtt_ms=2)
+    add_wards(cluster)
+    with cluster.connect() as session:
+        loop = at_sites(session, "ward", wide())
+        averager = fp.Averager(loop.models, 6, bits=1, overlap=True)
+        loop.run(11, averager)
+        session.synchronize()
+        cluster.cut("site-00", "site-01")
+        loop.run(3, averager)
+        for model in loop.models:
+            assert fp.fetch(model[0].weight.isfinite().all()).result(timeout=20)
+        cluster.heal()
+        loop.run(10, averager)
+        assert_equals_one_machine(loop, wide(), 24, 6, bits=1, overlap=True)
+
+
+def test_fewer_bytes_cross_the_link(make_cluster):
+    def received_bytes():
+        session.synchronize()
+        since_s = site.activity().at_s
+        # The second report from now was made after all had arrived.
+        for _ in range(2):
+            while site.activity().at_s == since_s:
+                time.sleep(0.05)
+            since_s = site.activity().at_s
+        return site.activity().received_bytes
+
+    cluster = make_cluster(sites=3, rtt_ms=0)
+    with cluster.connect() as session:
+        site, model = session.sites["site-00"], nn.Linear(1000, 1000)
+        models = fp.replicate(model, session.sites)
+        averager, before = fp.Averager(models, bits=1), received_bytes()
+        for _ in range(10):
+            for each in models.values():
+                each.weight.data.add_(torch.randn_like(each.weight))
+            averager.step()
+        exact_bytes = 10 * model.weight.nbytes * 4 / 3
+        assert exact_bytes / 50 < received_bytes() - before < exact_bytes / 28
 
 
 def test_with_no_choice_it_takes_the_weighted_mean_of_what_it_is_given():

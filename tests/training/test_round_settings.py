@@ -11,7 +11,9 @@ from torch import nn, optim
 import farpoint as fp
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine, scans_of
+from tests.training.test_averager import wide
 from tests.training.test_checkpoints import FIRST_RELEASE, kept  # noqa: F401
+from tests.training.test_site_loss import played
 from tests.training.test_trainer import Irregular
 
 
@@ -89,6 +91,33 @@ def test_resuming_at_other_sites_with_a_mean_on_its_way(make_trainer, kept):  # 
     expected.drop("site-01")
     expected.take_back("site-00")
     assert_same(trainer, expected.fit(20))
+
+
+def test_a_site_that_adds_up_a_share_dies_and_returns(make_cluster):
+    cluster = make_cluster(sites=3, rtt_ms=4)
+    one_machine.add_wards(cluster)
+    settings = EVERYTHING | {"keep_local": ["2.bias"]}
+    with cluster.connect() as session:
+        trainer = fp.Trainer(
+            session,
+            wide(),
+            "ward",
+            loss=one_machine.loss,
+            optimizer=one_machine.adamw,
+            batch_size=one_machine.BATCH,
+            scheduler=cosine,
+            on_site_loss="continue",
+            **settings,
+        )
+        trainer.fit(14)
+        cluster.kill("site-01")
+        trainer.fit(26)
+        cluster.restart("site-01")
+        while len(trainer.sites) < 3:
+            trainer.fit(trainer.step + 5)
+        trainer.fit(trainer.step + 10)
+        assert [type(event) for event in trainer.events] == [fp.SiteLost, fp.SiteReturned]
+        assert_same(trainer, played(trainer, model=wide(), **settings))
 
 
 def test_a_report_that_evaluates_changes_nothing(make_trainer):

@@ -18,12 +18,12 @@ class Advice:
     average_every: int
     average_bits: int
     steps_per_s: float
-    """An estimate."""
+    """An estimate, for steps that take as long to compute as they do now."""
 
     def __str__(self) -> str:
         return (
             f"average_every={self.average_every} with average_bits={self.average_bits} would give "
-            f"about {self.steps_per_s:.3g} steps/s"
+            f"about {self.steps_per_s:.3g} steps/s, if the sites' cores keep up"
         )
 
 
@@ -39,7 +39,7 @@ class RoundTimes(NamedTuple):
         return every / (every * self.step_s + mean_s + self.delay_s)
 
     def advice(self, present_steps_per_s: float) -> Advice | None:
-        ways = [(self.every, 4)] if self.every <= _FOUR_BIT_EVERY_MAX else []
+        ways = [(min(self.every, _FOUR_BIT_EVERY_MAX), 4)]
         # Any round of local steps may be less accurate than averaging the gradients.
         ways += [(_ONE_BIT_EVERY, 1)] if self.every > 1 else []
         options = [Advice(*way, self.steps_per_s(*way)) for way in ways]
