@@ -63,7 +63,6 @@ class _SiteRecordings:
         """Seen, but with no program yet."""
         self._sighted_size = 0
         self.novelty = Novelty()
-        self.last_outline: Outline | None = None
 
     def find(self, trace: Trace, now: int) -> tuple[Recording, bool]:
         """Its recording, and whether that was there before."""
@@ -163,10 +162,7 @@ class Matcher:
             self._find(trace)[0].take(trace)
 
     def _trace(self, stream: Stream, parts: list[Part], kept: set[int] | None = None) -> Trace:
-        site = self._site(stream)
-        trace = trace_of(stream, parts, self._outlines, kept, site.last_outline)
-        site.last_outline = trace.outline
-        return trace
+        return trace_of(stream, parts, self._outlines, kept)
 
     def _site(self, stream: Stream) -> _SiteRecordings:
         if stream not in self._sites:

@@ -53,7 +53,7 @@ class Outline:
     """A form, ready for building programs. Slots number its ids in the order of first use."""
 
     def __init__(self, form: Form, others: list[Other], definitions: dict[int, Definition]) -> None:
-        self.others, self._form = others, form
+        self.others = others
         self.rows = np.frombuffer(form.rows, np.int64).reshape(-1, 4)
         used = set(self.rows[:, 0].tolist()) - {NO_DEFINITION}
         self.definitions = {number: definitions[number] for number in sorted(used)}
@@ -75,12 +75,6 @@ class Outline:
         operands, results = _cut_in_pairs(slots, self.rows[:, [1, 3]])
         offsets, scalars = _cut_in_pairs(numbers, self.rows[:, [1, 2]])
         return zip(self.rows[:, 0].tolist(), operands, offsets, scalars, results, strict=True)
-
-    def fits(self, rows: bytes, others: bytes, uses: Integers) -> bool:
-        if (rows, others) != self._form[:2]:
-            return False
-        ids = uses[self.firsts]
-        return ids[self.slots].tobytes() == uses.tobytes() and len(set(ids.tolist())) == len(ids)
 
     def is_written(self, slot: int) -> bool:
         """Whether some call changes it in place."""
@@ -133,7 +127,6 @@ def trace_of(
     parts: list[Part],
     outlines: MutableMapping[Form, Outline],
     kept: set[int] | None = None,
-    outline: Outline | None = None,
 ) -> Trace:
     """With `kept`, all else that it creates counts as freed, and the frees in it are ignored."""
     columns, others = Columns(), _Others()
@@ -150,12 +143,10 @@ def trace_of(
         elif not isinstance(part, int):
             columns.add_run(part)
     uses = _integers(columns.ids)
-    rows, blanks = columns.forms.tobytes(), frames.encode(others.blanks)
-    if not (outline and outline.fits(rows, blanks, uses)):
-        _, firsts, inverse = np.unique(uses, return_index=True, return_inverse=True)
-        form = Form(rows, blanks, firsts[inverse].tobytes())
-        if (outline := outlines.get(form)) is None:
-            outline = outlines[form] = Outline(form, others.blanks, definitions_in(parts))
+    _, firsts, inverse = np.unique(uses, return_index=True, return_inverse=True)
+    form = Form(columns.forms.tobytes(), frames.encode(others.blanks), firsts[inverse].tobytes())
+    if (outline := outlines.get(form)) is None:
+        outline = outlines[form] = Outline(form, others.blanks, definitions_in(parts))
     ids = uses[outline.firsts]
     named = ids.tolist()
     is_alive = np.frombuffer(bytes(map(listed.__contains__, named)), np.bool_) == is_listed_alive
