@@ -61,7 +61,7 @@ def stepper(federation: reference.Federation, work: str, wrap: Callable) -> Call
 def steps(work: str = "local", steps: int = 200, rounds: int = 5, seed: int = 0) -> None:
     """CPU for a step that is `local`, `shared` or `adamw`, in each way by turns.
 
-    The calling thread waits for each step, so every way meets the site's caches alike.
+    The calling thread waits for each step. The slower the client, the colder the site's caches.
     """
     count = 1 if work == "adamw" else 4
     inputs = harness.schedule(WARM_UP + steps, seed)

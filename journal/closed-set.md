@@ -29,11 +29,21 @@ The old guards asked what a function might read, and refused what they knew to b
 unseen. So code that names those may take no CPU argument, a single element selects a case, and a CPU argument that never differed between observations must keep its value.
 A batch of one, given as CPU rows, is therefore matched.
 
-## One stand-in that stays
+## A returned loss
 
-`return loss` after `backward` is too common to give up. A skipped call returns a tensor whose node has the real one's name, leads to the same leaves and raises the real
-error. It is allowed only if no path reaches a leaf, or another result, without passing a node that is used up. Walking `grad_fn.next_functions` by hand shows that
-the graph is shorter. We chose that over matching every such step, at a hundred times the client's cost.
+`return loss` after `backward` is too common to give up. It is allowed only if no path reaches a leaf, or another result, without passing a node that is used up.
+A replay must still give the loss a graph.
+
+| Option | Outcome |
+|---|---|
+| One node with the real one's name, which raises the real error and leads to the leaves | The first design. Walking `next_functions` showed a shorter graph, and a loss did not depend on the logits returned beside it |
+| Give every replay the observed call's own nodes | Not built. Two steps' losses would share nodes, with their hooks and metadata, and a case would keep its parameters alive |
+| Build real nodes at each replay | Not built. That means running the forward pass, which is what a skip saves |
+| Describe every node, and build each when it is first read | **Chosen**. A replay still makes one node, and a skipped step with it took the client 0.10 to 0.16 ms, against 0.09 to 0.14 in 2cdebb6 |
+
+The nodes have the real names, edges, saved attributes and errors, and pass `isinstance`. They compute no derivative, since no pass from a result gets beyond the used-up ones.
+So three things can still tell: `type(node) is` a class of PyTorch's, a private attribute such as `_raw_saved_self`, and running an inner node that saved nothing, by hand or for a hook on it.
+A graph with a custom function's node is matched, because that node can hold anything.
 
 ## The independent search
 
@@ -59,5 +69,5 @@ have tripwires, like dictionaries.
 
 ## Size
 
-`client/plans/` has about 4,700 lines, against 5,800 before and a target of 3,500. Matching, which is all that correctness needs, is 1,000 of them. The rest is the price of
-skipping: the walk, the optimizers' shadows, and gradients that are refilled in place.
+Matching, which is all that correctness needs, is about a fifth of `client/plans/`. The rest is the price of
+skipping: the walk, the optimizers' shadows, and gradients that are refilled in place. [Their costs](client-plan-costs.md) were measured later.

@@ -98,4 +98,4 @@ about 60 times as long, but beside other benchmarks, so the fix may not account 
 One researcher of that load, on four sites of a busy machine, took 0.236 ms of the client's CPU a step and 1.04 ms of the sites'
 at 2cdebb6, and 0.296 and 1.165 ms with the new code. The client makes only 5% more calls. Its profile's new leaders ask PyTorch
 about tensors: `is_inference` four times a step, and `is_conj` twice where it was once. We guess that each hands the interpreter's
-lock to the sending thread, but did not test that. At the site, the labels of a batch's rows are new among the busiest lines.
+lock to the sending thread, but did not test that. [The cause was another](client-plan-costs.md). At the site, the labels of a batch's rows are new among the busiest lines.
