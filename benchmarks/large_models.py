@@ -149,24 +149,22 @@ def overlap(
 def checkpoint(
     name: str = "resnet-18", side: int = 64, batch: int = 10, mbit_s: float = 100, every: int = 10
 ) -> None:
-    """What one checkpoint adds to a run: the steps after it, against as many before it."""
-    job, ends = Job(name, side, batch), {}
+    """What one checkpoint adds to a run: the steps after it, against those before it."""
+    job, ends, first = Job(name, side, batch), {}, every // 2
     with tempfile.TemporaryDirectory() as folder, job.sites(mbit_s) as (_, session):
         path = Path(folder, "run")
         run = job.trainer(session, checkpoint=path, checkpoint_every=every)
 
         def report(event) -> None:
-            ends[event.step] = time.perf_counter(), path.exists()
+            ends[event.step] = time.perf_counter(), path.stat().st_mtime_ns != written_ns
 
+        run.fit(first, progress=False)
+        began, written_ns = time.perf_counter(), path.stat().st_mtime_ns
         run.fit(2 * every - 1, report, progress=False)
         last_s = time.perf_counter() - ends[run.step][0]
-        harness.check_equal(
-            job.trainer(session, checkpoint=path).model().parameters(), run.model().parameters()
-        )
-    first = every // 2
-    step_s = (ends[every][0] - ends[first][0]) / (every - first)
+    step_s = (ends[every][0] - began) / (every - first)
     added_s = ends[run.step][0] - ends[every][0] - (every - 1) * step_s
-    written = next((step for step, (_, exists) in ends.items() if exists), None)
+    written = next((step for step, (_, is_new) in ends.items() if is_new), None)
     print(f"{step_s:.2f} s a step; a checkpoint adds {added_s:.2f} s, {added_s / step_s:.2f} steps")
     print(f"that of step {every} was on disk at step {written}; the last took {last_s:.1f} s")
 

@@ -108,6 +108,7 @@ def test_a_small_model_keeps_its_order(session, wards, programs):
 def as_if_large(monkeypatch):
     monkeypatch.setattr(overlap, "SENT_BYTES_MIN", 1)
     monkeypatch.setattr(overlap, "LAG_BYTES", 64)
+    monkeypatch.setattr(overlap, "AHEAD_BYTES_MAX", 200)
     monkeypatch.setattr(averaging, "PIECE_BYTES", 400)
 
 

@@ -4,9 +4,12 @@ The lead is what a site computes before its first transfer, such as a backward p
 order. Three kinds of later work move into it, each with the instructions that it needs:
 
 - A send of round 0, as soon as the lead has made what it is copied from.
-- A send of round 1, such as a share's mean, once enough has been sent after the arrivals that it
-  reads. They have then most likely come, and if not, the link has work while the site waits.
+- A send of round 1, such as a share's mean, once the arrivals that it reads have most likely come.
 - Whatever else reads arrivals, such as a parameter's update, on the same terms.
+
+Speeds are unknown, so the lead after the first send is taken to last as long as the link needs for
+all sends, and time is counted in bytes. On a faster link the arrivals are there earlier. On a
+slower one the site waits for them, but with later sends queued, so the link has work.
 
 Sites cannot deadlock. One that waits within its lead for a ticket of round n has made its sends of
 rounds up to n with lower tickets, so a chain of waits leads to ever lower tickets or rounds.
@@ -29,6 +32,8 @@ SENT_BYTES_MIN = 2 * MIB
 """With less, larger blocks at the site are worth more than an early start."""
 LAG_BYTES = 8 * MIB
 """A link of 1 Gbit/s carries this much in about the delay between two continents."""
+AHEAD_BYTES_MAX = 24 * MIB
+"""Of one round. Both rounds together stay within a site's credit, and so does what comes early."""
 _PACKING = {"cat", "clone", "zeros_like"}
 _NONE = -1
 
@@ -40,17 +45,20 @@ class _Sends:
 
     def __init__(self, indices: Iterable[int]) -> None:
         self.waiting = deque(indices)
-        self.settled_below = _NONE
-        """All with lower tickets are made, and `LAG_BYTES` have followed them."""
-        self._recent: deque[tuple[int, int]] = deque()
-        self._recent_bytes = 0
+        self._recent: deque[tuple[int, int, float]] = deque()
+        self._recent_bytes, self._settled_below = 0, _NONE
 
-    def note(self, ticket: int, size_bytes: int) -> None:
-        self._recent.append((ticket, size_bytes))
+    def note(self, ticket: int, size_bytes: int, gone_at: float) -> None:
+        self._recent.append((ticket, size_bytes, gone_at))
         self._recent_bytes += size_bytes
-        while self._recent_bytes >= LAG_BYTES:
-            self.settled_below, size_bytes = self._recent.popleft()
+
+    def settled_below(self, now: float) -> int:
+        """All with lower tickets are made, and so the peers' like sends have most likely come."""
+        recent = self._recent
+        while recent and (recent[0][2] + LAG_BYTES <= now or self._recent_bytes > AHEAD_BYTES_MAX):
+            self._settled_below, size_bytes, _ = recent.popleft()
             self._recent_bytes -= size_bytes
+        return self._settled_below
 
 
 class Overlap:
@@ -71,6 +79,7 @@ class Overlap:
         }
         self._placed = dict.fromkeys(each for each in tickets if each not in self._sent_bytes)
         """In their new order, which begins with the receives."""
+        self._link_free_at = 0.0
         self._last_lead: list[int] = []
         """For each instruction, the last of the lead that it needs, directly or not."""
         self._last_ticket: list[int] = []
@@ -122,30 +131,34 @@ class Overlap:
         rounds, sends, placed = self._rounds, self._sent_bytes, self._placed
         firsts, seconds = (_Sends(each for each in sends if rounds[each] == n) for n in (0, 1))
         readers = deque(self._readers(each for each in order if rounds[each] <= 2))
-        lead = _NONE
+        lead, start = _NONE, self._last_lead[min(sends)]
+        pace_bytes = sum(sends.values()) / max(lead_end - start, 1)
         for index in order:
             if not firsts.waiting:
                 return
             placed[index] = None
             if index < lead_end and index not in self._tickets:
                 lead = index
-            is_in_lead = lead < lead_end - 1
+            now = pace_bytes * max(lead - start, 0)
             while firsts.waiting and (
                 firsts.waiting[0] in placed
-                or (is_in_lead and self._last_lead[firsts.waiting[0]] <= lead)
+                or self._last_lead[firsts.waiting[0]] <= lead < lead_end - 1
             ):
-                self._send_next(firsts)
-                while self._is_due(seconds.waiting, lead, firsts.settled_below):
-                    self._send_next(seconds)
-                below = seconds.settled_below if seconds.waiting else firsts.settled_below
-                due = []
-                while self._is_due(readers, lead, min(below, firsts.settled_below)):
-                    due.append(readers.popleft())
-                self._place(due)
+                self._send_next(firsts, now)
+            below = firsts.settled_below(now)
+            while self._is_due(seconds.waiting, lead, below):
+                self._send_next(seconds, now)
+            if seconds.waiting:
+                below = min(below, seconds.settled_below(now))
+            due = []
+            while self._is_due(readers, lead, below):
+                due.append(readers.popleft())
+            self._place(due)
 
-    def _send_next(self, sends: _Sends) -> None:
+    def _send_next(self, sends: _Sends, now: float) -> None:
         self._place([send := sends.waiting.popleft()])
-        sends.note(self._tickets[send], self._sent_bytes[send])
+        self._link_free_at = max(self._link_free_at, now) + self._sent_bytes[send]
+        sends.note(self._tickets[send], self._sent_bytes[send], self._link_free_at)
 
     def _is_due(self, waiting: deque[int], lead: int, below: int) -> bool:
         """Whether the first needs no more of the lead, and only arrivals below that ticket."""
