@@ -14,6 +14,7 @@ from farpoint.client.transport.stream import Stream
 from farpoint.training import averaging
 from farpoint.wire import frames
 from farpoint.wire import instructions as ins
+from farpoint.wire.limits import MIB
 from farpoint.wire.signature import Signature
 from tests.plans.twins import WARM_CALLS, compare
 from tests.training import one_machine
@@ -161,3 +162,25 @@ def test_random_programs_that_compute_before_they_transfer(devices, as_if_large,
         return [step() for _ in range(WARM_CALLS)], state
 
     assert compare(program).replays == WARM_CALLS - 1
+
+
+def test_a_long_exchange_does_not_flood_a_site_that_has_stalled():
+    cluster = fp.LocalCluster(sites=2, session_memory_bytes=40 * MIB)
+    with cluster, cluster.connect() as session:
+        ones = [torch.ones(MIB, device=site.device) for site in session.sites.values()]
+        totals = [torch.zeros_like(each) for each in ones]
+
+        @fp.plan
+        def step():
+            for _ in range(40):
+                arrivals = [ones[1 - at].to(totals[at].device) for at in (0, 1)]
+                for total, arrival in zip(totals, arrivals, strict=True):
+                    total.add_(arrival)
+
+        busy = torch.ones(1500, 1500, device=ones[1].device)
+        for _ in range(WARM_CALLS):
+            for _ in range(6):
+                busy @ busy
+            step()
+        assert [total.min().item() for total in totals] == [40 * WARM_CALLS] * 2
+        assert step.replays
