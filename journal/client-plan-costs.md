@@ -2,7 +2,6 @@
 
 Figures are from a 32-core AMD EPYC virtual machine that other work kept at a load of 25 to 80. Most runs were pinned to cores of their own,
 but those share caches and hyperthreads, and one program's CPU time moved by a third from run to run. Compare only figures of one row or table.
-[The sites' part](site-replay-cost.md) is apart.
 
 ## The reference load
 
@@ -19,7 +18,17 @@ that lengthened it. An idle plan now keeps the gradients for as long as each is 
 | After, in a window that opened while some were still starting | 0.62 | 0.64 |
 | After, twice, with 30 s to settle | 0.35, 0.34 | 0.36, 0.34 |
 
-LOAD
+The sites took 1.16 ms a step in those last two runs, against 0.98 and 0.93.
+
+**That did not carry over to the load on 10 sites with 75 researchers**, run by turns on eight cores at e344e29:
+
+| Two pairs | Median steps/s | Sites' CPU ms a step | Emulator's | Clients' |
+|---|---|---|---|---|
+| 2cdebb6 | 73, 92 | 0.96, 0.77 | 0.07, 0.05 | 0.36, 0.29 |
+| New | 29, 54 | 2.15, 1.32 | 0.13, 0.09 | 1.06, 0.50 |
+
+In the second pair all three rose by 1.7 to 1.8 times, which points to a common cause and not to plans. We did not find it. The new version has 300 executor processes there, which may leave every
+process colder caches, and fixed costs weigh more at a lower rate: at 15 steps/s, four sites spent 86 ms a second on one session, against 55, and the client 16 against 11. The machine's other load also differed from run to run.
 
 One skipped step alone, alternated three times with 2cdebb6, took the client 0.057, 0.077 and 0.087 ms against 0.054, 0.098 and 0.075. With AdamW and
 a schedule it took 0.148, 0.127 and 0.171 against 0.140, 0.155 and 0.134.
@@ -78,7 +87,7 @@ Tracing the first call would save one of the four. We did not build it: an optim
 `plans steps` gave matched calls 0.92, 0.97 and 1.06 of op by op's CPU for the reference step, and 1.07, 1.10 and 1.10 with AdamW. Alternated call by call, with timers in the code, AdamW gave 1.15 to 1.23.
 The Python and the dispatch are the same either way. The loop then spends 1.4 to 1.5 ms on a segment, where sending it takes 0.4 to 0.5. That is mostly cold caches: renumbering takes 0.6 ms there, and 0.12 in a tight loop.
 
-Comparing with the last outline before sorting the ids (FASTPATH) took 0.17 ms off, and gave 1.13 to 1.22. That did not pay for a second path.
+Comparing with the last outline before sorting the ids (35cec8a) took 0.17 ms off, and gave 1.13 to 1.22. That did not pay for a second path.
 
 Sixty shapes meet the same bound, since a shape that comes once an epoch stays matched. In `plans shapes` the medians were 25, 23, 9.2 and 15 ms a step, against 19, 13, 8.3 and 7.7. In a run where the site set
 op by op's pace, they were 18, 23, 7.8 and 7.7 against 25, 16, 13 and 9.5. In that second epoch the client spent 4 ms on each program and its numbers, and the site took 23 ms in all.
