@@ -72,8 +72,7 @@ class Allowances:
         share = min(share * _MARGIN, max(share, 1))
         self._set_limits(slots_of.values(), share * _SAVED_S, now)
         busy = {slot for slot in self._payees if table.state[slot] != IDLE}
-        affordable = self._affordable_part(busy)
-        income_s, table.is_overcommitted = share * elapsed_s * affordable, affordable < 1
+        income_s = share * elapsed_s * self._affordable_part(busy)
         slowest = heapq.nsmallest(
             int(len(slots_of) * _SLOWEST_PART),
             (name for name, slots in slots_of.items() if not busy.isdisjoint(slots)),

@@ -20,7 +20,6 @@ _LAPSED_S = 1.5
 """An executor that has not computed for this long is stopped, or waits for a disk."""
 _RECHECK_S = 1.0
 """How often one that is far back in the queue makes sure that the queue is moving."""
-_BOUND_BY_SHARE_PART = 0.6
 _LIGHT_S, _LIGHT_WEIGHT = 0.002, 0.25
 """An executor is light if it has lately computed less than this between two pauses."""
 _WARMING_S = 0.0015
@@ -61,20 +60,6 @@ class CoreQueue:
     def patience_s(self) -> float:
         """When to ask again, if there is work and nobody wakes this executor."""
         return max(self._asks_again_at - self._now(), 0) if self._state == WAITING else 0
-
-    @property
-    def is_waiting(self) -> bool:
-        return self._state == WAITING
-
-    @property
-    def has_time_to_spare(self) -> bool:
-        """Whether its share sets its pace, so that a short delay is made up afterwards."""
-        table = self._table
-        return (
-            self._state == IDLE
-            and table.is_overcommitted
-            and table.saved_part(self._slot) < _BOUND_BY_SHARE_PART
-        )
 
     def may_run(self) -> bool:
         table, slot, now = self._table, self._slot, self._now()

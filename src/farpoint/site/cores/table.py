@@ -17,7 +17,7 @@ OPENING_S = 0.02
 _AGEING_PER_S = 0.1
 """Of two that have saved about as much, the one whose last turn is longer ago goes first."""
 _COLUMNS = 12
-_HEADER_NUMBERS = 4
+_HEADER_NUMBERS = 3
 
 
 def create() -> int:
@@ -86,15 +86,6 @@ class CoreTable:
     @handed_out_at.setter
     def handed_out_at(self, now: float) -> None:
         self._header[2] = now
-
-    @property
-    def is_overcommitted(self) -> bool:
-        """Whether the door is paying less than the full shares, so that nothing is spare."""
-        return bool(self._header[3])
-
-    @is_overcommitted.setter
-    def is_overcommitted(self, is_so: bool) -> None:
-        self._header[3] = is_so
 
     def states(self) -> bytes:
         return self.state[: self.slots].tobytes()

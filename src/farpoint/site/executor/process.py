@@ -48,7 +48,6 @@ _READS_A_TURN_MAX = 64
 _DISK_THREADS = 64
 _IDLE_S, _IDLE_IN_STEP_S = 1.0, 3.0
 _CACHED_BYTES_MIN = 16 * MIB
-_GATHERING_S = 0.05
 _ROOM_POLL_S = 0.002
 _QUICK_POLLERS = 8
 """If more executors wait for room, each looks less often."""
@@ -116,12 +115,12 @@ class _Process:
         scrubbing = threading.Thread(target=scrubber.run, daemon=True)
         scrubbing.start()
         self._clock.leave_out(scrubbing)
-        wakers = select.poll()
-        wakers.register(self._wake, select.POLLIN)
-        wakers.register(self._doorbell, select.POLLIN)
+        readable = select.poll()
+        readable.register(self._pipe, select.POLLIN)
+        readable.register(self._wake, select.POLLIN)
+        readable.register(self._doorbell, select.POLLIN)
         with self._lock, torch.inference_mode():
             self._tick()
-            has_read = False
             while not self._executor.is_finished:
                 has_run = self._executor.run_turn()
                 if has_run:
@@ -130,7 +129,13 @@ class _Process:
                     self._tidy_when_idle()
                 # After a turn, so that it delays no departure that an arrival has just allowed.
                 self._tick()
-                has_read = self._rest(wakers, has_worked=has_run or has_read)
+                for descriptor, _ in readable.poll(self._rest_s() * 1000):
+                    if descriptor == self._wake:
+                        os.eventfd_read(self._wake)
+                    elif descriptor == self._doorbell.fileno():
+                        self._doorbell.silence()
+                    else:
+                        self._read_orders()
         self._exit()
 
     def report(self, report: orders.Report, *tail: bytes | memoryview) -> None:
@@ -151,40 +156,23 @@ class _Process:
             [self._peak_bytes, *[heap.footprint_bytes for heap in self._heaps()]]
         )
 
-    def _rest(self, wakers: "select.poll", *, has_worked: bool) -> bool:
-        """Wait for something to do. Gives whether orders came.
-
-        Each waking finds the caches cold, so orders gather in the pipe while that delays nothing.
-        """
+    def _rest_s(self) -> float:
         rest_s = min(self._executor.rest_s(), max(self._tick_due_at - time.monotonic(), 0))
         if self._executor.is_waiting_for_room:
-            rest_s = min(rest_s, _ROOM_POLL_S * max(self.host.room.length / _QUICK_POLLERS, 1))
-        lets_orders_gather = self._queue.is_waiting
-        if has_worked and self._queue.has_time_to_spare and self._executor.is_in_step:
-            lets_orders_gather, rest_s = True, min(rest_s, _GATHERING_S)
-        wakers.register(self._pipe, 0 if lets_orders_gather else select.POLLIN)
-        has_orders = lets_orders_gather
-        for descriptor, _ in wakers.poll(rest_s * 1000):
-            if descriptor == self._wake:
-                os.eventfd_read(self._wake)
-            elif descriptor == self._doorbell.fileno():
-                self._doorbell.silence()
-            else:
-                has_orders = True
-        return has_orders and self._read_orders()
+            return min(rest_s, _ROOM_POLL_S * max(self.host.room.length / _QUICK_POLLERS, 1))
+        return rest_s
 
     def _offload(self, work: Callable[[], Any]) -> Future[Any]:
         future = self._disk.submit(work)
         future.add_done_callback(lambda _: os.eventfd_write(self._wake, 1))
         return future
 
-    def _read_orders(self) -> bool:
-        """Gives whether there were any."""
-        for earlier in range(_READS_A_TURN_MAX):
+    def _read_orders(self) -> None:
+        for _ in range(_READS_A_TURN_MAX):
             try:
                 data = self._pipe.recv(_READ_BYTES, socket.MSG_DONTWAIT)
             except BlockingIOError:
-                return earlier > 0
+                return
             except OSError:
                 data = b""
             if not data:
@@ -193,8 +181,7 @@ class _Process:
             for order in self._reader.feed(data):
                 self._executor.handle(order)
             if len(data) < _READ_BYTES:
-                break
-        return True
+                return
 
     def _tick(self) -> None:
         now = time.monotonic()
