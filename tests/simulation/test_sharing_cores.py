@@ -70,6 +70,15 @@ def test_what_others_leave_goes_first_to_the_fewest_steps_a_second():
     assert all(used[job] > 0.8 for job in slow)
 
 
+def test_the_slowest_get_more_of_a_full_site_even_if_they_often_wait_for_means():
+    machine = Machine(2)
+    quick, slow = machine.crowd(58, 0.004), machine.crowd(2, 0.04, pause_s=0.15)
+    machine.crowd(2, 0.002, pause_s=3)
+    used = settled(machine)
+    assert all(used[job] > 2.5 * 2 / 62 for job in slow)
+    assert all(used[job] > 0.85 * 2 / 62 for job in quick)
+
+
 def test_time_spent_waiting_for_a_mean_is_made_up_afterwards():
     machine = Machine(2)
     others, waiter = machine.crowd(19, 0.01), machine.add("ada", 0.01, pause_s=0.6, burst=10)

@@ -15,10 +15,13 @@ _MARGIN = 1.25
 _SAVED_S = 2.0
 """A share of this much time can be saved up, as while a mean is on its way."""
 _UNSERVED_PART = 0.6
-"""Payments shrink as those who want a core save up all the same, and stop at this part of what
-they may save. Everybody would otherwise reach the limit, and the queue would lose its order."""
-_SLOWEST_PART = 0.05
-"""So many of the researchers are paid twice, since a full site has nothing spare for them."""
+"""Executors that want a core and still save up show that the cores are short. Payments stop when
+their median has saved this part of its limit, since at the limit the queue would lose its order."""
+_SLOWEST_PART, _SLOWEST_SHARES = 0.05, 4
+"""A full site has nothing spare for the slowest, so that part of the researchers get that many
+shares. All others keep 87% of theirs."""
+_WORKING_PART = 0.25
+"""One who has lately used less of their share is not held up by the cores, however slow."""
 _REFUNDS_S_MAX, _REFUNDS_GROWTH = 1.5, 0.1
 """What a researcher may have refunded of unusual costs. It grows back by a part of the share."""
 _ELAPSED_S_MAX = 1.0
@@ -70,40 +73,59 @@ class Allowances:
             return
         share = self._cores / len(slots_of)
         share = min(share * _MARGIN, max(share, 1))
-        self._set_limits(slots_of.values(), share * _SAVED_S, now)
+        self._note_use(now)
+        shares = dict.fromkeys(slots_of, share)
+        for name in self._slowest(slots_of, share, now):
+            shares[name] = min(share * _SLOWEST_SHARES, max(share, 1))
+        self._set_limits(slots_of, shares, now)
         busy = {slot for slot in self._payees if table.state[slot] != IDLE}
-        income_s = share * elapsed_s * self._affordable_part(busy)
-        slowest = heapq.nsmallest(
-            int(len(slots_of) * _SLOWEST_PART),
-            (name for name, slots in slots_of.items() if not busy.isdisjoint(slots)),
-            key=lambda name: table.pace(min(slots_of[name])),
-        )
+        paid_for_s = elapsed_s * self._affordable_part(busy)
         for name, slots in slots_of.items():
             refunds = self._refunds[name]
-            refunds.left_s = min(refunds.left_s + income_s * _REFUNDS_GROWTH, _REFUNDS_S_MAX)
+            growth_s = share * paid_for_s * _REFUNDS_GROWTH
+            refunds.left_s = min(refunds.left_s + growth_s, _REFUNDS_S_MAX)
             refunds.seen_at = now
             self._offer_refunds(slots, refunds)
-            self._divide(slots, income_s * (1 + (name in slowest)), share, now)
+            self._divide(slots, shares[name] * paid_for_s, shares[name], now)
         for slot in busy:
             if table.state[slot] == WAITING:
                 table.update_rank(slot, now)
 
     def _affordable_part(self, busy: set[int]) -> float:
-        """The cores may give less than is promised, as if the door needs one. So all get less."""
+        """If the cores cannot give what is promised, everybody is paid less."""
         if len(busy) <= self._cores:
             return 1
         saved = statistics.median_high(map(self._table.saved_part, busy))
         return min(max(1 - saved / _UNSERVED_PART, 0), 1)
 
-    def _set_limits(self, groups: Iterable[set[int]], saved_s: float, now: float) -> None:
+    def _note_use(self, now: float) -> None:
+        for slot, payee in self._payees.items():
+            earlier_s, payee.used_s = payee.used_s, self._table.used_s[slot]
+            payee.use.add(payee.used_s - earlier_s, now)
+
+    def _use(self, slots: set[int], now: float) -> float:
+        return sum([self._payees[slot].use.per_s(now) for slot in slots])
+
+    def _slowest(self, slots_of: dict[str, set[int]], share: float, now: float) -> list[str]:
+        """As they speed up others take their places, so the lowest rates rise together."""
+        table = self._table
+        working = (
+            name
+            for name, slots in slots_of.items()
+            if self._use(slots, now) > share * _WORKING_PART or min(map(table.balance_s, slots)) < 0
+        )
+        count = int(len(slots_of) * _SLOWEST_PART)
+        return heapq.nsmallest(count, working, key=lambda name: table.pace(min(slots_of[name])))
+
+    def _set_limits(
+        self, slots_of: dict[str, set[int]], shares: dict[str, float], now: float
+    ) -> None:
         """A researcher's executors divide what one may save by their use, and sum their steps."""
         table = self._table
-        for slot, payee in self._payees.items():
-            earlier_s, payee.used_s = payee.used_s, table.used_s[slot]
-            payee.use.add(payee.used_s - earlier_s, now)
         limits_s: defaultdict[int, float] = defaultdict(float)
         other_steps_per_s: defaultdict[int, float] = defaultdict(float)
-        for slots in groups:
+        for name, slots in slots_of.items():
+            saved_s = shares[name] * _SAVED_S
             if len(slots) == 1:
                 limits_s[min(slots)] += saved_s
                 continue
@@ -132,7 +154,7 @@ class Allowances:
         if len(slots) > 1:
             income_s -= sum([self._give(slot, income_s / 2 / len(slots)) for slot in slots])
             # One session's time on a spare core counts towards the others' share.
-            if sum(self._payees[slot].use.per_s(now) for slot in slots) > share:
+            if self._use(slots, now) > share:
                 return
         for slot in sorted(slots, key=self._table.started_at.__getitem__):
             income_s -= self._give(slot, income_s)
