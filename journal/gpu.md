@@ -10,6 +10,9 @@ interpreter, and a review found the faults below, so it is not a base to build o
 draft dealt with them. It is commit d844f05, kept in the history and out of the tree. Everything here comes from reading PyTorch's source, or from
 runs with the CPU standing in for the GPU.
 
+One more request for an H200 was made, with the tests of 0843c8a and their dependencies packed. No machine could be started, so
+those tests have still never run on a GPU.
+
 ## What both drafts kept
 
 | Problem | Choice | Rejected |

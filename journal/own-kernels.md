@@ -57,7 +57,7 @@ CNN's block went from 102 to 76 ms, and PReLU's gradient fell to 2% of the U-Net
 
 ## Model families
 
-`python -m benchmarks.models`, as plans, against plain PyTorch. Each figure is the median of three rounds.
+`python -m benchmarks.models` at 2cdebb6, as plans, against plain PyTorch. Each figure is the median of three rounds.
 
 | Family, small and large | Before, 1 thread | After | Before, 8 threads | After |
 |---|---|---|---|---|
@@ -71,3 +71,5 @@ CNN's block went from 102 to 76 ms, and PReLU's gradient fell to 2% of the U-Net
 
 What remains is oneDNN's convolutions (60 to 80% of the CNN and the U-Net) and its LSTM (98%), and dropout, whose draws are
 serial: 22% of the large Transformer on one thread, and 55% on eight.
+
+[prepared-layers.md](prepared-layers.md) has what came next: products of any size, pooling with any window, and dropout.
