@@ -13,7 +13,7 @@ import torch
 
 from farpoint import errors
 from farpoint.site.executor.heap import Heap
-from farpoint.site.kernels.internals import headroom, trim_tensor_memory
+from farpoint.site.kernels.internals import HAS_TENSOR_MEMORY, headroom, trim_tensor_memory
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.wire import allow_list
 from farpoint.wire.limits import MIB
@@ -36,6 +36,7 @@ _OUT_OF_MEMORY = re.compile(
 _WANTED = re.compile(r"tried to allocate (\d+) bytes")
 _NEVER_CONVERT = ("copy_", "fill_", "masked_fill_")
 _PRODUCTS = ("mm", "addmm", "bmm", "baddbmm")
+_USE_ONEDNN = ("convolution", "mkldnn_rnn")
 _MAY_USE_MKL = allow_list.LINEAR_ALGEBRA | allow_list.LAYERS | {"linalg_lstsq"}
 """Short of memory, MKL takes another algorithm with no error, and that gives other bits."""
 
@@ -48,6 +49,8 @@ class Workspace:
         self._kernel = kernel
         self._can_repeat = not (kernel.written or operation.random)
         self._may_use_mkl = operation.packet in _MAY_USE_MKL
+        # Only our allocator can keep room for oneDNN's code.
+        self._can_repeat &= HAS_TENSOR_MEMORY or not operation.packet.startswith(_USE_ONEDNN)
         self.size_bytes = _converted_bytes(kernel) if kernel.written else 0
         self.least_bytes = 0
         """Its largest allocation that has failed."""
