@@ -43,7 +43,7 @@ These were weighed on paper only.
 | Parcels' queueing delay | The remedy removes the signal, so the choice would swing |
 | **Sessions with parcels on their way** (chosen) | It stays high after the change. It is smoothed over 2 s and rounded to a power of two |
 
-The rule still assumes 1 Gbit/s. On a faster link it takes the second delay too early, and on a thinner one too late.
+The rule assumes 1 Gbit/s, and on a faster link takes the second delay too early. [A thinner link's sharers now count for more](fair-links.md#routes).
 
 ## A busy link is not a full one
 

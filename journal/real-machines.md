@@ -69,7 +69,7 @@ by a tenth; other commits lie between those two runs.
 
 One connection for each session was tried later, with the emulator, on 10 sites of 60 Mbit/s with 60 researchers. The
 slowest made 45, 35 and 35 steps/s against 40, 27.5 and 30. But the handshakes made the start 1.2 to 1.9 s longer, and
-the machine's cores bound the full load now, so four stayed.
+the machine's cores bound the full load now, so four stayed. [Grants](fair-links.md) have since replaced this.
 
 **What is left.** Averaging sends 109 KB to each of three peers every 50 steps, so 1 Gbit/s carries about 17,400 steps/s:
 83 to 88 each at the busiest site. The third slowest gets 70 to 80% of that.

@@ -13,7 +13,7 @@ from farpoint.errors import ProtocolError
 from farpoint.site.door.accounts import Account, Accounts
 from farpoint.site.door.link_shares import LinkShares, ResearcherShare
 from farpoint.wire import frames
-from farpoint.wire.limits import KIB
+from farpoint.wire.limits import KIB, VALUE_PIECE_BYTES
 from farpoint.wire.network import Network
 
 _ACTIVE_S = 5.0
@@ -23,6 +23,8 @@ _QUEUE_S = 0.005
 """The mean wait that messages may cause by coming without a grant."""
 _ALLOWANCE_S = (0.002, 0.1)
 _ALLOWANCE_BYTES_MIN = 8 * KIB
+_PARCEL_BYTES_MAX, _PARCEL_S_MAX = VALUE_PIECE_BYTES + 4 * KIB, 0.02
+"""A link that is not full lets any parcel come at once, if it passes in this time."""
 _GIGABIT_BYTES_S = 125e6
 _THINNESS_STEP, _SCARCE_THINNESS, _THINNESS_MAX = 1.15, 2.0, 32.0
 _FULL_LOAD = 0.7
@@ -217,7 +219,8 @@ class SiteLink:
             return None
         load, (least_s, most_s) = self.incoming.rate.load_bytes_s / bytes_s, _ALLOWANCE_S
         link_s = min(max(2 * _QUEUE_S * (1 - load) / load, least_s), most_s) if load else most_s
-        return max(int(link_s * bytes_s), _ALLOWANCE_BYTES_MIN)
+        has_room = load < _FULL_LOAD and _PARCEL_BYTES_MAX / bytes_s < _PARCEL_S_MAX
+        return max(int(link_s * bytes_s), _PARCEL_BYTES_MAX if has_room else _ALLOWANCE_BYTES_MIN)
 
 
 def _thinness(direction: LinkShares) -> float:
