@@ -3,17 +3,14 @@
 python -m tests.compiler.random_layers --seconds 60 --threads 3
 """
 
-import argparse
-import collections
 import random
-import sys
-import time
 
 import torch
 from torch import nn
 
 from farpoint.site.compiler import compile_block, proof
 from tests.compiler import blocks
+from tests.compiler.random_products import search
 from tests.compiler.test_equal_bits import outcome, used_outputs
 
 CHANNELS = (1, 1, 2, 3, 4, 8, 13, 16, 24, 32, 50)
@@ -75,18 +72,4 @@ def examine(seed, threads):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--first", type=int, default=0, help="the first seed")
-    parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--threads", type=int, default=1)
-    options = parser.parse_args()
-    torch.set_num_threads(options.threads)
-    end, seed = time.monotonic() + options.seconds, options.first
-    counts, wrong = collections.Counter(), []
-    while time.monotonic() < end:
-        found, is_same = examine(seed, options.threads)
-        counts.update(found)
-        wrong += [] if is_same else [seed]
-        seed += 1
-    print(f"{counts[True]} of {counts.total()} steps have recipes; seeds that differ: {wrong}")
-    sys.exit(bool(wrong))
+    search(examine, __doc__)

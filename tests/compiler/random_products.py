@@ -72,11 +72,12 @@ def examine(seed, threads):
             inputs = [torch.randn_like(tensor) * scale for tensor in traced.inputs]
             expected = blocks.bits(blocks.one_by_one(traced.block, inputs, []))
             is_same &= blocks.bits(runner.run(inputs, [None], [])) == expected
-    return recipe and recipe.instructions[-1].opcode, is_same
+    return [recipe and recipe.instructions[-1].opcode], is_same
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+def search(examine, description):
+    """Tries seeds from the command line, and counts what `examine` finds."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--threads", type=int, default=1)
@@ -85,9 +86,13 @@ if __name__ == "__main__":
     end, seed = time.monotonic() + options.seconds, options.first
     counts, wrong = collections.Counter(), []
     while time.monotonic() < end:
-        opcode, is_same = examine(seed, options.threads)
-        counts[opcode] += 1
+        found, is_same = examine(seed, options.threads)
+        counts.update(found)
         wrong += [] if is_same else [seed]
         seed += 1
     print(f"{dict(counts)}; seeds that differ: {wrong}")
     sys.exit(bool(wrong))
+
+
+if __name__ == "__main__":
+    search(examine, __doc__)
