@@ -29,6 +29,10 @@ for about ten writes, and a steady one for none. In a loop of fetches with no de
 took 1.04 to 1.05 times as long as an open one over the first 8 s, where 2cdebb6 took 1.02. One run with
 the machine's load at 20 gave 1.11.
 
+That a steady session waits for none was wrong at first. A renewal counted only the use since the last write, so an allowance that had grown between two flushes was
+halved again, and ran out in every period. One that closed in a pause also started over at four. We found both by logging commits under the reference
+load, where they took [up to a quarter of the executors' CPU](site-replay-cost.md). A renewal now counts the whole period, and a pause keeps the size.
+
 - **Allowances are in the catalogue, not in the chain.** Putting them in the chain as releases, and giving
   the rest back as negative ones, would make every plain sum an upper bound. But a steward would read two
   entries of noise for each true one. The chain gets one only when a crash forfeits it.

@@ -1,6 +1,6 @@
 # PyTorch's own loops, on a chain's tiles
 
-Figures are from a 32-core AMD EPYC (Zen 5) virtual machine under other load, with PyTorch 2.13.0. A link is three
+This design [has been removed](#removed). Figures are from a 32-core AMD EPYC (Zen 5) virtual machine under other load, with PyTorch 2.13.0. A link is three
 steps on 4 MB, such as `sigmoid(value * 1.01) + state`.
 
 ## The problem
@@ -73,3 +73,13 @@ We had believed that a step that declines runs "somewhat slower" than its kernel
 0.08 times plain on one thread, and 0.02 on three: each step copied the tensor three times through a mask. Copying only
 the tiles that declined gave 0.96 and 0.54. A binding whose run declined often now also uses kernels alone for its next 64 runs,
 which gave 0.94 to 1.5 (816e534). The count is the binding's, so one session's NaNs do not slow another that shares the block.
+
+## Removed
+
+Lent loops were deleted in 57ceb2a. We traced the 12 architectures of `benchmarks.models` in both sizes, at seed 0 and on one thread. Of the 24 steps,
+21 lent no loop at all. Three U-Nets lent one each, for the loss's `sigmoid`, and took 706, 335 and 294 ms with it and 712, 348 and 293 without, which is within the noise.
+That did not justify overwriting libtorch's import table. The in-place call of `gelu` went too.
+
+`sigmoid`, `silu` and its gradient, and powers of 1, 2 and 3 became formulas. The first three call SLEEF's `exp` for whole turns of PyTorch's vector
+loop and the C library's for its tail. Samples seldom tell those two apart, so a probe finds a value on which they differ and counts the tail with it.
+Chains with `clamp`, `where` or `softplus` have lost their gain.

@@ -68,6 +68,8 @@ Compiling costs about ten runs call by call, so a shape that comes once an epoch
 eight replays is compiled at once. What remains in the second epoch is building each program, at both ends. Any design that replays all
 shapes by the third epoch must pay that in the second or third.
 
+[A later design](site-replay-cost.md) shares the optimizer's update among the shapes at the site.
+
 ## Forty-eight sites
 
 A Trainer that averages at every step issues about 4,500 transfers a step there, and op by op takes the client 1.0 to 1.4 s of CPU under load. Its first five steps

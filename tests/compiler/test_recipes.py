@@ -23,10 +23,7 @@ def opcodes(function):
     runner = compile_block(traced.block, traced.layouts, count)
     assert_faithful(runner, traced.block, traced.fresh_inputs(), [], used_outputs(traced.block))
     found = (proof.proven(step.kernel, step.offsets, count) for step in traced.block.steps)
-    return [
-        recipe and (recipe.instructions[-1].opcode if recipe.instructions else "out")
-        for recipe in found
-    ]
+    return [recipe and recipe.instructions[-1].opcode for recipe in found]
 
 
 @pytest.fixture(autouse=True)

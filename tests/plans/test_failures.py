@@ -70,7 +70,7 @@ def test_random_programs_fail_as_they_do_op_by_op(device, seed):
     # Wide tensors go through the native loop a tile at a time.
     shape = (4, 4) if seed % 2 else (4, 2048)
     moves = MOVES
-    if seed >= 40:  # Wider ones borrow kernels' loops, and reuse a block's spent inputs.
+    if seed >= 40:  # Wider ones go tile by tile, and reuse a block's spent inputs.
         shape, moves = (4, 17_001), MOVES + LENT_MOVES
     draw = random.Random(seed).randrange
     script = [(draw(len(moves)), draw(n), draw(n), draw(3), draw(3)) for n in range(4, 28)]
