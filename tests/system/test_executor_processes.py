@@ -26,6 +26,10 @@ def ones(session, *shape):
     return torch.ones(shape, device=session.sites[SITE].device)
 
 
+def stem(session, size):
+    return fp.fetch(F.conv2d(ones(session, 1, 3, size, size), ones(session, 4, 3, 7, 7)).sum())
+
+
 def test_endless_kernels_on_every_core_hold_up_no_neighbour(make_cluster):
     cluster = make_cluster(sites=1, rtt_ms=0, executors_max=1)
     with contextlib.ExitStack() as stack:
@@ -50,12 +54,21 @@ def test_a_site_goes_on_without_its_fork_server(make_cluster):
         assert ones(second, 2).tolist() == kept.tolist() == [1, 1]
 
 
+def test_stopped_servers_are_replaced_and_cost_a_new_session_only_time(make_cluster):
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    with cluster.connect() as first, cluster.connect() as second:
+        assert stem(first, 8).result() == 147 * 16
+        stopped = helpers_of(cluster, "_server")
+        assert len(stopped) == 2
+        for server in stopped:
+            server.suspend()
+        pending = [stem(session, 9) for session in (first, second)]
+        assert [each.result(60) for each in pending] == [147 * 36] * 2
+        assert not any(server.is_running() for server in stopped)
+
+
 def test_a_trial_holds_up_no_other_session_and_serves_the_whole_site(make_cluster):
     cluster = make_cluster(sites=1, rtt_ms=0, sessions_per_executor=2)
-
-    def stem(session, size):
-        return fp.fetch(F.conv2d(ones(session, 1, 3, size, size), ones(session, 4, 3, 7, 7)).sum())
-
     with cluster.connect() as ada, cluster.connect() as neighbour, cluster.connect() as apart:
         assert stem(ada, 8).result() == 147 * 16
         assert ones(neighbour, 2).tolist() == [1, 1]

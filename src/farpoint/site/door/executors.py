@@ -78,7 +78,7 @@ class ExecutorPipe:
 
 
 class ForkServer:
-    """A process that has PyTorch loaded. It is started again if it dies, and ends with the door."""
+    """A process with PyTorch loaded. It is replaced if it dies or stops, and ends with the door."""
 
     def __init__(self, config: SiteConfig, shared: Sequence[int]) -> None:
         """Every executor gets the `shared` descriptors."""
@@ -92,14 +92,31 @@ class ForkServer:
 
     def _fork(self, pipe: ExecutorPipe, request: orders.Fork) -> None:
         with pipe.far_end as far_end:
-            try:
-                requests = self._requests()
-                socket.send_fds(requests, [frames.encode(request)], [far_end.fileno()])
-                pipe.started(int(requests.recv(orders.FORK_MESSAGE_BYTES_MAX)))
-            except (OSError, ValueError):
-                _log.exception("an executor could not be started")
+            # Once more with a new server. A second executor on one pipe would corrupt it, so only
+            # if the first server never read the request, which a reset shows.
+            for _ in range(2):
+                try:
+                    pipe.started(self._ask(request, far_end))
+                    return
+                except (OSError, ValueError) as error:
+                    _log.exception("an executor could not be started")
+                    if not isinstance(error, ConnectionError):
+                        return
 
-    def _requests(self) -> socket.socket:
+    def _ask(self, request: orders.Fork, far_end: socket.socket) -> int:
+        (requests, server), watchdog = self._server(), children.Watchdog()
+        try:
+            socket.send_fds(requests, [frames.encode(request)], [far_end.fileno()])
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    return int(requests.recv(orders.FORK_MESSAGE_BYTES_MAX))
+                watchdog.look(server.pid)
+        except ConnectionError:
+            server.kill()
+            server.wait()
+            raise
+
+    def _server(self) -> "tuple[socket.socket, subprocess.Popen[bytes]]":
         if self._running and self._running[1].poll() is not None:
             self._running[0].close()
             self._running = None
@@ -110,4 +127,5 @@ class ForkServer:
                 process = children.start_module("farpoint.site.executor.fork_server", descriptors)
             self._running = ours, process
             ours.send(pickle.dumps(self._config))
-        return self._running[0]
+            ours.settimeout(children.LOOK_S)
+        return self._running

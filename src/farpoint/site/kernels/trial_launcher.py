@@ -3,8 +3,11 @@
 import importlib.util
 import logging
 import select
+import signal
 import socket
+import subprocess
 import threading
+import time
 from pathlib import Path
 
 from farpoint.site import children
@@ -28,6 +31,14 @@ def start() -> socket.socket:
     return asking
 
 
+def _wait(server: "subprocess.Popen[bytes]") -> int:
+    watchdog = children.Watchdog()
+    while server.poll() is None:
+        time.sleep(children.LOOK_S)
+        watchdog.look(server.pid, with_children=True)
+    return server.returncode
+
+
 def _launch(serving: socket.socket) -> None:
     library = guard_allocator()
     # The loader splits its list at spaces, which the folder's name may have.
@@ -36,10 +47,10 @@ def _launch(serving: socket.socket) -> None:
     with serving:
         while serving.recv(1, socket.MSG_PEEK):
             try:
-                status = children.start_module(module, [serving.fileno()], preload, folder).wait()
+                status = _wait(children.start_module(module, [serving.fileno()], preload, folder))
             except OSError:
                 _log.exception("the trial server could not be started")
                 status = 1
-            if status and select.select([serving], [], [], 0)[0]:
+            if status not in (0, -signal.SIGKILL) and select.select([serving], [], [], 0)[0]:
                 # Its sender hears that it failed, and would otherwise wait for ever.
                 serving.recv(1)
