@@ -17,6 +17,7 @@ import farpoint as fp
 from benchmarks import harness
 from benchmarks.gated import growth_of
 from benchmarks.models.architectures import CLASSES, Part
+from farpoint.training.generators import derived_seed
 
 SITES, RTT_MS, WARM_UP = 4, 40, 8
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -31,7 +32,7 @@ def adamw(model):
 
 
 class Job:
-    """MONAI's model. A site has one batch of equal records, so their order changes no bit."""
+    """MONAI's model, and one batch of records for each site."""
 
     def __init__(self, name: str, side: int, batch: int) -> None:
         torch.manual_seed(0)
@@ -47,10 +48,10 @@ class Job:
         self.size_bytes = sum(each.nbytes for each in self.model.parameters())
         self.batches = [
             {
-                "scans": torch.randn(3, side, side).repeat(batch, 1, 1, 1),
-                "labels": torch.full((batch,), site % CLASSES),
+                "scans": torch.randn(batch, 3, side, side),
+                "labels": torch.randint(CLASSES, (batch,)),
             }
-            for site in range(SITES)
+            for _ in range(SITES)
         ]
 
     @contextlib.contextmanager
@@ -70,12 +71,19 @@ class Job:
         sites = session.sites.values()
         return Loop(fp.replicate(self.model, sites), [dict(x.dataset("chest")) for x in sites])
 
-    def check(self, model, steps: int) -> None:
+    def check(self, model, steps: int, *, is_shuffled: bool) -> None:
         expected = Loop([copy.deepcopy(self.model) for _ in range(SITES)], self.batches)
-        for _ in range(steps):
+        for step in range(steps):
+            if is_shuffled:
+                expected.batches = [self._shuffled(site, step) for site in range(SITES)]
             expected.together()
         harness.check_equal(model.parameters(), expected.models[0].parameters())
         print("bit-equal")
+
+    def _shuffled(self, site: int, epoch: int) -> dict[str, torch.Tensor]:
+        source = torch.Generator().manual_seed(derived_seed(0, f"site-{site:02}", "epoch", epoch))
+        rows = torch.randperm(self.batch, generator=source)
+        return {name: field[rows] for name, field in self.batches[site].items()}
 
 
 class Loop:
@@ -104,15 +112,37 @@ class Loop:
             optimizer.zero_grad()
 
 
-def step_seconds(session, step, steps: int, warm_up: int) -> float:
-    plan, inputs = fp.plan(step), range(warm_up + steps)
-    return 1 / harness.timed(lambda _: plan(), inputs, warm_up, session.synchronize).steps_s
+class Steps:
+    def __init__(self, session, step) -> None:
+        self._session, self._step = session, fp.plan(step)
+
+    def seconds_each(self, steps: int) -> float:
+        began = time.perf_counter()
+        self._take(steps)
+        return (time.perf_counter() - began) / steps
+
+    def settled_s(self, steps: int) -> float:
+        self._take(WARM_UP)
+        return self.seconds_each(steps)
+
+    def _take(self, steps: int) -> None:
+        for _ in range(steps):
+            self._step()
+        self._session.synchronize()
 
 
-def fit_seconds(run: "fp.Trainer", steps: int) -> float:
-    began = time.perf_counter()
-    run.fit(run.step + steps, progress=False)
-    return time.perf_counter() - began
+class TrainerSteps(Steps):
+    def __init__(self, trainer: "fp.Trainer") -> None:
+        self.trainer = trainer
+
+    def _take(self, steps: int) -> None:
+        self.trainer.fit(self.trainer.step + steps, progress=False)
+
+
+def sent_bytes(session) -> float:
+    """So far, by a site on average, after compression. A site's figures are up to 2 s old."""
+    time.sleep(2.5)
+    return sum(site.activity().sent_bytes for site in session.sites.values()) / SITES
 
 
 @app.command()
@@ -128,21 +158,23 @@ def overlap(
 ) -> None:
     """A step's time, against the forward pass plus the longer of the rest and the link's floor."""
     job = Job(name, side, batch)
-    floor_s = 2 * (SITES - 1) / SITES * job.size_bytes * 8 / (mbit_s * 1e6)
     with job.sites(mbit_s) as (_, session):
-        forward_s = step_seconds(session, job.loop_at(session).forward, 4, WARM_UP)
-        rest_s = step_seconds(session, job.loop_at(session).alone, 4, WARM_UP) - forward_s
-        if by_hand:
-            loop = job.loop_at(session)
-            step_s, model = step_seconds(session, loop.together, steps, warm_up), loop.models[0]
-        else:
-            fit_seconds(run := job.trainer(session), warm_up)
-            step_s, model = fit_seconds(run, steps) / steps, run.model() if check else None
+        loop = job.loop_at(session)
+        forward_s, alone_s = (Steps(session, x).settled_s(4) for x in (loop.forward, loop.alone))
+        loop = job.loop_at(session) if by_hand else None
+        run = Steps(session, loop.together) if loop else TrainerSteps(job.trainer(session))
+        run.seconds_each(warm_up)
+        before_bytes = sent_bytes(session)
+        step_s = run.seconds_each(steps)
+        step_bytes = (sent_bytes(session) - before_bytes) / steps
+        floor_s, rest_s = 8 * step_bytes / (mbit_s * 1e6), alone_s - forward_s
         bound_s = forward_s + max(rest_s, floor_s)
-        print(f"forward {forward_s:.2f} s, rest {rest_s:.2f} s, link's floor {floor_s:.2f} s")
+        print(f"forward {forward_s:.2f} s, rest {rest_s:.2f} s, floor {floor_s:.2f} s", end=" ")
+        print(f"for the {step_bytes / 1e6:.1f} MB that a site sent")
         print(f"{step_s:.2f} s a step; {step_s / bound_s:.2f} x the bound of {bound_s:.2f} s")
         if check:
-            job.check(model, warm_up + steps)
+            model = loop.models[0] if loop else run.trainer.model()
+            job.check(model, warm_up + steps, is_shuffled=not by_hand)
 
 
 @app.command()
@@ -178,10 +210,10 @@ def memory(name: str = "resnet-18", side: int = 64, batch: int = 10, steps: int 
             torch.zeros((), device=session.sites["site-00"].device).item()
             with growth_of(list(map(psutil.Process, cluster.pids("site-00")))) as peak_mb:
                 if choice == "by hand":
-                    step_s = step_seconds(session, job.loop_at(session).together, steps, WARM_UP)
+                    run = Steps(session, job.loop_at(session).together)
                 else:
-                    fit_seconds(run := job.trainer(session, on_site_loss=choice), WARM_UP)
-                    step_s = fit_seconds(run, steps) / steps
+                    run = TrainerSteps(job.trainer(session, on_site_loss=choice))
+                step_s = run.settled_s(steps)
         peaks[choice] = peak_mb()
         ratio = peaks[choice] / peaks["by hand"]
         print(f"{choice}: {peaks[choice]:.0f} MB, {ratio:.2f} x; {step_s:.2f} s a step")
