@@ -2,6 +2,7 @@
 
 import copy
 import random
+import time
 
 import pytest
 import torch
@@ -14,7 +15,7 @@ from farpoint.client.transport.stream import Stream
 from farpoint.training import averaging
 from farpoint.wire import frames
 from farpoint.wire import instructions as ins
-from farpoint.wire.limits import MIB
+from farpoint.wire.limits import HOLD_S, MIB
 from farpoint.wire.signature import Signature
 from tests.plans.twins import WARM_CALLS, compare
 from tests.training import one_machine
@@ -184,3 +185,20 @@ def test_a_long_exchange_does_not_flood_a_site_that_has_stalled():
             step()
         assert [total.min().item() for total in totals] == [40 * WARM_CALLS] * 2
         assert step.replays
+
+
+@pytest.mark.parametrize(("slow_calls", "calls"), [(1, 5), (3, 26)])
+def test_a_plan_that_was_slow_at_first_is_held_whole(devices, programs, slow_calls, calls):
+    ones = torch.ones(4, device=devices[0])
+
+    @fp.plan
+    def step(is_slow):
+        total = ones
+        for _ in range(600):
+            total = total + ones
+            time.sleep(is_slow * 4 * HOLD_S / 600)
+        return total
+
+    for call in range(calls):
+        assert step(call < slow_calls)[0].item() == 601
+    assert len(programs["site-00"]) == 600

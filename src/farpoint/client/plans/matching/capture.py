@@ -37,7 +37,7 @@ class CallHold(Hold):
         self._streams: dict[Stream, None] = {}
         self._torn_segments = 0
         """Those on either side of a cut by time, which will not fall at that call again."""
-        self._has_overrun = self._is_end_queued = False
+        self._has_overrun = self._is_counted = self._is_end_queued = False
 
     def send(self, segment: Segment) -> None:
         if self._torn_segments:
@@ -49,7 +49,8 @@ class CallHold(Hold):
             self.outcomes.add(self.matcher.send(segment, is_eager=self.is_eager))
         self._streams.update(dict.fromkeys(segment))
         self.matcher.last_streams = list(self._streams)
-        if self.is_over and not self._has_overrun:
+        if self.is_over and not (self._has_overrun or self._is_counted):
+            self._is_counted = True
             self.matcher.finished_in_time()
 
     @property
@@ -68,8 +69,8 @@ class CallHold(Hold):
         return self.matcher.last_streams
 
     def overran(self, calls: int) -> None:
+        self.matcher.overran(calls, is_same_call=self._has_overrun)
         self._has_overrun, self._torn_segments = True, 2
-        self.matcher.overran(calls)
 
 
 class CallCapture(issue.Capture):

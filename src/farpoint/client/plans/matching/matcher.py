@@ -37,6 +37,7 @@ INSTRUCTIONS_MAX = 400_000
 _IDLE_SEGMENTS = 4 * RECORDINGS_MAX
 """Only a recording unused for this long makes way, or a long cycle would compile at every call."""
 _CUT_CALLS_MIN = 256
+_RETRY_CALLS = 16
 
 
 class Recent(Generic[K, V]):
@@ -104,7 +105,8 @@ class Matcher:
         self._outlines: WeakValueDictionary[Form, Outline] = WeakValueDictionary()
         self._dependencies: Recent[Outline, Dependencies] = Recent(RECORDINGS_MAX)
         self._placements: Recent[Hashable, list[Placement]] = Recent(RECORDINGS_MAX)
-        self._segments = self._overruns = 0
+        self._segments = self._overruns = self._cut_calls = 0
+        self._retry_after = _RETRY_CALLS
 
     def send(self, segment: Segment, *, is_eager: bool) -> bool | None:
         """Whether all its operations went as replays. None if it has only frees.
@@ -137,13 +139,20 @@ class Matcher:
             holding.send_as_issued(trace.stream, segment[trace.stream])
         return not missed if traces else None
 
-    def overran(self, calls: int) -> None:
-        self._overruns += 1
+    def overran(self, calls: int, *, is_same_call: bool) -> None:
+        """One slow call proves nothing: a first one infers all its shapes."""
+        self._overruns += not is_same_call
         if self._overruns > 1:
             self.calls_max = min(self.calls_max, max(_CUT_CALLS_MIN, 1 << calls.bit_length() >> 2))
 
     def finished_in_time(self) -> None:
+        """A call that is cut cannot send while it computes, so a whole one is tried again."""
         self._overruns = 0
+        if self.calls_max < holding.CALLS_MAX:
+            self._cut_calls += 1
+            if self._cut_calls >= self._retry_after:
+                self.calls_max, self._cut_calls = holding.CALLS_MAX, 0
+                self._retry_after *= _RETRY_CALLS
 
     def traces_of(self, log: Segment, kept: set[int]) -> list[Trace]:
         return [self._trace(stream, parts, kept) for stream, parts in log.items()]

@@ -43,8 +43,8 @@ _decode_signature: frames.Decoder[Signature] = frames.Decoder(Signature)
 class _Sends:
     """A site's sends of one round, in the order of their tickets."""
 
-    def __init__(self, indices: Iterable[int]) -> None:
-        self.waiting = deque(indices)
+    def __init__(self, indices: Iterable[int], ahead_bytes_max: int) -> None:
+        self.waiting, self._ahead_bytes_max = deque(indices), ahead_bytes_max
         self._recent: deque[tuple[int, int, float]] = deque()
         self._recent_bytes, self._settled_below = 0, _NONE
 
@@ -55,7 +55,9 @@ class _Sends:
     def settled_below(self, now: float) -> int:
         """All with lower tickets are made, and so the peers' like sends have most likely come."""
         recent = self._recent
-        while recent and (recent[0][2] + LAG_BYTES <= now or self._recent_bytes > AHEAD_BYTES_MAX):
+        while recent and (
+            recent[0][2] + LAG_BYTES <= now or self._recent_bytes > self._ahead_bytes_max
+        ):
             self._settled_below, size_bytes, _ = recent.popleft()
             self._recent_bytes -= size_bytes
         return self._settled_below
@@ -80,6 +82,8 @@ class Overlap:
         self._placed = dict.fromkeys(each for each in tickets if each not in self._sent_bytes)
         """In their new order, which begins with the receives."""
         self._link_free_at = 0.0
+        self._all_sends = _Sends((), 2 * AHEAD_BYTES_MAX)
+        """A site that adds nothing up cannot tell when means come, so it reads them late."""
         self._last_lead: list[int] = []
         """For each instruction, the last of the lead that it needs, directly or not."""
         self._last_ticket: list[int] = []
@@ -129,7 +133,9 @@ class Overlap:
     def _interleave(self, order: list[int], lead_end: int) -> None:
         """Follows `order` until the last send of round 0 is made."""
         rounds, sends, placed = self._rounds, self._sent_bytes, self._placed
-        firsts, seconds = (_Sends(each for each in sends if rounds[each] == n) for n in (0, 1))
+        firsts, seconds = (
+            _Sends([each for each in sends if rounds[each] == n], AHEAD_BYTES_MAX) for n in (0, 1)
+        )
         readers = deque(self._readers(each for each in order if rounds[each] <= 2))
         lead, start = _NONE, self._last_lead[min(sends)]
         pace_bytes = sum(sends.values()) / max(lead_end - start, 1)
@@ -148,8 +154,10 @@ class Overlap:
             below = firsts.settled_below(now)
             while self._is_due(seconds.waiting, lead, below):
                 self._send_next(seconds, now)
-            if seconds.waiting:
-                below = min(below, seconds.settled_below(now))
+            below = min(
+                below,
+                seconds.settled_below(now) if seconds.waiting else self._all_sends.settled_below(0),
+            )
             due = []
             while self._is_due(readers, lead, below):
                 due.append(readers.popleft())
@@ -159,6 +167,7 @@ class Overlap:
         self._place([send := sends.waiting.popleft()])
         self._link_free_at = max(self._link_free_at, now) + self._sent_bytes[send]
         sends.note(self._tickets[send], self._sent_bytes[send], self._link_free_at)
+        self._all_sends.note(self._tickets[send], self._sent_bytes[send], self._link_free_at)
 
     def _is_due(self, waiting: deque[int], lead: int, below: int) -> bool:
         """Whether the first needs no more of the lead, and only arrivals below that ticket."""
