@@ -33,11 +33,12 @@ times the value when all send to all. The losers differ only in `averaging.py`'s
 |---|---|---|
 | All to all, in pieces | 2.65 s | 2.60 |
 | Split sum, whole: scatter, add, gather | 1.44 s (2.29 s at a load of 25 to 30) | 1.41 |
-| Split sum in pieces of 8 MiB, two ahead (kept) | 1.14 and 1.18 s | 1.12 and 1.16 |
+| Split sum in pieces of 8 MiB, two ahead | 1.14 and 1.18 s | 1.12 and 1.16 |
 | The same in pieces of 4 or 2 MiB | 1.14 s | 1.12 |
 
 Whole, the links stand idle while sites copy and add. In pieces, two more are already on their way when
 a site blocks on the first. Smaller pieces gained nothing at 4 sites and lost at 16 (2.64 s against 2.28).
+A piece now has 4 MiB for each eight summers, so that [gradients leave early](overlap.md).
 
 | The kept design | 100 Mbit/s | 1 Gbit/s |
 |---|---|---|
