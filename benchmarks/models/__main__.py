@@ -23,6 +23,7 @@ class Settings:
     is_large: bool
     seed: int
     threads: int
+    plan: bool
     modes: list[str]
     seconds: float
 
@@ -46,7 +47,7 @@ def measure(cluster, workers, name: str, settings: Settings) -> tuple[float, flo
         site = session.sites[site_name]
         site.manual_seed(1)
         remote = plain.Training(job, copy.deepcopy(job.model).to(site.device), site.dataset(name))
-        remote.run = fp.plan(remote.run)
+        remote.run = fp.plan(remote.run) if settings.plan else remote.run
         warm_up, inputs = plain.batches(job, 2 * plain.WARM_UP), plain.batches(job, steps)
         harness.timed(remote.step, warm_up, 0, session.synchronize)
         for _ in range(ROUNDS):
@@ -78,6 +79,7 @@ def main(
     large: bool = False,
     seed: int = 0,
     threads: int = 1,
+    plan: bool = True,
     compiled: Annotated[bool, typer.Option(help="also time torch.compile")] = True,
     seconds: Annotated[float, typer.Option(help="of eager steps in each turn")] = 0.3,
 ) -> None:
@@ -89,7 +91,7 @@ def main(
     buffer must have eager PyTorch's bits.
     """
     torch.set_num_threads(threads)
-    settings = Settings(large, seed, threads, ["eager", "compiled"][: 1 + compiled], seconds)
+    settings = Settings(large, seed, threads, plan, ["eager", "compiled"][: 1 + compiled], seconds)
     with plain.workers() as workers, fp.LocalCluster(sites=1, rtt_ms=0) as cluster:
         print(f"Allocators: {', '.join(workers)}")
         ratios = {
