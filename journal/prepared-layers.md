@@ -47,6 +47,15 @@ So a large convolutional net cannot come within 15% of its convolutions while ba
 Through a site there is a second bound. MONAI's Dice losses and vision Transformer, and Hugging Face's models, are outside the closed set, so their Python runs at each
 step. That costs the client 0.5 to 1 times an eager step, which is now more than the site needs. The site's CPU, and so the number of researchers that it serves, gains all the same.
 
+0.1.0 skipped the Python of MONAI's U-Nets and Hugging Face's ResNet, at 0.4 to 1.7 ms a step. On seed 12 it ran the six convolutional nets at 0.72 to 0.95
+times eager, on a very busy machine.
+
+The aims were twice the best plain loop for small steps, and large ones within 15% of the library's time and never slower. Both were missed. The large LSTM
+is slower than eager, probably because the site must zero 220 MB of workspace a step, which a session may fetch. On 8 threads six large blocks ran at 1.04 to 2.1 times
+eager in one process, but ResNet-18 through a site at 0.64 and 0.84, with a load average of 30 to 100. The cause of that gap was not found, so measure it on an idle machine first.
+
+The mix met its aim of 0.65 of plain's CPU on cores of its own, with all of its stampede replaying within 2.8 s. With half the cores, shared with other work, it gave 0.74 and 19 s.
+
 ## Designs that lost
 
 | Design | Result |
