@@ -8,7 +8,7 @@ swung by half from one second to the next, so trust shares of a profile, and rat
 
 The reference step replayed at 15 times plain, and published models at 1.05 to 1.4 times, in one process. Timing each stage showed why.
 A convolution empties the caches, and the Python stage after it then costs 10 to 50 µs, however little it does: an `empty` of no elements took 26 to 50 µs.
-For each convolution, PyTorch also describes up to twelve oneDNN primitives, looks them up, and allocates their buffers.
+For each convolution, PyTorch also describes about a dozen oneDNN primitives, looks them up, and allocates their buffers.
 
 ## What was built
 
@@ -71,7 +71,7 @@ The mix met its aim of 0.65 of plain's CPU on cores of its own, with all of its 
 ## Costs
 
 A first compilation took 84 ms for a ResNet, and 490 with the new recipes. Most of that was up to 32 trials for each short tensor of the optimizer. Copies, and formulas
-that have had their own trials, now get two, and verdicts are shared within a site. Small models take 50 to 250 ms, and large ones 1 to 2 s, or two to three steps.
+that have had their own trials, now get two, and verdicts are shared within a site. Small models mostly take 50 to 250 ms and at worst 730, and large ones 1 to 2 s, or two to three steps.
 
 A convolution's primitives hold about 300 KB that no quota counts. An executor keeps 4,096 primitives at most, or about 370 convolutions, and further ones use their kernels.
 
