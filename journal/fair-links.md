@@ -88,8 +88,10 @@ split sum waits for a core twice.
 **A capacity is found only from bursts of about 150 KB or more** on a link of 2 Mbit/s, since a stamp comes once in 64 KiB.
 
 **Swamped cores can look like a full link.** With no caps, the busiest of 40 sites, its cores 94% busy, held itself to between 620 and 1,250 Mbit/s
-while it carried 315 to 750. Its users with the largest means got 0.5 to 0.7 of their share, where its median was 0.66. A fast link
-with room now lets whole parcels come without a grant. That change has not been measured by itself.
+while it carried 315 to 750. Its users with the largest means got 0.5 to 0.7 of their share, where its median was 0.66. With the limit
+switched off, in one run each, the slowest 1% went from 1.03 to 1.19 steps/s, and those past their stall limit from 18 to 7. A fast link
+with room now lets whole parcels come without a grant (1124508), which has not been measured. The kernel's arrival times
+would take the door's own lateness out of the delay, and were not tried.
 
 ## What it costs
 
@@ -98,7 +100,9 @@ with room now lets whole parcels come without a grant. That change has not been 
 | Links | Slowest, steps/s: before; after | Doors' CPU ms a step: before; after |
 |---|---|---|
 | 1 Gbit/s, never full (2deb223) | 128, 133; 117, 140 | 0.20, 0.21; 0.28, 0.22 |
+| The same on four overloaded cores (1b7fb82) | 30, 60, 35; 67, 60, **5** | 0.32, 0.25, 0.35; 0.30, 0.34, 0.24 |
 | 60 Mbit/s, full (2deb223) | 40, 40; 73, 57 | 0.67, 0.67; 0.47, 0.59 |
 
-Clients' CPU moved with the doors' from run to run, and against it the doors took about 8% more on free links. A message now skips the
-flow's queue on such a link, and small ones are seldom stamped.
+Clients' CPU moved with the doors' from run to run, and against it the doors took about 8% more on free links. Letting a message skip its flow's queue
+on such a link, and seldom stamping small ones, lie between the first two rows and changed nothing that these runs can show.
+Other work lies between the commits too. The run in which one researcher stalled for 9 s was not traced.
