@@ -51,6 +51,8 @@ newcomer only an equal share, and ten sessions ten.
 - **Dividing a researcher's savings among their active sessions** cost one with nine trickling sessions three quarters of
   their share. They are now divided by recent use. A model machine, `tests/simulation/cores.py`, found that in seconds, and
   also that ten sessions with long steps got 40% more than one. It has no caches, so it could not find the rest.
+- **Letting orders gather** while an executor queued or was bound by its share (d678677) was meant to save wakings. On five sites of
+  one core it cut a step's cost from 1.48 to 1.41 times alone, but the third lowest fell from 0.54 to 0.50. It was taken out.
 - **Each executor flushed the audit log every 3 s**, which 200 of them cannot do, since flushes go to disk one at a time. The period now grows with their number.
 - **Sharing executors does not speed up the reference load.** With 20 sessions a site on four cores, a step cost the sites
   0.75 ms with a process each and 0.80 with five to a process. `LocalCluster` still shares above ten sites, to save memory.
@@ -75,8 +77,32 @@ above 1. Making the first 1.5 ms of a turn free spreads that cost, but the media
 On real machines, 08bc6bb with 180 researchers on 9 sites gave 0.31 for the third lowest and 0.76 for the median, at 1.36 times the
 cost alone and with the full sites 93 to 96% busy. The lowest had cheap steps and means over six to eight sites.
 
-Slowest first and equal shares compete at a full site, where nothing is spare. Paying the slowest twentieth twice costs the
-others 5%. Reaching 80% of the best possible would, by calculation, cost them 12%, and they are under their own target already.
+With 300 researchers on 33 sites, bd94019 gave 0.39 and 0.70, a stampede of 8.5 s, and 94% busy.
+
+Slowest first and equal shares compete at a full site, where nothing is spare. Paying the slowest twentieth twice gave them only 1.4
+times the others' cores, since they were passed over while they waited for a mean. A run at full size with six shares raised the slowest
+1% from 0.75 to 1.03 steps/s, and the two heavy jobs from 0.05 to 0.25, with the median at 0.69. The slowest were then bound by their
+means' time on the wire. Four shares are kept (348f0cb), which leaves the others 87% of theirs even if all four are used.
+
+## The reference load
+
+`consortium full --sites 4 --researchers 20 --seconds 10 --settle-s 22` on four cores of a very busy machine, by turns. Plain PyTorch
+ran at 66 to 172 steps/s meanwhile, so these cannot settle a target of 10%.
+
+| Version | Median steps/s in each run | The sites' CPU ms a step |
+|---|---|---|
+| 2cdebb6 | 168, 148, 161, 159 | 0.81 to 0.89 |
+| c213e67 | 109, 115, 105, 106, 156 | 0.93 to 1.31 |
+| The same with no queue | 149 | 0.95 |
+| The same with no queue, and an executor for each core | 129, 138 | 1.05 and 1.09 |
+
+A process for each session is not the cause. The queue may be, where sites share a machine: it holds a core for 20 ms by the wall
+clock, which there is little work. Holding it for 20 ms of processor time failed a test of fairness by a little, and was not kept.
+The start is slower too, since each session compiles for itself. With 38 sessions a core, a window that opened after 12 s caught it:
+10 steps/s before proofs were shared, against 45 just before 3a0a54a and 95 at 2cdebb6.
+
+In the same conditions `frees churn --clients 4 --sites 1` gave 0.27 and 0.28 million a second against 0.33 and 0.34, for a cause that was
+not looked for. At 08bc6bb, `frees bulk` gave 0.97, 2.08 and 1.03 million for each processor second against 0.85, 1.54 and 1.16.
 
 ## Limits
 
