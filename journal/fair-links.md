@@ -68,7 +68,8 @@ A thin site's sessions now count for more in `fp.link_sharers`, so it sends and 
 raised the third lowest from 0.35 to 0.63. Three details mattered.
 
 - Thinness was first a power of ten. Equal links then fell on either side of a step, and one took all the sums: 5.5 s a round in
-  place of 3.2. It is now continuous, and an uneven route must gain a fifth.
+  place of 3.2. It is now continuous, and an uneven route must gain a fifth. One noisy reading still moved a lone ResNet-18
+  to three summers for good, so links within a factor of two count as equal, and equal links always get equal shares.
 - In a stampede every site looked quiet, and first means went through the busiest. One took over 25 s. Newcomers now count before they send.
 - Routes wandered between equally quiet sites, and each move records a plan again: 250 moves among 120 researchers in 42 s. Keeping
   a route until another is a fifth better left 58, all but one in the first 10 s.

@@ -13,7 +13,9 @@ SPLIT_SAVING_BYTES = 2 << 20
 FULL_BYTES = 8 << 20
 """What such a link carries in both delays of a split sum between distant sites."""
 _GAIN_MIN = 1.2
-"""Equal links can be measured this far apart, so a smaller gain is no reason for another route."""
+"""A smaller gain is no reason for another route."""
+_ALIKE = 2
+"""Equal links can be measured up to this factor apart."""
 _SPLIT_KEPT_SIZES = 2
 """A sum stays split while one this many times as large would be."""
 
@@ -36,7 +38,9 @@ def summers_of(homes: Sequence[torch.device], size_bytes: int) -> tuple[int, ...
     sharers, last = [fp.link_sharers(home) for home in homes], _last_route(tuple(homes), size_bytes)
     best = best_summers(sharers, size_bytes * (_SPLIT_KEPT_SIZES if last.summers else 1))
     kept = last.summers
-    if not (best and kept) or _load(sharers, kept) > _GAIN_MIN * _load(sharers, best):
+    # Equal shares are the best for equal links, so a passing difference must not outlast itself.
+    is_even = len(best) == len(homes)
+    if not (best and kept) or is_even or _load(sharers, kept) > _GAIN_MIN * _load(sharers, best):
         last.summers = best
     return last.summers
 
@@ -44,6 +48,7 @@ def summers_of(homes: Sequence[torch.device], size_bytes: int) -> tuple[int, ...
 def best_summers(sharers: Sequence[float], size_bytes: int) -> tuple[int, ...]:
     """The choice that leaves the most crowded link the least to carry."""
     sites, most = len(sharers), max(sharers)
+    sharers = [most if _ALIKE * each > most else each for each in sharers]
     quietest = sorted(range(sites), key=sharers.__getitem__)
     choices = [quietest[:count] for count in range(1, sites + 1)]
     summers = min(choices, key=lambda each: _load(sharers, each))
