@@ -87,17 +87,19 @@ means' time on the wire. Four shares are kept (348f0cb), which leaves the others
 ## The reference load
 
 `consortium full --sites 4 --researchers 20 --seconds 10 --settle-s 22` on four cores of a very busy machine, by turns. Plain PyTorch
-ran at 66 to 172 steps/s meanwhile, so these cannot settle a target of 10%.
+ran at 66 to 188 steps/s meanwhile, so these cannot settle a target of 10%.
 
 | Version | Median steps/s in each run | The sites' CPU ms a step |
 |---|---|---|
 | 2cdebb6 | 168, 148, 161, 159 | 0.81 to 0.89 |
-| c213e67 | 109, 115, 105, 106, 156 | 0.93 to 1.31 |
-| The same with no queue | 149 | 0.95 |
+| c213e67 | 109, 115, 105, 106, 156, 128 | 0.93 to 1.31 |
+| The same with no queue | 149, 148 | 0.95 and 0.99 |
+| The same, holding a core for 20 ms of processor time | 163, 150 | 0.90 and 0.96 |
 | The same with no queue, and an executor for each core | 129, 138 | 1.05 and 1.09 |
 
-A process for each session is not the cause. The queue may be, where sites share a machine: it holds a core for 20 ms by the wall
-clock, which there is little work. Holding it for 20 ms of processor time failed a test of fairness by a little, and was not kept.
+A process for each session does not seem to be the cause, but the queue does. It held a core for 20 ms by the wall clock, which is
+little work where sites share a machine. Holding it for 20 ms of processor time failed a test of fairness by a little. It is now
+held for 20 ms and for at least 10 ms of processor time, which has not been timed.
 The start is slower too, since each session compiles for itself. With 38 sessions a core, a window that opened after 12 s caught it:
 10 steps/s before proofs were shared, against 45 just before 3a0a54a and 95 at 2cdebb6.
 

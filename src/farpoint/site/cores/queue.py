@@ -13,8 +13,9 @@ from collections.abc import Callable
 from farpoint.site.cores.rates import RecentRate
 from farpoint.site.cores.table import IDLE, OPENING_S, RUNNING, WAITING, CoreTable
 
-_HELD_S = 0.02
-"""An executor keeps a core for this long before it asks again."""
+_HELD_S, _HELD_CPU_S = 0.02, 0.01
+"""An executor keeps a core for this long before it asks again, and until it has computed that much.
+Where other programs take most of the core, it would otherwise hand over after little work."""
 _OVERRUN_S = 0.06
 _LAPSED_S = 1.5
 """An executor that has not computed for this long is stopped, or waits for a disk."""
@@ -46,7 +47,7 @@ class CoreQueue:
         # A few more than the cores, which would otherwise idle at each handover.
         self._places = cores + cores // 4
         self._state = IDLE
-        self._asks_again_at = 0.0
+        self._asks_again_at = self._held_until_used_s = 0.0
         self.start_afresh()
 
     def start_afresh(self) -> None:
@@ -66,6 +67,8 @@ class CoreQueue:
         is_handed_a_core = self._state == WAITING and table.state[slot] == RUNNING
         if self._state != IDLE and now < self._asks_again_at and not is_handed_a_core:
             return self._state == RUNNING
+        if self._state == RUNNING and table.used_s[slot] < self._held_until_used_s:
+            return True
         is_owed = table.balance_s(slot) > 0
         passes_queue = self._state == IDLE and is_owed and self._burst_s < _LIGHT_S
         if not (is_handed_a_core or passes_queue or self._join(now)):
@@ -77,6 +80,7 @@ class CoreQueue:
             self._burst_s *= 1 - _LIGHT_WEIGHT
         table.start(slot, now)
         self._state, self._asks_again_at = RUNNING, now + _HELD_S
+        self._held_until_used_s = table.used_s[slot] + _HELD_CPU_S
         return True
 
     def rest(self) -> None:
