@@ -52,3 +52,27 @@ A checkpoint at the sites cannot be written atomically. Each gets a new name, li
 only if they all have it. That leaves one doubt: a first write that was cut short looks like a checkpoint
 that one site has lost, and starting afresh would delete the rest of it. So a run first saves its step 0.
 After that, having no whole checkpoint is an error.
+
+## One copy of a large state
+
+With `on_site_loss="continue"`, ResNet-18 with AdamW took 2.35 times the memory of the same loop written by hand. A copy is three
+times the model, and a site held the confirmed one, those not yet confirmed, and the [restore point](trainer-going-back.md).
+
+| Option | Verdict |
+|---|---|
+| Each site keeps a share of the common state | Not built. Two sites that die together would take a share with them |
+| One old copy, and the means since then | Not built. Each mean is a third of a copy, and private runs and local state cannot be taken again |
+| Run one round ahead instead of four | Not built. It still needs two copies, which is over twice the loop's memory |
+| **Confirm the live state, free the copy, then make the next** | Built for parameters of 16 MiB or more. The copy is also the restore point |
+
+Two copies looked unavoidable, since a site may die while the others are copying. But copying is local. Once every site has
+confirmed its live state, no loss can spoil a survivor's copy of it, so the old one can go first.
+
+| `python -m benchmarks.large_models memory`: peak that a run adds to a site | By hand | `"raise"` | `"continue"` |
+|---|---|---|---|
+| Before | 351 MB | 510 MB, 1.45 times | 825 MB, 2.35 times |
+| After, three runs | 312 to 383 MB | 438 to 572 MB | 469 to 485 MB: 1.22, 1.40 and 1.55 times |
+
+The price is two round trips a round, during which the client issues nothing. A step of 0.38 s took 0.56 s, where the old copies
+made one of 0.51 s take 0.59 s, on a busy machine. At a load of over 100, one of 0.72 s took 1.98 s. That is why small models still run ahead. The check for NaN used to copy all the
+weights, and now takes each large tensor's extremes. Going on from a copy first clears the old optimizer's state, which plans kept alive in a cycle.
