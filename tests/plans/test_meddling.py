@@ -148,4 +148,5 @@ def test_a_loop_that_meddles_between_calls(device, seed):
         state = [value.cpu() for each in optimizer.state.values() for value in each.values()]
         return seen, model.state_dict(), state, smooth.weight
 
-    assert compare(program).skips >= 10
+    # Seed 9 skips 14 calls, and each of the others at least 44.
+    assert compare(program).skips >= (10 if seed == 9 else 30)
