@@ -41,5 +41,10 @@ An iterator's position can be neither read nor set. Such a run is not issued ahe
 
 - We expected a tensor's version to show every write. `p.data.mul_()`, the usual way to write a moving average, does not move
   it. If the code has that pattern, every tensor that it can name is copied at each snapshot.
-- Taking every attribute of a library's object as state would have set back progress bars and log writers. An attribute counts
-  only if the researcher's code names it, if it is a public setting of something that is called, or if the object has `load_state_dict`.
+- We let steps run ahead of a `report` until it changed something. An independent review showed that the report had by then read a
+  later step's counter, so the weights depended on timing. Now no step is issued ahead of a report that can name what steps change.
+- The same review got other weights through hooks, special methods, lists of 300 classes, computed attribute names and the private
+  attributes of MONAI's and torchmetrics' running means. Each was a rule that narrowed the search to save time, and each is gone.
+- Taking every attribute of a library's object as state would have set back progress bars and log writers. So an object that
+  holds a file, a lock or a thread counts only by the attributes that the researcher's code names. Where only a library uses a value
+  that cannot be saved, such as MONAI's thread-local switch, the resumed run keeps the library's own.

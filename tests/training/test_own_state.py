@@ -6,6 +6,7 @@ import itertools
 import random
 import types
 
+import monai
 import numpy as np
 import pytest
 import torch
@@ -128,7 +129,45 @@ def stores_what_cannot_be_saved():
     return loss
 
 
+def special_method():
+    class Ramp:
+        calls = 0
+
+        def __next__(self):
+            self.calls += 1
+            return self.calls / 40
+
+    ramp = Ramp()
+    return scaled(lambda _: next(ramp))
+
+
+def library_object():
+    average, flip = monai.metrics.CumulativeAverage(), monai.transforms.RandFlip(0.5)
+    flip.set_random_state(0)
+
+    def factor(_):
+        average.append(flip(torch.tensor([[0.5, random.random()]]))[0, 0].item())
+        return float(average.aggregate())
+
+    return scaled(factor)
+
+
+def large_tables():
+    by_class, history, box = [[] for _ in range(300)], np.zeros(100_000), types.SimpleNamespace()
+
+    def factor(_):
+        by_class[299].append(1)
+        history[len(by_class[299])] = 0.01
+        setattr(box, f"{len(by_class)}", vars(box).get(f"{len(by_class)}", 1) * 0.9)
+        return float(history.sum()) + sum(vars(box).values())
+
+    return scaled(factor)
+
+
 LOSSES = {
+    "special method": special_method,
+    "library object": library_object,
+    "large tables": large_tables,
     "closure": closure,
     "global": module_global,
     "late attribute": attribute_made_late,
@@ -195,6 +234,58 @@ def test_so_does_a_model_with_state(make_trainer, tmp_path, where):
     unbroken.fit(STEPS)
     name = tmp_path / "run" if where == "researcher" else "annealed"
     assert interrupted(make, checkpoint=name, checkpoint_at=where) == unbroken.losses
+
+
+def test_so_do_hooks(make_trainer, tmp_path):
+    def make(**more):
+        def damp(layer, inputs, output):
+            calls.append(None)
+            return output / len(calls)
+
+        model, calls = one_machine.network(), []
+        model.register_forward_hook(damp)
+        return make_trainer(model, **more)
+
+    unbroken = make()
+    unbroken.fit(STEPS)
+    assert interrupted(make, checkpoint=tmp_path / "run") == unbroken.losses
+
+
+def test_a_run_outlives_a_site_at_which_its_loss_kept_a_tensor(tmp_path):
+    def kill(event):
+        if event.step == 3 and cluster.pids("site-01"):
+            cluster.kill("site-01")
+
+    with fp.LocalCluster(3, rtt_ms=0) as cluster:
+        one_machine.add_wards(cluster, "wards")
+        with cluster.connect() as session:
+            trainer = fp.Trainer(
+                *(session, one_machine.network(), "wards"),
+                loss=LOSSES["written pointer"](),
+                optimizer=one_machine.adamw,
+                checkpoint=tmp_path / "run",
+                on_site_loss="continue",
+            )
+            trainer.fit(STEPS, kill)
+            assert (trainer.step, trainer.sites) == (STEPS, ["site-00", "site-02"])
+
+
+def test_a_report_sees_the_state_of_its_own_step(make_trainer):
+    def count(_):
+        state.calls += 1
+        return 1.0
+
+    state, seen = types.SimpleNamespace(calls=0), []
+    make_trainer(loss=scaled(count)).fit(STEPS, lambda _: seen.append(state.calls))
+    assert seen == [3 * step for step in range(1, STEPS + 1)]
+
+
+def test_a_model_that_keeps_a_result_with_its_graph_can_be_fetched(make_trainer):
+    model = one_machine.network()
+    nn.utils.spectral_norm(next(x for x in model.modules() if isinstance(x, nn.Linear)))
+    trainer = make_trainer(model)
+    trainer.fit(2)
+    assert all(each.is_cpu for each in trainer.model().parameters())
 
 
 def test_what_a_report_sets_holds_from_the_next_step_and_is_saved(make_trainer, tmp_path):
@@ -297,5 +388,7 @@ def test_an_iterator_is_never_taken_back_and_refuses_to_resume(make_trainer, tmp
     unbroken.fit(STEPS)
     watched.fit(STEPS, lambda event: event.step == 5 and watched.model())
     assert watched.losses == unbroken.losses
+    with pytest.raises(ValueError, match="iterator"):
+        watched.evaluate()
     with pytest.raises(fp.SetupError, match=r"counter, which could not be saved"):
         make(checkpoint=tmp_path / "run")

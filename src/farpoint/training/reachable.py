@@ -26,6 +26,16 @@ _OBJECTS_MAX = 200_000
 PLAIN = (bool, int, float, complex, str, bytes, type(None), range, np.generic)
 _LIBRARIES = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
 _LIBRARY_FOLDERS = frozenset(("site-packages", "dist-packages"))
+_NOT_IN_A_STEP = frozenset(
+    f"__{name}__"
+    for names in (
+        "init post_init new del init_subclass repr str getstate setstate",
+        "eq lt le gt ge hash setattr delattr replace",
+    )
+    for name in names.split()
+)
+"""Special methods that make or describe an object. Dataclasses' own name every field."""
+_HOOKS = ("_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks")
 
 
 class Found(NamedTuple):
@@ -172,7 +182,9 @@ def _of_class(kind: type) -> Iterator[Edge]:
     for base in kind.__mro__:
         own = is_own(base)
         for name, member in vars(base).items():
-            is_called = name in ("__call__", "forward")
+            is_called = name == "forward" or (
+                name.startswith("__") and inspect.isfunction(member) and name not in _NOT_IN_A_STEP
+            )
             if own and (is_called or not name.startswith("__")):
                 yield f".{base.__name__}.{name}", member, None if is_called else name
             # MONAI's transforms share a generator that belongs to their base class.
@@ -189,6 +201,9 @@ def _of_object(value: Any) -> Iterator[Edge]:
     }
     attributes |= vars(value) if kind.__dictoffset__ else {}
     if isinstance(value, nn.Module):
+        for group in _HOOKS:
+            hooks = enumerate(attributes.get(group, {}).values())
+            yield from ((f".{group}[{at}]", hook, None) for at, hook in hooks)
         attributes = {key: each for key, each in attributes.items() if not key.endswith("hooks")}
         for group in ("_modules", "_buffers", "_parameters"):
             attributes |= attributes.pop(group, {})

@@ -41,4 +41,8 @@ def copy_on(module: M, device: torch.device) -> M:
         moved = tensor.detach().to(device, copy=True)
         is_parameter = isinstance(tensor, nn.Parameter)
         copies[id(tensor)] = nn.Parameter(moved, tensor.requires_grad) if is_parameter else moved
+    # Left by the last forward pass, as `weight_norm` does. `deepcopy` refuses their graphs.
+    for layer in module.modules():
+        stored = [each for each in vars(layer).values() if isinstance(each, torch.Tensor)]
+        copies |= {id(each): each.detach() for each in stored if each.grad_fn}
     return copy.deepcopy(module, copies)

@@ -86,6 +86,7 @@ class Run:
             raise fp.OperationFailed("fit was called from its own report: raise to stop it first")
         self._check_whole()
         self._reporter.start(report)
+        self._own_state.note_report(report)
         self._show, self._target, reason = show, steps, None
         with self._tidied():
             try:
@@ -236,8 +237,7 @@ class Run:
             if self._outlives_sites and self.federation.is_between_rounds:
                 self._rounds.waiting.append(Unconfirmed.of(self.federation.snapshot()))
             self._rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
-            # If steps cannot be taken again, none is issued ahead of a report.
-            is_in_step = self._reporter.report and not self._own_state.can_go_back
+            is_in_step = self._reporter.report and self._own_state.must_await_report()
             ahead = self._reporter.steps_ahead(self.step, self._pace.recent_steps)
             self._report_losses(0 if is_in_step else ahead)
         self._take_back_returned()

@@ -226,6 +226,11 @@ class Trainer(Generic[M]):
         """
         federation = self._run.as_reported()
         datasets = self._to_evaluate(dataset, rows, where)
+        if metric is None and not self._recipe.own_state.shared.can_go_back:
+            raise ValueError(
+                "loss draws from an iterator, so evaluating with it would change training: give "
+                "evaluate a metric"
+            )
         untouched = self._recipe.own_state.shared.untouched
         recipe, settle = self._recipe, self._run.roster.settle
         if recipe.settings.privacy:

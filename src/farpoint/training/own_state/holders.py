@@ -1,5 +1,6 @@
 """One way to read and write every kind of object that code can change in place."""
 
+import contextlib
 import inspect
 import io
 import random
@@ -14,14 +15,17 @@ import xxhash
 from torch import Tensor
 
 import farpoint as fp
+from farpoint.training.roster import LOSSES
 
 ABSENT = object()
 """The value of a name that is not bound."""
 WHOLE = ""
 """The only key of an object that is read and written in one piece."""
 GENERATORS = (torch.Generator, np.random.Generator, np.random.RandomState, random.Random)
-ENTERED_LENGTH_MAX = 256
-"""A longer sequence is a log or a table: its elements are kept, but not looked into."""
+LOG_LENGTH_MIN = 256
+"""A sequence that a run grows past this is a log: its elements are kept, but not looked into."""
+_CHEAPER_LOCALLY = 16
+"""A copy at a site counts against the session's quota."""
 
 
 class Uncopied(NamedTuple):
@@ -121,7 +125,7 @@ class Elements(Holder):
     """A list, a deque or a set."""
 
     def objects_among(self, values: dict[Any, Any]) -> Iterable[Any]:
-        return values[WHOLE] if len(values[WHOLE]) <= ENTERED_LENGTH_MAX else ()
+        return values[WHOLE] if len(values[WHOLE]) <= LOG_LENGTH_MIN else ()
 
     def stamp(self) -> Any:
         return list(map(id, self.owner))
@@ -141,6 +145,8 @@ class Numbers(Holder):
         """One with more elements than that is copied only once it has been seen to change."""
         super().__init__(owner)
         size = owner.numel() if isinstance(owner, Tensor) else owner.size
+        if not isinstance(owner, Tensor) or owner.is_cpu:
+            size //= _CHEAPER_LOCALLY
         self._uncopied = None if size <= copied_max else Uncopied(self.stamp())
 
     def objects_among(self, values: dict[Any, Any]) -> Iterable[Any]:
@@ -154,8 +160,12 @@ class Numbers(Holder):
     def read(self) -> dict[Any, Any]:
         if self._uncopied and self._uncopied.stamp == self.stamp():
             return {WHOLE: self._uncopied}
-        is_tensor = isinstance(self.owner, Tensor)
-        return {WHOLE: self.owner.detach().clone() if is_tensor else self.owner.copy()}
+        if not isinstance(self.owner, Tensor):
+            return {WHOLE: self.owner.copy()}
+        try:
+            return {WHOLE: self.owner.detach().clone()}
+        except LOSSES:
+            return {WHOLE: self.owner}
 
     def write(self, key: Any, value: Any) -> None:
         if isinstance(value, Uncopied):
@@ -165,7 +175,9 @@ class Numbers(Holder):
                     f"{type(self.owner).__name__} of its own: make that a buffer of the model"
                 )
         elif isinstance(self.owner, Tensor):
-            self.owner.detach().copy_(value)
+            # A run that outlives a site has nothing there to set back.
+            with contextlib.suppress(*LOSSES):
+                self.owner.detach().copy_(value)
         else:
             self.owner[...] = value
 

@@ -43,11 +43,24 @@ class RunState:
         self._of_models: dict[str, OwnState] = {}
         self._is_strict, self._repeats_steps = is_strict, repeats_steps
         self._resumed: _Resumption | None = None
+        self._of_report: OwnState | None = None
+        self._is_read_by_report = False
 
     @property
     def can_go_back(self) -> bool:
         states = (self.shared, *self._of_models.values())
         return self._repeats_steps and all(each.can_go_back for each in states)
+
+    def note_report(self, report: Any) -> None:
+        roots, sites = {"report": report}, self.shared.sites
+        self._of_report = OwnState(roots, (), sites, goes_back=False) if report else None
+        self._is_read_by_report = False
+
+    def must_await_report(self) -> bool:
+        """If steps cannot be taken again, or have changed something that `report` can name."""
+        if self._of_report and not self._is_read_by_report:
+            self._is_read_by_report = self._of_report.sees(self.shared.note_changes())
+        return self._is_read_by_report or not self.can_go_back
 
     def capture(self) -> dict[str, Captured]:
         states = {_SHARED: self.shared, **self._of_models}
@@ -72,6 +85,7 @@ class RunState:
         return is_edited
 
     def note_end_of_fit(self) -> None:
+        self._of_report = None
         self.shared.note_changes()
         portable.left_by_runs.update(self.shared.numbers())
 
@@ -90,7 +104,7 @@ class RunState:
             if name in start.own:
                 state.go_back(start.own[name])
             elif start.own:
-                entries = portable.encoded(start.own[first], state.sites)
+                entries = portable.encoded(start.own[first], state.sites, learners)
                 portable.restore(state, entries, device, is_strict=False)
             else:
                 parts = start.parts.get(name, start.parts[first])
@@ -101,7 +115,7 @@ class RunState:
         frozen = {
             name: Frozen.of(entries)
             for name, captured in snapshot.own.items()
-            if (entries := portable.encoded(captured, self.shared.sites))
+            if (entries := portable.encoded(captured, self.shared.sites, snapshot.parts))
         }
         parts = {}
         for site, own in snapshot.parts.items():

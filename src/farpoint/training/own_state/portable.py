@@ -6,7 +6,7 @@ value, as many models store their last activations, therefore resumes, and code 
 
 import collections
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import Future
 from typing import Any, NoReturn
 
@@ -63,10 +63,12 @@ class Unsaved:
     __hash__ = object.__hash__
 
 
-def encoded(captured: Captured, sites: Mapping[torch.device, str]) -> list[Any]:
+def encoded(
+    captured: Captured, sites: Mapping[torch.device, str], present: Collection[str]
+) -> list[Any]:
     """A path, a key, a value and a number's first value for each change, in types that
-    `Frozen` can hold. Pointers are fetched."""
-    encoder = _Encoder(captured, sites)
+    `Frozen` can hold. Pointers are fetched, from the sites that are present."""
+    encoder = _Encoder(captured, sites, present)
     entries: list[Any] = [(path, WHOLE, _UNSAVED, None) for path in captured.iterators]
     for path, owner in captured.given.items():
         for key, value in encoder.contents(owner, only_changed=True).items():
@@ -85,8 +87,11 @@ def restore(
     for path, key, value, initial in entries:
         if initial is not None:
             _check_initial(state, (path, key), initial, is_strict=is_strict)
-        decoder.path, decoder.is_whole = f"{path}.{key}" if key else path, True
+        decoder.path, decoder.is_whole = _title(path, key), True
         key, value, holder = decoder.decode(key), decoder.decode(value), state.holder_at(path)
+        is_of_absent_site = isinstance(key, Unsaved)
+        if is_of_absent_site or (not decoder.is_whole and state.may_be_cache(path, key)):
+            continue
         is_contents = isinstance(holder, holders.Numbers | holders.GeneratorState)
         if holder and (decoder.is_whole or (is_strict and not is_contents)):
             changes.append((holder, {key: value}))
@@ -96,19 +101,29 @@ def restore(
     state.write(changes)
 
 
+def _title(path: str, key: Any) -> str:
+    """An encoded key that is a pair ends with what tells it from others, such as a site's name."""
+    if isinstance(key, str):
+        return f"{path}.{key}" if key else path
+    return f"{path}[{key[-1] if isinstance(key, tuple | list) else key}]"
+
+
 def _check_initial(state: OwnState, place: Place, initial: float, *, is_strict: bool) -> None:
     """A sweep over where a changing number starts must not get its first run back."""
     given, state.initial[place] = state.initial.get(place, initial), initial
     if is_strict and repr(given) not in (repr(initial), repr(left_by_runs.get(place))):
         raise fp.SetupError(
-            f"the checkpoint is of a run in which {'.'.join(filter(None, place))} started at "
+            f"the checkpoint is of a run in which {_title(*place)} started at "
             f"{initial}, not {given}. Use another checkpoint to start afresh, or give "
             "check_code=False if that does not affect training"
         )
 
 
 class _Encoder:
-    def __init__(self, captured: Captured, sites: Mapping[torch.device, str]) -> None:
+    def __init__(
+        self, captured: Captured, sites: Mapping[torch.device, str], present: Collection[str]
+    ) -> None:
+        self._present = present
         self._changes, self._sites = captured.changes, sites
         self._paths = {id(value): path for path, value in captured.given.items()}
         self._made: dict[int, tuple[int, Any]] = {}
@@ -147,8 +162,10 @@ class _Encoder:
     def _of_changeable(self, value: Any) -> Any:
         number, maker = len(self._made), _maker_of(value)
         if isinstance(value, Tensor) and value.layout is torch.strided:
-            self._made[id(value)] = number, value
             where = self._sites.get(value.device)
+            if where and where not in self._present:
+                return _UNSAVED
+            self._made[id(value)] = number, value
             entry = ["tensor", where, value.is_leaf and value.requires_grad]
             self._arrivals.append((entry, fp.fetch(self.contents(value)[WHOLE].detach())))
             return entry
@@ -226,8 +243,9 @@ class _Decoder:
         return entry
 
     def _filled(self, holder: Holder, items: list[Any]) -> Any:
-        for key, value in items:
-            holder.write(self.decode(key), self.decode(value))
+        for key, value in [(self.decode(key), self.decode(value)) for key, value in items]:
+            if not isinstance(key, Unsaved):
+                holder.write(key, value)
         return holder.owner
 
     def _device(self, site: str) -> torch.device | None:

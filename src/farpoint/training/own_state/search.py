@@ -1,9 +1,13 @@
 """Finds the objects that the researcher's code can change, and that can change what it does."""
 
+import argparse
 import dis
+import io
 import itertools
 import math
 import random
+import socket
+import threading
 import types
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -12,7 +16,7 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch import Tensor, nn
+from torch import nn
 
 from farpoint.training import reachable
 from farpoint.training.own_state import holders
@@ -20,14 +24,33 @@ from farpoint.training.own_state.holders import Holder
 
 _SHARED = (torch.default_generator, np.random.mtrand._rand, random.random.__self__)  # type: ignore[attr-defined]
 """A run seeds these anew at each step."""
+_INNER = "<within a library>"
+"""Marks what the researcher's code does not name, but a library's may use."""
+_OF_EVERY_MODULE = vars(nn.Module()).keys() - {"training"}
+_NAMESPACES = (types.SimpleNamespace, argparse.Namespace)
+_OF_OUTPUT = (
+    io.IOBase,
+    socket.socket,
+    threading.Thread,
+    type(threading.Lock()),
+    type(threading.RLock()),
+)
+_OUTPUT_DEPTH = 3
 
 
 class Search:
     def __init__(
-        self, roots: Mapping[str, Any], skipped: set[int], sites: Mapping[torch.device, str]
+        self,
+        roots: Mapping[str, Any],
+        skipped: set[int],
+        logs: set[int],
+        sites: Mapping[torch.device, str],
     ) -> None:
-        """`skipped` has the ids of objects that are kept elsewhere."""
-        self._sites = sites
+        """`skipped` has the ids of objects that are kept elsewhere.
+
+        `logs` has those of sequences that the run has changed. A long one is not looked into.
+        """
+        self._sites, self._logs = sites, logs
         found = reachable.reachable(roots, self._edges)
         self._mentioned = reachable.mentioned_by(found)
         self.objects: dict[str, Any] = {}
@@ -35,13 +58,18 @@ class Search:
         self._globals: dict[int, set[str]] = {}
         self.writes_unseen = False
         """Whether the code writes through `.data`, which a tensor's version does not show."""
+        self._inner: set[str] = set()
         seen = set(map(id, _SHARED))
+        self._computes_names = bool({"setattr", "vars", "__dict__"} & self._mentioned)
+        named = self._mentioned | {_INNER}
         for path, value, keys in found:
-            counts = keys <= self._mentioned or isinstance(value, holders.GENERATORS)
+            counts = keys <= named or isinstance(value, holders.GENERATORS)
             is_new = id(value) not in seen and not isinstance(value, reachable.PLAIN)
             if counts and is_new:
                 seen.add(id(value))
                 self.objects[path] = value
+                if _INNER in keys:
+                    self._inner.add(path)
                 if reachable.is_own_function(value):
                     names, writes_unseen = _read_code(value.__code__)
                     self.objects.setdefault(f"{value.__module__} globals", value.__globals__)
@@ -64,27 +92,37 @@ class Search:
         is_closed = is_code or reachable.is_opaque(value) or holders.is_opaque_iterator(value)
         if is_closed and not is_own:
             return None
-        mentioned, is_called = self._mentioned, callable(value) and not is_code
-        is_stateful = _is_stateful(value)
+        counts_all = not is_code and (self._computes_names or _runs_library_code(value))
+        left_out = _OF_EVERY_MODULE if isinstance(value, nn.Module) else ()
 
         def counts(name: str) -> bool:
-            is_public = not name.startswith("_")
-            return is_stateful or name in mentioned or (is_called and is_public)
+            return name not in left_out and (counts_all or self._names(value, name))
 
         return holders.Attributes(value, counts, has_slots=is_own and not is_code)
 
+    def may_be_cache(self, path: str, key: Any) -> bool:
+        """Whether only a library uses this, which probably makes it again if it is missing."""
+        owner = self.objects.get(path)
+        is_attribute = key and not holders.holder_of_data(owner) and _runs_library_code(owner)
+        return path in self._inner or bool(is_attribute and not self._names(owner, key))
+
+    def _names(self, owner: Any, name: str) -> bool:
+        is_code = isinstance(owner, type | types.FunctionType | types.ModuleType)
+        is_setting = callable(owner) and not is_code and not name.startswith("_")
+        return is_setting or name in self._mentioned
+
     def _edges(self, value: Any) -> Iterator[reachable.Edge]:
         if isinstance(value, list | tuple | deque):
-            if len(value) <= holders.ENTERED_LENGTH_MAX:
+            if len(value) <= holders.LOG_LENGTH_MIN or id(value) not in self._logs:
                 yield from ((f"[{at}]", each, None) for at, each in enumerate(value))
         elif isinstance(value, dict):
             # Code may compute its keys, so every one counts.
             for at, (key, each) in enumerate(list(value.items())):
                 yield f"[{self._title(key, at)}]", each, None
         else:
-            is_stateful = _is_stateful(value)
-            for step, each, key in reachable.edges(value):
-                yield step, each, None if is_stateful else key
+            edges = list(reachable.edges(value))
+            is_entered = any(key for _, _, key in edges) and _runs_library_code(value)
+            yield from ((step, x, _INNER if key and is_entered else key) for step, x, key in edges)
             yield from _containers_of(value)
 
     def _title(self, key: Any, position: int) -> str:
@@ -103,9 +141,31 @@ def _containers_of(value: Any) -> Iterable[reachable.Edge]:
     return found + [(f".{name}", each, name) for name, each in vars(value).items()]
 
 
-def _is_stateful(value: Any) -> bool:
-    """Schedules and optimizers, all of whose attributes count."""
-    return hasattr(type(value), "load_state_dict") and not isinstance(value, nn.Module | Tensor)
+def _runs_library_code(value: Any) -> bool:
+    """That code is not read, so all of the object's attributes count.
+
+    Not those of a progress bar or a log's writer, though: what has been shown cannot be set back.
+    """
+    if isinstance(value, (type, *_NAMESPACES)):
+        return False
+    kind: Any = type(value)
+    return _has_library_base(kind) and not _holds_output(value, _OUTPUT_DEPTH)
+
+
+@cache
+def _has_library_base(kind: Any) -> bool:
+    bases = [base for base in kind.__mro__ if base is not nn.Module]
+    plain = ("builtins", "abc", "typing")
+    return any(base.__module__ not in plain and not reachable.is_own(base) for base in bases)
+
+
+def _holds_output(value: Any, depth: int) -> bool:
+    if isinstance(value, _OF_OUTPUT):
+        return True
+    if not depth or isinstance(value, type | nn.Module) or reachable.is_opaque(value):
+        return False
+    inside = vars(value).values() if type(value).__dictoffset__ else ()
+    return any(_holds_output(each, depth - 1) for each in inside)
 
 
 @cache

@@ -5,6 +5,7 @@ changes it again when it is run again.
 """
 
 import contextlib
+import math
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -17,18 +18,19 @@ from farpoint.training.own_state.search import Search
 from farpoint.training.reachable import PLAIN
 
 Values = dict[Any, Any]
+Changes = dict[int, tuple[Holder, Values]]
+"""By the owner's id."""
 Place = tuple[str, Any]
 """A given object's path, and a key in it."""
 
-_COPIED_ELEMENTS_MAX = 1 << 16
+_COPIED_ELEMENTS_MAX = 1 << 20
 """Up to this size, a tensor is copied in case that the run changes it."""
 
 
 class Captured(NamedTuple):
     """The changed values at one moment. They are shared with the code, but for copied contents."""
 
-    changes: dict[int, tuple[Holder, Values]]
-    """By the owner's id."""
+    changes: Changes
     given: Mapping[str, Any]
     """By path, the objects that were there before the run. A new process has them too."""
     initial: Mapping[Place, float]
@@ -86,11 +88,19 @@ class OwnState:
             if type(value) in (int, float) and isinstance(key, str)
         }
 
+    def may_be_cache(self, path: str, key: Any) -> bool:
+        return self._search.may_be_cache(path, key)
+
+    def sees(self, changes: Changes) -> bool:
+        """Whether this state's code can name any of another's changed values."""
+        watches = [(self._watches.get(key), values) for key, (_, values) in changes.items()]
+        return any(x and not x.holder.read().keys().isdisjoint(values) for x, values in watches)
+
     def holder_at(self, path: str) -> Holder | None:
         watch = self._watches.get(id(self.given.get(path)))
         return watch.holder if watch else None
 
-    def note_changes(self) -> dict[int, tuple[Holder, Values]]:
+    def note_changes(self) -> Changes:
         """Take what has changed since the last look as the run's doing, and give it."""
         return self._look(is_of_run=True)
 
@@ -150,9 +160,7 @@ class OwnState:
             for key, watch in self._watches.items():
                 watch.before = {k: v for k, v in watch.before.items() if k in kept.get(key, ())}
 
-    def _look(
-        self, *, is_of_run: bool, is_thorough: bool = False
-    ) -> dict[int, tuple[Holder, Values]]:
+    def _look(self, *, is_of_run: bool, is_thorough: bool = False) -> Changes:
         changes, has_new_objects = {}, False
         distrusts = is_thorough and self._search.writes_unseen
         for key, watch in self._watches.items():
@@ -175,7 +183,8 @@ class OwnState:
         return changes
 
     def _find(self, *, is_of_run: bool) -> None:
-        search = self._search = Search(self._roots, set(self._skipped), self.sites)
+        logs = self._made | {key for key, watch in self._watches.items() if watch.before}
+        search = self._search = Search(self._roots, set(self._skipped), logs, self.sites)
         given = set(map(id, self.given.values()))
         found = set(map(id, search.objects.values()))
         self._made = found - given if is_of_run else found & self._made
@@ -187,10 +196,11 @@ class OwnState:
         kept = found | set(map(id, self.given.values()))
         self._watches = {key: watch for key, watch in self._watches.items() if key in kept}
         for value in search.changeable.values():
-            if id(value) not in self._watches and (
-                holder := search.holder_of(value, self._copied_max)
-            ):
-                self._watches[id(value)] = _Watch(holder, holder.stamp(), holder.read())
+            if id(value) not in self._watches:
+                is_tensor = isinstance(value, Tensor) and not value.is_inference()
+                is_written = is_of_run and is_tensor and value._version
+                if holder := search.holder_of(value, math.inf if is_written else self._copied_max):
+                    self._watches[id(value)] = _Watch(holder, holder.stamp(), holder.read())
 
     def _counterparts(self, captured: Captured) -> dict[int, Any]:
         pairs = [(x, self.given[path]) for path, x in captured.given.items() if path in self.given]
