@@ -159,7 +159,7 @@ def large_tables():
         by_class[299].append(1)
         history[len(by_class[299])] = 0.01
         setattr(box, f"{len(by_class)}", vars(box).get(f"{len(by_class)}", 1) * 0.9)
-        return float(history.sum()) + sum(vars(box).values())
+        return float(history.sum()) + sum(vars(box).values()) / len(by_class[299])
 
     return scaled(factor)
 

@@ -51,13 +51,16 @@ Edge = tuple[str, Any, str | None]
 def reachable(
     roots: Mapping[str, Any], edges_of: Callable[[Any], Iterable[Edge]] | None = None
 ) -> list[Found]:
-    """Paths are the same in every process that runs the same program."""
+    """Paths are the same in every process that runs the same program.
+
+    By default a sequence of plain values is one value. With `edges_of` it is looked into.
+    """
     found = [Found(name, root, frozenset()) for name, root in roots.items()]
     waiting, seen = deque(found), {id(root) for root in roots.values()}
     while waiting and len(found) < _OBJECTS_MAX:
         path, value, keys = waiting.popleft()
         for step, child, key in (edges_of or edges)(value):
-            is_leaf = is_plain(child)
+            is_leaf = isinstance(child, PLAIN) if edges_of else is_plain(child)
             if is_leaf or id(child) not in seen:
                 found.append(Found(path + step, child, keys | {key} if key else keys))
                 if not is_leaf:

@@ -469,6 +469,7 @@ class Run:
         self.federation.generators.put_away()
         self._is_torn = True
         self.federation.release()
+        self._own_state.forget_models()
         self.federation = self._federation_from(start, names)
         self._is_torn = False
         self._finite_step = min(self._finite_step, self.step)

@@ -89,6 +89,9 @@ class RunState:
         self.shared.note_changes()
         portable.left_by_runs.update(self.shared.numbers())
 
+    def forget_models(self) -> None:
+        self._of_models = {}
+
     def go_on_from(self, start: Snapshot | None, learners: Mapping[str, Any]) -> None:
         """The learners are new. A site that `start` lacks copies the first that it has."""
         self._of_models = {name: self._of_model(each) for name, each in learners.items()}

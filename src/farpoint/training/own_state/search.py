@@ -114,7 +114,9 @@ class Search:
     def _edges(self, value: Any) -> Iterator[reachable.Edge]:
         if isinstance(value, list | tuple | deque):
             if len(value) <= holders.LOG_LENGTH_MIN or id(value) not in self._logs:
-                yield from ((f"[{at}]", each, None) for at, each in enumerate(value))
+                for at, each in enumerate(value):
+                    if not isinstance(each, reachable.PLAIN):
+                        yield f"[{at}]", each, None
         elif isinstance(value, dict):
             # Code may compute its keys, so every one counts.
             for at, (key, each) in enumerate(list(value.items())):

@@ -115,7 +115,9 @@ class OwnState:
             for key, watch in self._watches.items()
             if (keys := {**watch.seen, **watch.before} if key in self._made else watch.before)
         }
-        return Captured(changes, self.given, self.initial, self._search.iterators)
+        # A snapshot should not keep a model alive that has been replaced.
+        given = self.given if changes else {}
+        return Captured(changes, given, self.initial, self._search.iterators)
 
     def go_back(self, captured: Captured | None) -> None:
         """None is the run's start. A capture may be of another copy of the same model."""
