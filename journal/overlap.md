@@ -54,5 +54,6 @@ change loses 3%, and we did not find why. The old order was not as bad as we had
 - **Waiting**, about 0.23 s a step. The last piece makes two trips of 20 ms after the pass has ended, and every site waits for the one that had the least of a core.
 - **Changes of route.** On the busy machine, equal links were measured up to 1.7 times apart. `fp.average` then chose three summers, recorded and compiled
   again, and stayed at 1.2 s a step where four took 0.8 s. We suspect that of the worst runs above. The last two rows of the first table had the route held still.
+  Links within a factor of 2 now count as equal, and no figure here was taken since.
 
 An executor that ran whichever instruction had its arrivals would need no model of speeds. It was not built: blocks, labels and frees all assume one order.
