@@ -299,3 +299,23 @@ def test_the_rate_set_inside_from_an_argument(device):
         return list(model.parameters()), optimizer.param_groups[0]["lr"]
 
     assert compare(program).recordings == 2
+
+
+@pytest.mark.parametrize("name", ["Adam", "NAdam", "Adagrad"])
+def test_a_skipped_step_is_seen_to_change_the_optimizers_counters(device, name):
+    def program(plan):
+        model = network(device)
+        optimizer = getattr(optim, name)(model.parameters())
+        step = plan(trainer(model, optimizer, *dataset(device)))
+        for _ in range(WARM_CALLS):
+            step(draw_rows())
+        assert_skipped(step)
+        weight = torch.ones((), requires_grad=True)
+        products = [weight * state["step"] for state in optimizer.state.values()]
+        step(draw_rows())
+        for product in products:
+            with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+                product.backward()
+        return model.state_dict()
+
+    compare(program)

@@ -37,7 +37,8 @@ class _Lookups:
     """What a case has found in one snapshot."""
 
     shadows: list[Shadow]
-    written: list[Pointer]
+    written: list[Any]
+    """Pointers, and the optimizers' local tensors."""
     graphs: list[tuple[NewPointer, Rebuilder]]
     held: HeldIds | None = None
     """If the case leaves the gradients alone."""
@@ -178,6 +179,7 @@ class Case:
             [snapshot.pointers[at] for table, at in effects.written if table is Table.SNAPSHOT],
             [(new, Rebuilder(graph, snapshot)) for new, graph in effects.graphs],
         )
+        lookups.written += chain.from_iterable(each.written for each in lookups.shadows)
         return lookups
 
     def _values(self, sources: list[Any], lookups: _Lookups, undo: Undo) -> list[Any] | None:

@@ -166,6 +166,11 @@ class Shadow:
             own["params"].append(stand_in := _StandIn(members[0], self._log))
             states[stand_in] = self._merge([optimizer.state.get(m, {}) for m in members])
 
+    @property
+    def written(self) -> list[torch.Tensor]:
+        """The local tensors that `advance` writes to, which leaves their versions as they are."""
+        return [member for counter in self._counters for member in counter.members]
+
     def load(self) -> None:
         """Take the real optimizer's local state."""
         self._before = [counter.load() for counter in self._counters]
