@@ -246,16 +246,16 @@ class Checker:
             for name in {call.researcher for call in connects}:
                 for fault in self.history.faults:
                     if set(fault.targets) <= {name, site}:
-                        begin = self._awake(site, fault.begin + fault.margin_s + LEASE_S)
+                        begin = self._awake(name, site, fault.begin + fault.margin_s + LEASE_S)
                         if fault.kind == "kill_client":
                             yield name, site, begin, next_connect(name, fault.end), "dead"
                         elif fault.kind in ("cut", "freeze"):
                             yield name, site, begin, fault.end - fault.margin_s - 0.5, "cut-off"
 
-    def _awake(self, site, deadline):
+    def _awake(self, name, site, deadline):
         """A paused site reclaims nothing, so its deadline moves to just after the pause."""
         for fault in self.history.faults:
-            paused = fault.kind == "pause" and fault.targets == [site]
+            paused = fault.kind == "pause" and fault.targets in ([site], [name, site])
             if paused and fault.begin < deadline < fault.end + REPORT_LAG_S:
                 deadline = fault.end + REPORT_LAG_S
         return deadline

@@ -109,8 +109,11 @@ class Clients:
 
     def _spawn(self, names, options):
         entries = [f"{name}={self.profiles[name]}" for name in names]
-        command = [sys.executable, "-m", "tests.history.client", self._folder, *entries, *options]
-        with (self._folder / f"{next(iter(names))}.log").open("ab") as output:
+        return self.launch("tests.history.client", next(iter(names)), [*entries, *options])
+
+    def launch(self, module, name, arguments):
+        command = [sys.executable, "-m", module, self._folder, *arguments]
+        with (self._folder / f"{name}.log").open("ab") as output:
             process = subprocess.Popen(
                 list(map(str, command)), cwd=ROOT, stdout=output, stderr=output
             )
@@ -317,7 +320,7 @@ def run(folder, seed, seconds, schedule="leases", clients=3, sites=3):
         team = stack.enter_context(contextlib.closing(Clients(cluster, records, seed, clients)))
         for _ in range(clients):
             team.start()
-        wait_until(lambda: all(_is_warm(records, name) for name in team.living), PATIENCE_S)
+        wait_until(lambda: all(is_warm(records, name) for name in team.living), PATIENCE_S)
         deadline = time.monotonic() + seconds
         lanes = [
             pool.submit(Nemesis(cluster, team, records, seed, name).run, *lane, deadline)
@@ -326,19 +329,19 @@ def run(folder, seed, seconds, schedule="leases", clients=3, sites=3):
         for lane in lanes:
             lane.result()
         team.finish()
-        wait_until(lambda: all(_is_empty(cluster, site) for site in cluster.site_names), DRAIN_S)
+        wait_until(lambda: all(is_empty(cluster, site) for site in cluster.site_names), DRAIN_S)
         time.sleep(4 * sampler.PERIOD_S)
         stopped.set()
         team.read_back()
     return history.load(records)
 
 
-def _is_warm(records, name):
+def is_warm(records, name):
     path = records / f"{name}.jsonl"
     return path.exists() and path.read_bytes().count(b"\n") > 2 * WARM_UP_CALLS
 
 
-def _is_empty(cluster, site):
+def is_empty(cluster, site):
     report = query(cluster.config(site))
     return not report.sessions and not report.parked_bytes
 
