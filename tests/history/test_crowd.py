@@ -2,16 +2,8 @@
 
 import copy
 
-import pytest
-
 from tests.history.crowd import check, run
 from tests.history.history import Fault
-
-
-@pytest.fixture(scope="module")
-def history(tmp_path_factory):
-    folder, job_names = tmp_path_factory.mktemp("crowd"), ["stateful", "4-bit", "convolutional"]
-    return run.run(folder, 0, 15, "crashes", clients=0, seats=2, job_names=job_names)
 
 
 def first(history, op):
@@ -60,13 +52,12 @@ FORGERIES = {
 }
 
 
-def test_no_promise_is_broken(history):
+def test_no_promise_is_broken_and_every_forgery_is_caught(tmp_path):
+    job_names = ["stateful", "4-bit", "convolutional"]
+    history = run.run(tmp_path, 0, 15, "crashes", clients=0, seats=2, job_names=job_names)
     assert [each for checker in check.checkers(history) for each in checker.violations()] == []
     assert {"kill_executor", "kill_client", "flip", "reset"} <= {f.kind for f in history.faults}
-
-
-@pytest.mark.parametrize(("forge", "rule"), FORGERIES.items())
-def test_a_forgery_is_caught(history, forge, rule):
-    forge(forged := copy.deepcopy(history))
-    _, checker = check.checkers(forged)
-    assert next(getattr(checker, rule)(), None)
+    for forge, rule in FORGERIES.items():
+        forge(forged := copy.deepcopy(history))
+        _, checker = check.checkers(forged)
+        assert next(getattr(checker, rule)(), None), forge.__name__

@@ -47,7 +47,6 @@ class Program:
         self._machine, self._applied = None, 0
 
     def at(self, step):
-        """With the changes up to that step, inclusive."""
         if self._machine is None or step < self._machine.step:
             model, settings = jobs.job(self.name)
             self._machine, self._applied = OneMachine(model, **settings), 0
@@ -65,11 +64,8 @@ class Program:
         least, most = (sum(after < end for *_, after in self.changes) for end in (step, step + 1))
         for count in range(most, least - 1, -1):
             changes = self.changes[:count]
-            absent = set(RECORDS)
-            absent -= {s for s in RECORDS if sum(site == s for _, site, _ in changes) % 2 == 0}
-            yield Program(
-                self.name, [*changes, *[("SiteReturned", s, step) for s in sorted(absent)]]
-            )
+            absent = [s for s in RECORDS if sum(site == s for _, site, _ in changes) % 2]
+            yield Program(self.name, [*changes, *[("SiteReturned", s, step) for s in absent]])
 
 
 class TrainingChecker(check.Checker):
@@ -138,21 +134,35 @@ class TrainingChecker(check.Checker):
 
     def justified_errors(self):
         """A Trainer reopens a site that it has lost, so an older fault explains nothing more."""
-        opened = {}
+        opened, absent = {}, defaultdict(set)
         for call in sorted(self.history.calls, key=lambda call: call.end or call.begin):
             name = call.researcher
             if call.op == "connect":
                 opened |= {(name, site): call.begin for site in RECORDS}
+                absent[name].clear()
             elif call.op == "SiteLost" and call.ok:
                 self.judged["lost sites"] += 1
                 site = call.value["site"]
                 if not self._may_be_lost(name, site, opened[name, site], call.end):
                     yield f"nothing explains {call}"
                 opened[name, site] = call.begin
+                absent[name].add(site)
+            elif call.op == "SiteReturned" and call.ok:
+                absent[name].discard(call.value["site"])
             elif call.error:
                 self.judged["errors"] += 1
-                lost = (self._may_be_lost(name, s, opened[name, s], call.end) for s in call.sites)
-                if call.error not in LOSSES or not any(lost) or "damaged" in call.message:
+                lost = [
+                    site in absent[name]
+                    or self._may_be_lost(name, site, opened[name, site], call.end)
+                    for site in call.sites
+                ]
+                # A fit goes on while any site is left, unless two that are left lose each other.
+                pairs = itertools.combinations(call.sites, 2)
+                is_split = any(
+                    self.timeline.may_have_timed_out(*p, call.begin, call.end) for p in pairs
+                )
+                is_excused = is_split or (all(lost) if call.op == "fit" else any(lost))
+                if call.error not in LOSSES or not is_excused or "damaged" in call.message:
                     yield f"nothing explains {call}"
 
     def _may_be_lost(self, name, site, since, now):

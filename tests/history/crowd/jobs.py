@@ -59,6 +59,8 @@ JOBS = {
     "1-bit": (convolutional, 18, {"average_every": 3, "average_bits": 1, "overlap_rounds": True}),
     "8-bit gradients": (functools.partial(perceptron, 256, 2), 12, {"average_bits": 8}),
     "stateful": (convolutional, 12, {"average_every": 2}),
+    "delayed": (functools.partial(perceptron, 256, 2), 12, {"delay": 2}),
+    "local": (convolutional, 18, {"average_every": 3, "average_bits": 8, "keep_local": ["3"]}),
     "small": (functools.partial(perceptron, 8, 1), 60, {}),
     "large": (functools.partial(perceptron, 1024, 5), 6, {}),
     "large 4-bit": (

@@ -45,6 +45,11 @@ SCHEDULES = {
         ]),
         "clients": (12.0, [("kill_client", 0)]),
     },
+    "lost-sites": {
+        "executors": (1.0, [("kill_executor", 0)]),
+        "resets": (2.5, [("reset", 0)]),
+        "clients": (9.0, [("kill_client", 0)]),
+    },
     "long-stops": {
         "executors": (3.0, [("stop_executor", PAST_LEASE_S)]),
         "links": (15.0, [("cut_client", PAST_LEASE_S), ("cut_site", PAST_LEASE_S)]),
