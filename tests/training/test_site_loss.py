@@ -121,6 +121,25 @@ def test_a_site_that_restarts_during_a_fit_returns_during_it(sites, tmp_path, ei
         assert_same(resumed, expected.fit(trainer.step + 5))
 
 
+@pytest.mark.parametrize("first_lost", [["site-02"], ["site-01", "site-02"]])
+def test_a_site_that_has_just_returned_outlives_the_one_that_it_copied(
+    sites, either_size, first_lost
+):
+    def report(event):
+        if isinstance(event, fp.SiteReturned) and sites.pids("site-00"):
+            sites.kill("site-00")
+
+    mode = {"average_every": 3, "average_bits": 4}
+    with sites.connect() as session:
+        trainer = trainer_on(session, on_site_loss="continue", **mode)
+        trainer.fit(6)
+        for site in first_lost:
+            sites.restart(site)
+        trainer.fit(18, report)
+        assert trainer.sites == ["site-01", "site-02"]
+        assert_same(trainer, played(trainer, **mode))
+
+
 def test_short_fits_that_start_in_mid_round_take_a_site_back(sites):
     with sites.connect() as session:
         trainer = trainer_on(session, on_site_loss="continue", average_every=3)

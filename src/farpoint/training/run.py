@@ -453,17 +453,32 @@ class Run:
             # A report took training back. The site is called again at the round's end.
             return
         start = self._confirm_now()
-        self._restore_point = RestorePoint(start)
+        self._restore_point, without = RestorePoint(start), self.federation
         try:
             for name in returned:
                 self.datasets[name] = self.datasets[name].reopened()
             self._go_on_from(start, [*names, *returned])
+            states = self._rounds.confirmed_states(self.federation)
         except LOSSES:
             # It has gone again. If another site has, the next attempt raises that.
+            self.federation.generators.put_away()
+            self.federation.release()
+            self.federation = without
             self.roster.settle()
             self._go_on_from(start, names)
             return
-        self._announce([SiteReturned(name, start.step) for name in returned])
+        del start, without
+        if self._keeps_one_copy:
+            self._rounds.forget(self._restore_point)
+        events = [SiteReturned(name, self.step) for name in returned]
+        try:
+            # The next loss goes back to this, so the newcomers must have their parts in it.
+            self._rounds.copy(states, self.federation, self._restore_point)
+        except LOSSES:
+            self._announce(events)
+            raise
+        del states
+        self._announce(events)
 
     def _go_on_from(self, start: Snapshot | None, names: Iterable[str]) -> None:
         self.federation.generators.put_away()

@@ -3,7 +3,7 @@
 import time
 from collections import deque
 from concurrent.futures import Future
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 from torch import Tensor
 
@@ -17,6 +17,8 @@ RESTORE_POINT_EVERY_S = 10.0
 """Going back to a step takes again the steps since the last restore point."""
 _PROMPT_BYTES_MAX = 256 << 20
 """A larger state is copied that much less often, so that copying keeps its share of the time."""
+
+States = dict[str, dict[str, Any]]
 
 
 class Unconfirmed(NamedTuple):
@@ -59,11 +61,13 @@ class Rounds:
         self.waiting.clear()
 
     def replace(self, federation: Federation, restore_point: "RestorePoint") -> Snapshot:
-        """Make the present state the only copy, for both uses. It must be finite and reported.
+        """Make the present state the only copy, for both uses. It must be finite and reported."""
+        states = self.confirmed_states(federation)
+        self.forget(restore_point)
+        return self.copy(states, federation, restore_point)
 
-        Once every site has confirmed its state, the loss of one cannot keep another from copying
-        its own. So the last copy can be freed first.
-        """
+    def confirmed_states(self, federation: Federation) -> States:
+        """From then on, the loss of one site cannot keep another from copying its own state."""
         self.confirm(ahead=0)
         states = federation.states()
         corners = [
@@ -71,7 +75,16 @@ class Rounds:
             for tensors in map(tensors_at_sites, states.values())
         ]
         _wait_for([fp.fetch(segment) for own in corners for segment in own])
+        return states
+
+    def forget(self, restore_point: "RestorePoint") -> None:
+        """Free the last copy, to make room for one of confirmed states."""
         self.last = restore_point.snapshot = None
+
+    def copy(
+        self, states: States, federation: Federation, restore_point: "RestorePoint"
+    ) -> Snapshot:
+        """It becomes the last even if a site is lost meanwhile, which is then raised."""
         parts, losses = {}, []
         for site, state in states.items():
             try:
