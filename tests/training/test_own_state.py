@@ -270,6 +270,55 @@ def test_a_run_outlives_a_site_at_which_its_loss_kept_a_tensor(tmp_path):
             assert (trainer.step, trainer.sites) == (STEPS, ["site-00", "site-02"])
 
 
+@pytest.mark.parametrize("way", ["schedule", "optimizer"])
+def test_a_rate_that_a_report_sets_holds_from_the_next_step(make_trainer, way):
+    def losses(looks):
+        def optimizer(model):
+            optimizers.append(torch.optim.SGD(model.parameters(), lr=0.1))
+            return optimizers[-1]
+
+        def scheduler(optimizer):
+            return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: settings.factor)
+
+        def by_schedule(step):
+            settings.factor = 1 / step
+
+        def by_optimizer(step):
+            for each in optimizers:
+                each.param_groups[0]["lr"] = 0.1 / step
+
+        def report(event):
+            if event.step % 4 == 0:
+                lower(event.step)
+                trainer.model()
+
+        optimizers, settings = [], types.SimpleNamespace(factor=1.0)
+        lower, more = (by_schedule, scheduler) if way == "schedule" else (by_optimizer, None)
+        trainer = make_trainer(optimizer=optimizer, scheduler=more)
+        for steps in (STEPS,) if looks else (4, 8, STEPS):
+            trainer.fit(steps, report if looks else None)
+            lower(steps)
+        return trainer.losses
+
+    assert losses(looks=True) == losses(looks=False)
+
+
+def test_a_layer_that_the_loss_freezes_stays_frozen(make_trainer, tmp_path):
+    def make(**more):
+        def loss(model, batch):
+            calls.append(None)
+            if 7 <= len(calls) <= 9:
+                next(model.parameters()).requires_grad_(False)
+            return one_machine.loss(model, batch)
+
+        calls = []
+        return make_trainer(loss=loss, **more)
+
+    unbroken = make()
+    unbroken.fit(STEPS)
+    assert interrupted(make, checkpoint=tmp_path / "run") == unbroken.losses
+
+
 def test_a_report_sees_the_state_of_its_own_step(make_trainer):
     def count(_):
         state.calls += 1

@@ -40,6 +40,7 @@ class Federation:
         settings = self._settings = recipe.settings
         self.step = start.step if start else 0
         self._own_state = recipe.own_state
+        self._own_state.go_back(start)
         with self._own_state.shared.edited_by_script():
             self.members = [Member(recipe, each) for each in datasets]
         self.names = [each.site.name for each in datasets]

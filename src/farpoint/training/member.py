@@ -7,8 +7,10 @@ import torch
 from torch import Tensor
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
+import farpoint as fp
 from farpoint.training.kept_local import not_kept
 from farpoint.training.learner import Learner, Recipe
+from farpoint.training.own_state.search import leave_to_trainer
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
 from farpoint.training.state import load_optimizer
@@ -24,6 +26,8 @@ class Member:
         averaged = set(map(id, self.averaged))
         self.kept: list[Tensor] = [p for p in self.learner.trained if id(p) not in averaged]
         self.scheduler = recipe.scheduler(self.learner.optimizer) if recipe.scheduler else None
+        for each in filter(None, (self.learner.optimizer, self.scheduler)):
+            leave_to_trainer(each)
         if isinstance(self.scheduler, ReduceLROnPlateau):
             raise ValueError("ReduceLROnPlateau would wait for a metric: use a schedule by steps")
 
@@ -31,6 +35,7 @@ class Member:
         model = self.learner.model
         return {
             "parameters": list(model.parameters()),
+            "requires_grad": bytes(each.requires_grad for each in model.parameters()).hex(),
             "buffers": list(model.buffers()),
             "optimizer": self.learner.optimizer.state_dict(),
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
@@ -40,6 +45,15 @@ class Member:
     def load(self, state: Mapping[str, Any]) -> None:
         model = self.learner.model
         own = [*model.parameters(), *model.buffers()]
+        if len(own) != len(state["parameters"]) + len(state["buffers"]):
+            raise fp.SetupError(
+                "the model gained or lost parameters or buffers while it trained, so its state "
+                "cannot be restored: give each a tensor when the model is made"
+            )
+        # A checkpoint of release 0.1.0 has no flags.
+        flags = bytes.fromhex(state.get("requires_grad", ""))
+        for parameter, flag in zip(model.parameters(), flags, strict=False):
+            parameter.requires_grad_(bool(flag))
         for tensor, value in zip(own, state["parameters"] + state["buffers"], strict=True):
             tensor.copy_(value)
         load_optimizer(self.learner.optimizer, state["optimizer"])

@@ -109,7 +109,10 @@ class Trainer(Generic[M]):
         selections = arguments.selections(self._sites, dataset, rows, where)
         template = copy_on(model, _CPU)
         template = template if template.training else template.train()
-        own = RunState(loss, template, self._sites, is_strict=check_code, repeats_steps=not privacy)
+        functions = {"loss": loss, "scheduler": scheduler}
+        own = RunState(
+            functions, template, self._sites, is_strict=check_code, repeats_steps=not privacy
+        )
         self._recipe = Recipe(template, loss, optimizer, scheduler, settings, own)
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
         start = keeper.read() if keeper else None

@@ -9,6 +9,7 @@ from torch import nn
 
 import farpoint as fp
 from farpoint.training.own_state import portable
+from farpoint.training.own_state.search import is_left_to_trainer
 from farpoint.training.own_state.tracking import Captured, OwnState
 from farpoint.training.state import Frozen, Snapshot
 
@@ -26,7 +27,7 @@ class _Resumption(NamedTuple):
 class RunState:
     def __init__(
         self,
-        loss: Any,
+        functions: Mapping[str, Any],
         model: nn.Module,
         sites: "Mapping[str, fp.Site]",
         *,
@@ -39,7 +40,7 @@ class RunState:
         """
         names = {site.device: name for name, site in sites.items()}
         never_run = [*model.modules(), *model.parameters(), *_buffers_of(model)]
-        self.shared = OwnState({"loss": loss, "model": model}, never_run, names)
+        self.shared = OwnState({**functions, "model": model}, never_run, names)
         self._of_models: dict[str, OwnState] = {}
         self._is_strict, self._repeats_steps = is_strict, repeats_steps
         self._resumed: _Resumption | None = None
@@ -54,7 +55,8 @@ class RunState:
     def note_report(self, report: Any) -> None:
         roots, sites = {"report": report}, self.shared.sites
         self._of_report = OwnState(roots, (), sites, goes_back=False) if report else None
-        self._is_read_by_report = False
+        named = self._of_report.objects if self._of_report else ()
+        self._is_read_by_report = any(map(is_left_to_trainer, named))
 
     def must_await_report(self) -> bool:
         """If steps cannot be taken again, or have changed something that `report` can name."""
@@ -92,16 +94,19 @@ class RunState:
     def forget_models(self) -> None:
         self._of_models = {}
 
+    def go_back(self, start: Snapshot | None) -> None:
+        """The shared part. It comes first, since a schedule reads it when it is made."""
+        if start and not start.own:
+            self._restore(self.shared, next(iter(start.parts.values())).get(_SHARED), None)
+        elif self._repeats_steps:
+            self.shared.go_back(start.own[_SHARED] if start else None)
+
     def go_on_from(self, start: Snapshot | None, learners: Mapping[str, Any]) -> None:
         """The learners are new. A site that `start` lacks copies the first that it has."""
         self._of_models = {name: self._of_model(each) for name, each in learners.items()}
-        if self._repeats_steps and (start is None or start.own):
-            self.shared.go_back(start.own[_SHARED] if start else None)
         if start is None:
             return
         first = next(name for name in learners if name in start.parts)
-        if not start.own:
-            self._restore(self.shared, start.parts[first].get(_SHARED), None)
         for name, state in self._of_models.items():
             device = learners[name].device
             if name in start.own:

@@ -9,6 +9,7 @@ import random
 import socket
 import threading
 import types
+import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
@@ -17,6 +18,8 @@ from typing import Any
 import numpy as np
 import torch
 from torch import nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
 from farpoint.training import reachable
 from farpoint.training.own_state import holders
@@ -36,6 +39,16 @@ _OF_OUTPUT = (
     type(threading.RLock()),
 )
 _OUTPUT_DEPTH = 3
+_kept_by_trainers: "weakref.WeakSet[Any]" = weakref.WeakSet()
+
+
+def leave_to_trainer(optimizer_or_scheduler: Any) -> None:
+    """The researcher's code may keep what it made for a site, but a snapshot has its state."""
+    _kept_by_trainers.add(optimizer_or_scheduler)
+
+
+def is_left_to_trainer(value: Any) -> bool:
+    return isinstance(value, Optimizer | LRScheduler) and value in _kept_by_trainers
 
 
 class Search:
@@ -79,10 +92,12 @@ class Search:
         self.iterators = [
             path
             for path, value in self.changeable.items()
-            if {"next", "__next__"} & self._mentioned and holders.is_opaque_iterator(value)
+            if path not in self._inner and holders.is_opaque_iterator(value)
         ]
 
     def holder_of(self, value: Any, copied_max: float) -> Holder | None:
+        if is_left_to_trainer(value):
+            return None
         if id(value) in self._globals:
             return holders.Items(value, self._globals[id(value)])
         if holder := holders.holder_of_data(value, math.inf if self.writes_unseen else copied_max):
@@ -121,7 +136,7 @@ class Search:
             # Code may compute its keys, so every one counts.
             for at, (key, each) in enumerate(list(value.items())):
                 yield f"[{self._title(key, at)}]", each, None
-        else:
+        elif not is_left_to_trainer(value):
             edges = list(reachable.edges(value))
             is_entered = any(key for _, _, key in edges) and _runs_library_code(value)
             yield from ((step, x, _INNER if key and is_entered else key) for step, x, key in edges)
@@ -176,7 +191,7 @@ def _read_code(code: types.CodeType) -> tuple[frozenset[str], bool]:
     instructions = list(dis.get_instructions(code))
     names = {each.argval for each in instructions if each.opname.endswith("_GLOBAL")}
     writes = any(
-        each.opname == "STORE_ATTR" or _begins_write(following)
+        each.opname == "STORE_ATTR" or _may_begin_write(following)
         for each, following in itertools.pairwise(instructions)
         if each.argval == "data" and each.opname.endswith("_ATTR")
     )
@@ -184,8 +199,9 @@ def _read_code(code: types.CodeType) -> tuple[frozenset[str], bool]:
     return frozenset(names.union(*(x for x, _ in inner))), writes or any(x for _, x in inner)
 
 
-def _begins_write(instruction: dis.Instruction) -> bool:
-    """As in `.add_(`, `[:]` and `[...]`."""
+def _may_begin_write(instruction: dis.Instruction) -> bool:
+    """Anything but `.item()` and the like, or `["scans"]`. It may be written under another name."""
     if instruction.opname == "LOAD_CONST":
-        return instruction.argval in (None, ..., slice(None))
-    return instruction.opname in ("LOAD_ATTR", "LOAD_METHOD") and instruction.argval.endswith("_")
+        return not isinstance(instruction.argval, str)
+    is_attribute = instruction.opname in ("LOAD_ATTR", "LOAD_METHOD")
+    return not is_attribute or instruction.argval.endswith("_")
