@@ -2,7 +2,6 @@
 
 import collections
 import dataclasses
-import itertools
 import random
 import types
 
@@ -428,10 +427,11 @@ def test_reading_what_could_not_be_saved_is_an_error(make_trainer, tmp_path):
     make(check_code=False).fit(4)
 
 
-def test_an_iterator_is_never_taken_back_and_refuses_to_resume(make_trainer, tmp_path):
+@pytest.mark.parametrize("source", [range(1, 99), torch.utils.data.DataLoader(range(1, 99))])
+def test_an_iterator_is_never_taken_back_and_refuses_to_resume(make_trainer, tmp_path, source):
     def make(**more):
-        counter = itertools.count(1)
-        return make_trainer(loss=scaled(lambda _: 1 / next(counter)), **more)
+        counter = iter(source)
+        return make_trainer(loss=scaled(lambda _: 1 / int(next(counter))), **more)
 
     unbroken, watched = make(), make(checkpoint=tmp_path / "run")
     unbroken.fit(STEPS)

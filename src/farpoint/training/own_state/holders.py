@@ -15,6 +15,7 @@ import xxhash
 from torch import Tensor
 
 import farpoint as fp
+from farpoint.training.reachable import is_own
 from farpoint.training.roster import LOSSES
 
 ABSENT = object()
@@ -225,11 +226,9 @@ def holder_of_data(value: Any, copied_max: float = 0) -> Holder | None:
 
 
 def is_opaque_iterator(value: Any) -> bool:
-    """Its position can be neither read nor set."""
+    """Python's or a library's, so that its position can be neither read nor set."""
     return (
-        isinstance(value, Iterator)
-        and not isinstance(value, io.IOBase)
-        and not inspect.isfunction(type(value).__next__)
+        isinstance(value, Iterator) and not isinstance(value, io.IOBase) and not is_own(type(value))
     )
 
 
