@@ -57,3 +57,11 @@ change loses 3%, and we did not find why. The old order was not as bad as we had
   Links within a factor of 2 now count as equal, and no figure here was taken since.
 
 An executor that ran whichever instruction had its arrivals would need no model of speeds. It was not built: blocks, labels and frees all assume one order.
+
+## A stalled site was flooded
+
+The whole suite, run on an overloaded machine, failed the test of a long exchange with `QuotaExceeded`. Stopping one executor
+again and again reproduced it. Both sites read arrivals 48 MiB behind their sends, as if those were means, so one could be 104 MiB
+ahead of the other. Shortening that lag was our first fix, and the original test still failed. We then saw a second way: a reader that
+needs the lead was never due, while sends that need nothing all went first. Now an arrival of the first round is read once 24 MiB
+of later sends have gone, with whatever it needs of the lead.

@@ -2,8 +2,11 @@
 
 import copy
 import random
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 import torch
 import torch.nn.functional as F
@@ -202,3 +205,37 @@ def test_a_plan_that_was_slow_at_first_is_held_whole(devices, programs, slow_cal
     for call in range(calls):
         assert step(call < slow_calls)[0].item() == 601
     assert len(programs["site-00"]) == 600
+
+
+@pytest.mark.parametrize("computes_first", [False, True])
+def test_nor_one_that_stalls_in_the_middle_of_it(computes_first):
+    """Its peer then runs ahead of its sends, which are themselves ahead of its reads."""
+
+    def stutter(executor):
+        while not done.wait(0.01):
+            executor.suspend()
+            done.wait(0.15)
+            executor.resume()
+
+    cluster, done = fp.LocalCluster(sites=2, session_memory_bytes=40 * MIB), threading.Event()
+    with cluster, cluster.connect() as session, ThreadPoolExecutor(1) as pool:
+        ones = [torch.ones(MIB, device=site.device) for site in session.sites.values()]
+        totals = [torch.zeros_like(each) for each in ones]
+        session.synchronize()
+
+        @fp.plan
+        def step():
+            for total in totals * 2 * computes_first:
+                total.mul_(1)
+            for _ in range(40):
+                arrivals = [ones[1 - at].to(totals[at].device) for at in (0, 1)]
+                for total, arrival in zip(totals, arrivals, strict=True):
+                    total.add_(arrival)
+
+        pool.submit(stutter, psutil.Process(*cluster.executor_pids("site-00")))
+        try:
+            for _ in range(3):
+                step()
+            assert [total.min().item() for total in totals] == [120] * 2
+        finally:
+            done.set()

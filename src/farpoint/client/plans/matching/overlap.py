@@ -137,6 +137,8 @@ class Overlap:
             _Sends([each for each in sends if rounds[each] == n], AHEAD_BYTES_MAX) for n in (0, 1)
         )
         readers = deque(self._readers(each for each in order if rounds[each] <= 2))
+        unread = deque(each for each in readers if rounds[each] == 1)
+        ahead = _Sends((), AHEAD_BYTES_MAX)
         lead, start = _NONE, self._last_lead[min(sends)]
         pace_bytes = sum(sends.values()) / max(lead_end - start, 1)
         for index in order:
@@ -150,7 +152,11 @@ class Overlap:
                 firsts.waiting[0] in placed
                 or self._last_lead[firsts.waiting[0]] <= lead < lead_end - 1
             ):
+                ahead.note(self._tickets[firsts.waiting[0]], sends[firsts.waiting[0]], 0)
                 self._send_next(firsts, now)
+                # Whatever they need of the lead, or a peer that stalls would be flooded.
+                while unread and self._last_ticket[unread[0]] < ahead.settled_below(0):
+                    self._place([unread.popleft()])
             below = firsts.settled_below(now)
             while self._is_due(seconds.waiting, lead, below):
                 self._send_next(seconds, now)
