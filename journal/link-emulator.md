@@ -87,4 +87,5 @@ the package must work without a compiler, so it would be a second implementation
   We first also marked a site down when a dial to it was refused, and removed that: the error can
   be read after a restart, and would have shut out the new process for good.
 - **Caps** are clocks in shared memory, because a site's outgoing connections are spread over all
-  the processes. Chaining two proxies would have doubled the cost of every transfer.
+  the processes. Chaining two proxies would have doubled the cost of every transfer. Each site's
+  clocks run at its own rate, and a flow takes its chunks' size from the slower of its two ends.
