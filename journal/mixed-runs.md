@@ -36,7 +36,7 @@ The runs with seeds 101 and 102 are those of the docs. Five more are void. In on
 capped one of bd94019, four researchers were ended before they wrote their records, and the slowest others, the heavy jobs aside, got 0.19 to
 0.21 steps/s. Three with seed 102 lost two client machines' output unread: the two capped ones were run again, and 2cdebb6's uncapped one was not.
 
-Each run checked 6 to 11 researchers against one machine, and all were bit-equal. The rest of the 11 had not fetched their weights when the sites
+Each run of the mix checked 6 to 11 researchers against one machine, and all were bit-equal. The rest of the 11 had not fetched their weights when the sites
 were stopped, which twice gave one of them an error. No researcher had an error while the load lasted.
 
 ## What the runs found
@@ -69,3 +69,6 @@ carries 91. The best would take a fifth from everybody else on it, where the doo
 
 **One or two researchers in each run pass their limit for stalls**, by 2 to 34%, with stalls of 3.0 to 4.0 s. In the advised run one passed it threefold, in
 their own checkpoint and evaluation. The heavy jobs wait 14 to 42 s for a step, within their limit.
+
+**The reference load runs at 0.74 of 2cdebb6's rate, against 0.9.** With seed 103 and 203 sessions at the busiest site, that site was 94% busy, with 16% in the
+kernel. Its link carried 560 Mbit/s of 1,000 and was not limited. These two runs were stopped before their checks against one machine.

@@ -193,6 +193,14 @@ def test_the_start_allows_for_the_models_upload():
     assert found.start_s == pytest.approx(14 - 5 - 2.5)
 
 
+def test_only_a_link_bound_job_follows_advice():
+    bound, free = (outcome([], 10, rate, average_every=20) for rate in (10, 1000))
+    advised = bound.advised_job()
+    assert (advised.average_every, advised.average_bits) == (20, 4)
+    assert advised.link_bytes == bound.job.link_bytes / 8
+    assert free.advised_job() == free.job
+
+
 def test_a_slower_machine_owes_fewer_steps():
     jobs = [job(name=name, sites=[0, 1], arrives=0, leaves=7) for name in "ab"]
     mix = load.Mix([0.001, 0.001], jobs, [None, None], 1, 7, 5)
