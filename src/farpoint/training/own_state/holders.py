@@ -88,7 +88,8 @@ class Attributes(Holder):
         return list(map(id, self._all().values()))
 
     def read(self) -> dict[Any, Any]:
-        return {name: value for name, value in self._all().items() if self._counts(name)}
+        # Copied at once, since a log's writer may have a thread that adds attributes.
+        return {name: value for name, value in dict(self._all()).items() if self._counts(name)}
 
     def write(self, key: Any, value: Any) -> None:
         # Past any `__setattr__`, which has already had its say about this value.

@@ -181,7 +181,7 @@ def _holds_output(value: Any, depth: int) -> bool:
         return True
     if not depth or isinstance(value, type | nn.Module) or reachable.is_opaque(value):
         return False
-    inside = vars(value).values() if type(value).__dictoffset__ else ()
+    inside = list(vars(value).values()) if type(value).__dictoffset__ else ()
     return any(_holds_output(each, depth - 1) for each in inside)
 
 
