@@ -156,6 +156,10 @@ class Overlap:
                 self._send_next(firsts, now)
                 # Whatever they need of the lead, or a peer that stalls would be flooded.
                 while unread and self._last_ticket[unread[0]] < ahead.settled_below(0):
+                    # The peer may wait for one of these before it sends that arrival.
+                    ticket = self._last_ticket[unread[0]]
+                    while seconds.waiting and self._tickets[seconds.waiting[0]] < ticket:
+                        self._send_next(seconds, now)
                     self._place([unread.popleft()])
             below = firsts.settled_below(now)
             while self._is_due(seconds.waiting, lead, below):
