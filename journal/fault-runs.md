@@ -354,3 +354,54 @@ Each was a report of the checker's that the history itself explained. The same h
 
 Not checked: the bits of a private Trainer or of `on_site_loss="continue"`, full and hung disks in the stewardship run, partitions on real
 machines, and a power loss at the client or one that tears a block.
+
+## A sixth check
+
+It came after a process for each session, the queue for cores, receiver grants, compression, direct reads, convolutions on the tape,
+background checkpoints and coded means. The runs had no thin link, no Trainer that outlived a site with its bits judged, and no fault of one process but a killed executor.
+
+**A third run, `tests/history/crowd/`,** has three sites of one core each, on links of 60, 150 and 400 Mbit/s. Two clients run the random programs, and four
+train nine kinds of job with `on_site_loss="continue"`. A killed client's successor resumes its checkpoint. The checker plays the reported losses and returns of sites on one machine,
+and compares every step's losses and every model. A checkpoint of a step with such events may be from before or after each, so it keeps all the programs that still fit.
+The main run's odd seeds now share executors again, which the new default had silently ended.
+
+### What was run
+
+On one 32-core machine with a load of 40 to 180. "Steps" are Trainers' steps whose losses were compared.
+
+| Code | Runs and seeds | Calls | Values; writes | Steps; lost sites | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 492c429 and the next half hour's commits | All three runs, 81001 to 81009 | 277,096 | 23,906; 1,250 | 8,909; 213 | 3,888 | Finding 19 |
+| 3a17bbe | All three runs, 82001 to 82011 | 267,986 | 23,081; 1,251 | 7,131; 181 | 3,795 | Finding 20 |
+| 40d1905 | The crowd with models of 21 MB, 83001 and 83002 | 1,282 | | 634; 11 | 1,076 | None |
+| 40d1905, real machines | The three runs' clients side by side, 82101 | 102,609 | 4,575; 8,499 | 7,423; 42 | 16 power losses | None |
+
+The second and third rows had 2,058 resets, 2,031 flipped bytes, 390 killed and 16 stopped executors, 140 cuts, 101 killed clients, 52 crashes, and 11 killed and 4 stopped
+fork servers. After each crowd's run every site was back at three processes, with at most 17 MiB more than at its start. The simulation passed 10,000 new seeds at 3a17bbe.
+
+The real machines were three sites and a client, each on 8 AMD EPYC cores, with one disk capped at 2,000 operations/s. Each power loss dropped all that was not synced.
+That history also has 184 appends, 76 withdrawals, 895 private sums and 177 readings of the log and ledger. The clocks' offsets, 11 ms at most, were measured before and after, and taken out.
+
+Single trials, with no violation:
+
+- Thirty researchers computed on one core, while running executors were killed or stopped. All 28,044 products were right, only the killed sessions failed, and 15 drops were freed within 2.4 s.
+- Forty private sums alternated between records that fail at the first operation and records that take a convolutional gradient. No field of `site.activity()` differed by
+  more than its standard error: `cpu_s` was 0.64 ± 0.03 against 0.66 ± 0.05. So this excludes only a gross leak. Shared proofs and compressed sizes were judged by reading alone:
+  proofs are made on made-up values when a function is compiled, and only released values are compressed.
+- After a deletion, a saved mean opened only under a new aggregates grant. Saves of one or three records never did, and that grant did not open a later import.
+
+### Findings
+
+18. **A stopped fork server failed every new session, for good.** The door waited for its answer on the one thread that forks. I found it by reading, and then
+    stopped one. A stopped trial server had the same shape. Both are now replaced after 8 s (5dc55d3).
+19. **A site that had just returned was missing from the copy that the next loss went back to.** If another site was lost before the next round was confirmed, the newcomer
+    copied a different site than the events said, so the bits were those of no documented program. If the lost site was the only one in the copy, `fit` raised although two sites lived.
+    The other schedules' 23 lost sites showed nothing. `lost-sites`, which kills an executor every second, gave three wrong runs and one such error in 101.
+    A return now confirms every site's state and copies it before it is announced. Taking an ordinary confirmed copy would have been shorter, but a large model has no room for
+    two. `test_a_site_that_has_just_returned_outlives_the_one_that_it_copied` has both cases.
+20. **Open: a stopped executor can hold up other researchers until the door kills it.** One read of a save took 21 s, and ended, with the right value, 0.15 s after that kill.
+    The executor was opening and summing a dataset, so it probably held the lock of the audit log or the catalogue. I did not find out which. Killing it sooner would break the promise that
+    25 s of silence lose nothing, so a cure must take the lock out of executors or let others work around it. The rule is unchanged, so `long-stops` can report this again.
+
+Not checked: the bits of a private Trainer, checkpoints at the sites together with lost sites, links under 60 Mbit/s outside the simulation, more than three sites,
+partitions or a client's power loss on real machines, and torn blocks.
