@@ -377,7 +377,7 @@ On one 32-core machine with a load of 40 to 180. "Steps" are Trainers' steps who
 | 40d1905, real machines | The three runs' clients side by side, 82101 | 102,609 | 4,575; 8,499 | 7,423; 42 | 16 power losses | None |
 
 The second and third rows had 2,058 resets, 2,031 flipped bytes, 390 killed and 16 stopped executors, 140 cuts, 101 killed clients, 52 crashes, and 11 killed and 4 stopped
-fork servers. After each crowd's run every site was back at three processes, with at most 17 MiB more than at its start. The simulation passed 10,000 new seeds at 3a17bbe.
+fork servers. After each crowd's run every site was back at three processes, with under 20 MiB more than at its start. The simulation passed 10,000 new seeds at 3a17bbe.
 
 The real machines were three sites and a client, each on 8 AMD EPYC cores, with one disk capped at 2,000 operations/s. Each power loss dropped all that was not synced.
 That history also has 184 appends, 76 withdrawals, 895 private sums and 177 readings of the log and ledger. The clocks' offsets, 11 ms at most, were measured before and after, and taken out.
@@ -402,6 +402,8 @@ Single trials, with no violation:
 20. **Open: a stopped executor can hold up other researchers until the door kills it.** One read of a save took 21 s, and ended, with the right value, 0.15 s after that kill.
     The executor was opening and summing a dataset, so it probably held the lock of the audit log or the catalogue. I did not find out which. Killing it sooner would break the promise that
     25 s of silence lose nothing, so a cure must take the lock out of executors or let others work around it. The rule is unchanged, so `long-stops` can report this again.
+
+The runs at 40d1905 did not meet a deadlock of large exchanges that this commit had, which 2c43bef fixed.
 
 Not checked: the bits of a private Trainer, checkpoints at the sites together with lost sites, links under 60 Mbit/s outside the simulation, more than three sites,
 partitions or a client's power loss on real machines, and torn blocks.
