@@ -1,12 +1,12 @@
 # Timing the new plans, labels and store against 0.1.0
 
 The new code had been timed only on a machine that other work kept full. We ran it alternately with 2cdebb6 on a separate
-32-core EPYC virtual machine, three times each, in three series. Runs are listed in order, and "-" is a run that met its time limit.
+32-core EPYC virtual machine, three times each, in five series. Runs are listed in order, and "-" is a run that met its time limit.
 "Steal" is how long the machine's CPUs waited for its host's.
 
 ## First series: 24046f0
 
-Steal was 1, 3 and 75 s for the old version, and 18, 328 and 33 s for the new. The commands are in `docs/performance.md`.
+Steal was 1, 3 and 75 s for the old version, and 18, 328 and 33 s for the new. The reference load had `--settle-s 10`.
 
 | | 2cdebb6 | 24046f0 |
 |---|---|---|
@@ -79,9 +79,49 @@ and 50 s for the old version, and 114, 40 and 33 s for the new.
 | `sweep`, 1 thread, s | | 0.43, 0.40, 0.44 |
 | `sweep`, 16 threads | | 5.87, 5.01, 4.81 |
 
-The load met its limit in all six runs, so this series does not say whether the new code is still slower on it. The manual keeps
-the first series' figures. Sixteen threads took 11 to 14 times as long as one, for 16 times the work. In the first series they took
+The load met its limit in all six runs, so this series does not say whether the new code is still slower on it.
+Sixteen threads took 11 to 14 times as long as one, for 16 times the work. In the first series they took
 about 60 times as long, but beside other benchmarks, so the fix may not account for all of the gain.
+
+At e344e29, on eight cores of a busy machine and with `--settle-s 40`, two pairs of runs gave 0.40 and 0.59 of 2cdebb6's rate.
+
+## Fourth series: 692c4f7, the reference load alone
+
+By now each session had an executor process of its own. The command is in `docs/performance.md`, and a run took 108 to 117 s.
+Steal was 71, 6 and 17 s for the old version, and 29, 27 and 69 s for the new. No run had an error, and each found 8 researchers bit-equal to one machine.
+
+| | 2cdebb6 | 692c4f7 |
+|---|---|---|
+| Median steps/s | 175.0, 200.0, 191.7 | 179.2, 172.9, 162.5 |
+| The slowest researcher | 156.2, 177.1, 166.7 | 152.1, 147.9, 141.7 |
+| The sites' CPU ms a step | 1.70, 1.59, 1.63 | 1.71, 1.86, 1.85 |
+| The clients' | 0.45, 0.40, 0.42 | 0.43, 0.44, 0.46 |
+| Plain steps/s just before it | 106, 104, 98 | 100, 84, 96 |
+| Seconds until all train | 12.7, 9.9, 9.5 | 9.3, 8.0, 8.8 |
+| Worst stall, s | 0.7, 0.5, 0.5 | 0.5, 0.5, 0.6 |
+| The idle sites' resident GB | 2.01 in each | 2.01 in each |
+
+The medians' ratio is 0.902, against a target of 0.9, and the pairs give 1.02, 0.86 and 0.85. Three pairs cannot say on which side of
+the target it lies, and [separate machines](mixed-runs.md) gave 0.74. What remains is the sites' CPU. We have no valid run with
+shared executors, so we do not know how much of it the separate processes cause.
+
+## Fifth series: 297d5fe, one benchmark after another
+
+Steal was 11, 0 and 1 s for the old version, and 3, 38 and 5 s for the new. Every run ended and passed its checks.
+
+| | 2cdebb6 | 297d5fe |
+|---|---|---|
+| `frees bulk`, million for each CPU second of the executor | 1.49, 1.54, 1.41 | 1.05, 1.15, 1.23 |
+| Million a second, from `del` to the site's answer | 1.07, 1.09, 1.03 | 0.84, 0.82, 0.97 |
+| Seconds until the memory is back | 0.9, 0.9, 1.0 | 1.2, 1.2, 1.0 |
+| `frees churn`, million a second | 1.05, 1.33, 1.22 | 1.16, 0.90, 1.10 |
+| `replay`, steps/s (plain's) | 2,722 (313), 3,515 (414), 4,037 (409) | 3,582 (371), 3,772 (404), 3,345 (349) |
+| `replay --adamw` | 2,441 (217), 3,054 (267), 2,946 (271) | 2,789 (258), 3,187 (274), 3,023 (250) |
+| Trainer, averaging every 50 steps | 784 (87), 867 (105), 822 (88) | 991 (107), 961 (93), 971 (103) |
+| Its client's CPU ms a step | 1.22, 0.96, 1.10 | 0.71, 0.79, 0.79 |
+| Its sites' | 1.89, 1.72, 1.79 | 1.52, 1.78, 1.67 |
+
+Bulk frees are slower in every run, and we have not looked for the cause. The ranges of churn and of both replays overlap.
 
 ## What we got wrong
 
@@ -92,8 +132,9 @@ about 60 times as long, but beside other benchmarks, so the fix may not account 
   Give both versions the same neighbours.
 - The third series' limit of 72 s was too short for the reference load in either version. Plain PyTorch ran at 54 to 94 steps/s,
   against about 100 in most of the first series. Time one whole run before choosing a limit, and leave slack.
+- With `--settle-s 20`, the reference load samples memory only before anybody connects, so the fourth series says nothing of memory under load.
 
-## Why the reference load is slower
+## Why the reference load was slower at first
 
 One researcher of that load, on four sites of a busy machine, took 0.236 ms of the client's CPU a step and 1.04 ms of the sites'
 at 2cdebb6, and 0.296 and 1.165 ms with the new code. The client makes only 5% more calls. Its profile's new leaders ask PyTorch
