@@ -102,8 +102,8 @@ Steal was 71, 6 and 17 s for the old version, and 29, 27 and 69 s for the new. N
 | The idle sites' resident GB | 2.01 in each | 2.01 in each |
 
 The medians' ratio is 0.902, against a target of 0.9, and the pairs give 1.02, 0.86 and 0.85. Three pairs cannot say on which side of
-the target it lies, and [separate machines](mixed-runs.md) gave 0.74. What remains is the sites' CPU. We have no valid run with
-shared executors, so we do not know how much of it the separate processes cause.
+the target it lies, and [separate machines](mixed-runs.md) gave 0.74. What remains is the sites' CPU. This series had no run with
+shared executors, so it does not say how much of that the separate processes cause.
 
 ## Fifth series: 297d5fe, one benchmark after another
 
@@ -122,6 +122,22 @@ Steal was 11, 0 and 1 s for the old version, and 3, 38 and 5 s for the new. Ever
 | Its sites' | 1.89, 1.72, 1.79 | 1.52, 1.78, 1.67 |
 
 Bulk frees are slower in every run, and we have not looked for the cause. The ranges of churn and of both replays overlap.
+
+## Shared executors, on eight cores of the busy machine
+
+These had `--settle-s 40`. They were not alternated: the old version's runs came 20 minutes earlier.
+
+| | 2cdebb6 | 2c43bef | With `sessions_per_executor=64` |
+|---|---|---|---|
+| Median steps/s | 58.3, 75.0 | 39.6 | 33.3 |
+| The slowest researcher | 45.8, 58.3 | 20.8 | 18.8 |
+| CPU ms a step: sites; clients | 1.04, 0.87; 0.43, 0.34 | 1.68; 0.73 | 1.64; 0.62 |
+| Plain steps/s just before it | 131, 165 | 183 | 73 |
+| Seconds until all train | 23.7, 23.4 | 18.5 | 11.7 |
+| The sites' resident GB, 15 s after launch | 3.41, 3.49 | 7.05 | 2.40 |
+
+A process for each session doubles the sites' memory. The machine's speed swung too much to say what it costs in time. Four more runs of
+the new code are void: their native modules were built hours before their source, and every researcher got an error. A rebuild cured that.
 
 ## What we got wrong
 
