@@ -104,3 +104,8 @@ op by op's pace, they were 18, 23, 7.8 and 7.7 against 25, 16, 13 and 9.5. In th
 | Without refilling gradients | 150 | 1.8 to 3.0 | 1.7 to 3.0 |
 
 Either would put the reference step far outside 10% of 2cdebb6, and both together leave 4,500 lines. The rest of skipping is the closed set itself.
+
+## The U-Net again
+
+One run at about e344e29 gave 0.87 to 1.17 of plain's speed. Three runs of five rounds at 552a6e7, on two reserved cores of a busy
+machine, gave 1.46 to 3.11, 1.31 to 3.20 and 1.44 to 2.43.

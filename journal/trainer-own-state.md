@@ -45,6 +45,8 @@ An iterator's position can be neither read nor set. Such a run is not issued ahe
   later step's counter, so the weights depended on timing. Now no step is issued ahead of a report that can name what steps change.
 - The same review got other weights through hooks, special methods, lists of 300 classes, computed attribute names and the private
   attributes of MONAI's and torchmetrics' running means. Each was a rule that narrowed the search to save time, and each is gone.
+- We set a tensor back by copying into it. After a site was lost, a running mean at a living site had taken in that failure, and a
+  failed tensor stays failed, so 28 of 109 runs raised. Such a tensor now gets new storage, and 50 of 50 went on.
 - Taking every attribute of a library's object as state would have set back progress bars and log writers. So an object that
   holds a file, a lock or a thread counts only by the attributes that the researcher's code names. Where only a library uses a value
   that cannot be saved, such as MONAI's thread-local switch, the resumed run keeps the library's own.

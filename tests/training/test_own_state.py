@@ -251,21 +251,28 @@ def test_so_do_hooks(make_trainer, tmp_path):
 
 
 def test_a_run_outlives_a_site_at_which_its_loss_kept_a_tensor(tmp_path):
-    def kill(event):
-        if event.step == 3 and cluster.pids("site-01"):
-            cluster.kill("site-01")
+    """The living sites' running means take in weights that waited for the lost site."""
 
+    def loss(model, batch):
+        calls.append(None)
+        if len(calls) == 12 and cluster.pids("site-01"):
+            cluster.kill("site-01")
+        value = one_machine.loss(model, batch)
+        mean = means.setdefault(value.device, torch.ones_like(value))
+        return value / mean.lerp_(value.detach(), 0.3).clone()
+
+    calls, means = [], {}
     with fp.LocalCluster(3, rtt_ms=0) as cluster:
         one_machine.add_wards(cluster, "wards")
         with cluster.connect() as session:
             trainer = fp.Trainer(
                 *(session, one_machine.network(), "wards"),
-                loss=LOSSES["written pointer"](),
+                loss=loss,
                 optimizer=one_machine.adamw,
                 checkpoint=tmp_path / "run",
                 on_site_loss="continue",
             )
-            trainer.fit(STEPS, kill)
+            trainer.fit(STEPS)
             assert (trainer.step, trainer.sites) == (STEPS, ["site-00", "site-02"])
 
 

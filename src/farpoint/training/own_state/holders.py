@@ -183,6 +183,16 @@ class Numbers(Holder):
         else:
             self.owner[...] = value
 
+    def mend(self, value: Any) -> None:
+        """A tensor that took in a lost site's failure stays failed whatever is written to it."""
+        if not isinstance(value, Tensor) or value.is_cpu or self.owner._base is not None:
+            return
+        with contextlib.suppress(*LOSSES):
+            probe = self.owner.detach().isnan().any()
+            if isinstance(fp.fetch(probe).exception(), LOSSES):
+                self.owner.data = value.clone()
+                self.owner.detach().copy_(value)
+
 
 class GeneratorState(Holder):
     def objects_among(self, values: dict[Any, Any]) -> Iterable[Any]:

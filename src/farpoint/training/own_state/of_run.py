@@ -117,6 +117,10 @@ class RunState:
             else:
                 parts = start.parts.get(name, start.parts[first])
                 self._restore(state, parts.get(_OF_MODEL), device)
+        if start.parts.keys() - learners.keys():
+            for name, state in {_SHARED: self.shared, **self._of_models}.items():
+                if name in start.own:
+                    state.mend(start.own[name])
 
     def for_checkpoint(self, snapshot: Snapshot) -> Snapshot:
         """With the state as further parts. The snapshot must be of the present step."""

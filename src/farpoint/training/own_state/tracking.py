@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
-from farpoint.training.own_state.holders import ABSENT, Holder
+from farpoint.training.own_state.holders import ABSENT, WHOLE, Holder, Numbers
 from farpoint.training.own_state.search import Search
 from farpoint.training.reachable import PLAIN
 
@@ -132,6 +132,15 @@ class OwnState:
             extra = () if id(owner) in self._watches else holder.read()
             changes.setdefault(id(owner), (holder, dict.fromkeys(extra, ABSENT)))[1].update(values)
         self.write(changes.values())
+
+    def mend(self, captured: Captured) -> None:
+        """After going back because a site was lost. It waits for each tensor at a site."""
+        own = self._counterparts(captured)
+        for holder, values in captured.changes.values():
+            watch = self._watches.get(id(own.get(id(holder.owner), holder.owner)))
+            if watch and isinstance(watch.holder, Numbers):
+                watch.holder.mend(values[WHOLE])
+        self.note_changes()
 
     def write(self, changes: Iterable[tuple[Holder, Values]]) -> None:
         for holder, values in changes:
