@@ -1,5 +1,6 @@
 """Training at a fixed set of sites. When the set changes, a new one goes on from a snapshot."""
 
+import contextlib
 import functools
 from collections import deque
 from collections.abc import Sequence
@@ -97,6 +98,9 @@ class Federation:
         """Free most of its memory now, for its successor. Plans keep it alive in cycles."""
         for member in self.members:
             member.learner.optimizer.state.clear()
+            with contextlib.suppress(fp.FarpointError):
+                for parameter in member.learner.trained:
+                    parameter.grad, parameter.data = None, parameter.detach().new_empty(0)
         for plan in self._plans:
             plan.reset()
 

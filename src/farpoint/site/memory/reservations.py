@@ -76,7 +76,8 @@ class RoomQueue:
     def may_keep(self, size_bytes: int) -> bool:
         """Whether the site has room for all that is kept for reuse, if this much is kept here."""
         self.ledger.cached[self.slot] = size_bytes
-        return self.attainable_bytes >= int(self._cached.sum())
+        # With slack, since an executor gives memory back only at its next tick.
+        return self.attainable_bytes * 3 // 4 >= int(self._cached.sum())
 
     def change(self, delta_bytes: int, returnable_bytes: int = 0, spare_bytes: int = 0) -> bool:
         """Reserve or give back memory. False if the site would have less than `spare_bytes`."""
