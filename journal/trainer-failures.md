@@ -76,3 +76,9 @@ confirmed its live state, no loss can spoil a survivor's copy of it, so the old 
 The price is two round trips a round, during which the client issues nothing. A step of 0.38 s took 0.56 s, where the old copies
 made one of 0.51 s take 0.59 s, on a busy machine. At a load of over 100, one of 0.72 s took 1.98 s. That is why small models still run ahead. The check for NaN used to copy all the
 weights, and now takes each large tensor's extremes. Going on from a copy first clears the old optimizer's state, which plans kept alive in a cycle.
+
+## Room for the first step after a loss
+
+The test of one copy passed its quota now and then, in the first step after a site was lost. Freeing the old model's weights at once
+was not enough, nor was a collection. We then also cleared the frames of the interrupted step and waited for the frees. With a quota of
+ten times the model, where the test allows twelve, 5 of 24 runs failed before those and none of 24 after, side by side.

@@ -2,7 +2,9 @@
 
 import contextlib
 import dataclasses
+import gc
 import math
+import traceback
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn
@@ -182,6 +184,8 @@ class Run:
             try:
                 return work()
             except LOSSES as loss:
+                # The interrupted step's frames hold its tensors, and perhaps a copy of the state.
+                traceback.clear_frames(loss.__traceback__)
                 if self._outlives_sites and self._leave_out_lost():
                     continue
                 if isinstance(loss, fp.ObjectLost):
@@ -486,6 +490,10 @@ class Run:
         self.federation.release()
         self._own_state.forget_models()
         self.federation = self._federation_from(start, names)
+        if self._keeps_one_copy:
+            # The next step needs the room of what the old one still holds in cycles.
+            gc.collect()
+            self.roster.settle()
         self._is_torn = False
         self._finite_step = min(self._finite_step, self.step)
         self._paid_until = 0
