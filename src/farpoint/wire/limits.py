@@ -1,6 +1,6 @@
 """The protocol's times and limits. Both ends rely on them."""
 
-VERSION = 2
+VERSION = 3
 
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
