@@ -85,7 +85,7 @@ def test_a_report_cannot_call_fit(make_trainer):
     assert trainer.step == 1
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def spoiled(cluster):
     """A NaN in the record that site-02 meets in step 3, and a zero in the one for step 4."""
     source = torch.Generator().manual_seed(one_machine.seed_of("0/site-02/epoch/0"))
