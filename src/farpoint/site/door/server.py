@@ -141,8 +141,8 @@ class _Server:
             self._loop.later(TICK_S, self._loop.stop)
 
     def _spawn(self, worker: Worker) -> ExecutorPipe:
-        self._allowances.open(worker.slot)
         pipe = ExecutorPipe(self._loop, self._report, lambda: self._exited(worker))
+        self._allowances.open(worker.slot)
         self._fork_server.fork(pipe, worker.slot, not self._has_started)
         return pipe
 
