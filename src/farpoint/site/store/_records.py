@@ -6,12 +6,29 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 
+class Batch(msgspec.Struct, frozen=True):
+    """The ids that one import or append added."""
+
+    token: str
+    """Random, so that it tells batches apart even if a restored site gives their ids out again."""
+    start: int
+    stop: int
+    is_named: bool
+    """Whether the steward's map has its records."""
+
+
 class Records(msgspec.Struct, frozen=True):
-    """Ids count from 0 in the order of import, and are never reused. Rows are in that order too."""
+    """Ids count from 0 in the order of import, and never change. Rows are in that order too."""
 
     added: int = 0
     withdrawals: tuple[tuple[int, ...], ...] = ()
     """The ids that each withdrawal took, oldest first."""
+    batches: tuple[Batch, ...] = ()
+    """Oldest first. Records that an earlier release added are in none."""
+
+    def with_batch(self, token: str, count: int, is_named: bool) -> "Records":
+        batch = Batch(token, self.added, self.added + count, is_named)
+        return Records(batch.stop, self.withdrawals, (*self.batches, batch))
 
     @property
     def withdrawn(self) -> list[int]:
@@ -36,7 +53,13 @@ class Records(msgspec.Struct, frozen=True):
         gone = self.withdrawn
         return [id_ - bisect.bisect_left(gone, id_) for id_ in ids if id_ < self.added]
 
+    def after(self, withdrawals: int) -> "Records":
+        """As if there had been only that many."""
+        return Records(self.added, self.withdrawals[:withdrawals], self.batches)
+
+    def ids_withdrawn_since(self, withdrawals: int) -> list[int]:
+        return sorted(id_ for ids in self.withdrawals[withdrawals:] for id_ in ids)
+
     def rows_withdrawn_since(self, withdrawals: int) -> list[int]:
         """What later withdrawals took, by the row numbers from after that many."""
-        later = sorted(id_ for ids in self.withdrawals[withdrawals:] for id_ in ids)
-        return Records(self.added, self.withdrawals[:withdrawals]).rows_of(later)
+        return self.after(withdrawals).rows_of(self.ids_withdrawn_since(withdrawals))
