@@ -110,6 +110,37 @@ def test_new_memory_is_zero_gaps_included():
         assert not any(raw_bytes(result))
 
 
+def test_a_product_that_writes_nothing_gives_zeros_at_every_call():
+    shapes = {"self": (), "batch1": (1, 8, 64), "batch2": (1, 64, 16)}
+    operands = {name: torch.ones(shape, dtype=torch.bfloat16) for name, shape in shapes.items()}
+    call = Call("baddbmm.default", operands | {"beta": 0, "alpha": 0})
+    for _ in range(CALLS_BEFORE_SPECIALISING + 20):
+        junk = [torch.full((64,), 7.0) for _ in range(100)]
+        del junk
+        (result,) = call.run((Layout.contiguous("bfloat16", (1, 8, 16)),))
+        assert not any(raw_bytes(result))
+
+
+@pytest.mark.parametrize("divisor", [-1, 2**32 - 1])
+@pytest.mark.parametrize("name", ["avg_pool2d", "avg_pool3d", "avg_pool3d_backward"])
+def test_integer_pooling_never_divides_by_minus_one(name, divisor):
+    axes = 2 if "2d" in name else 3
+    image, ones = torch.ones([1] * (axes + 2), dtype=torch.int64), [1] * axes
+    arguments = {"self": image, "kernel_size": ones, "stride": ones, "padding": [0] * axes}
+    arguments |= {"ceil_mode": False, "count_include_pad": True, "divisor_override": divisor}
+    arguments |= {"grad_output": image} if "backward" in name else {}
+    with pytest.raises(OperationFailed, match="divisor_override"):
+        Call(f"{name}.default", arguments).prepare()
+
+
+@pytest.mark.parametrize("dtype", [torch.int8, torch.int32, torch.int64])
+def test_an_integer_range_needs_a_whole_step(dtype):
+    arguments = {"start": 0, "end": 1, "step": 0.5}
+    for name, more in [("out", {"out": torch.zeros(3, dtype=dtype)}), ("step", {"dtype": dtype})]:
+        with pytest.raises(OperationFailed, match="step must"):
+            Call(f"range.{name}", arguments | more).prepare()
+
+
 def test_an_out_of_the_wrong_shape_is_refused_and_its_neighbours_stay():
     storage = torch.zeros(8)
     with pytest.raises(OperationFailed, match="resize"):

@@ -176,23 +176,32 @@ ALLOWED = frozenset().union(
     LOSSES,
 )
 
-FILLS_RESULTS = (
-    ELEMENTWISE
+FILLS_RESULTS = ELEMENTWISE | FOREACH_ELEMENTWISE | FILLED_FACTORIES
+"""Kernels that write every element of their results, which therefore need no zeroing first.
+
+`tests/operations` holds each to that, over types, options, sizes and values together."""
+
+STEADY_LAYOUTS = (
+    FILLS_RESULTS
     | FOREACH
-    | FILLED_FACTORIES
     | _names("""
         _log_softmax _log_softmax_backward_data _prelu_kernel _prelu_kernel_backward _safe_softmax
         _softmax _softmax_backward_data addmm all amax amin any argmax argmin avg_pool2d avg_pool3d
-        baddbmm bernoulli_ bmm cat constant_pad_nd convolution convolution_backward dot flip gather
-        index index_select linalg_vector_norm max max_pool2d_with_indices
-        max_pool2d_with_indices_backward max_pool3d_with_indices max_pool3d_with_indices_backward
-        mean min mm mse_loss mse_loss_backward mv
-        native_batch_norm native_batch_norm_backward native_group_norm native_layer_norm
-        native_layer_norm_backward nll_loss_forward normal_ rand randn select_backward
-        slice_backward stack sum uniform_ upsample_nearest2d upsample_nearest3d
+        baddbmm bernoulli_ bmm cat constant_pad_nd dot flip gather index index_select
+        linalg_vector_norm max max_pool2d_with_indices max_pool2d_with_indices_backward
+        max_pool3d_with_indices max_pool3d_with_indices_backward mean min mm mse_loss
+        mse_loss_backward mv native_batch_norm native_batch_norm_backward native_group_norm
+        native_layer_norm native_layer_norm_backward nll_loss_forward normal_ rand randn
+        select_backward slice_backward stack sum uniform_ upsample_nearest2d upsample_nearest3d
     """)
 )
-"""Kernels that write every element of their results, which therefore need no zeroing first."""
+"""Kernels whose results' layouts depend on the signature alone. A convolution's also depend on the
+thread count, which chooses its library."""
+
+UNBOUNDED_TIME = frozenset(name for name in ELEMENTWISE if "polynomial" in name) | _names("""
+    polygamma polygamma_ special_zeta
+""")
+"""They loop as often as an operand says, so no padding of a private sum could cover them."""
 
 FIXED_SCALARS = _names("arange range")
 

@@ -18,14 +18,12 @@ from farpoint.site.executor.definitions import Defined, Refused
 from farpoint.site.executor.fusing import compile_for
 from farpoint.site.kernels.block import Block, Step
 from farpoint.site.kernels.internals import zeroed_allocations
+from farpoint.wire import allow_list, tensors
 from farpoint.wire import instructions as ins
-from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB, PLAN_INSTRUCTIONS_MAX
 
 _PART_BYTES_MAX, _PART_STEPS_MAX = 64 * MIB, 4096
-_UNBOUNDED = "_polynomial_"
-"""These kernels loop as often as an operand says, so no padding could cover their time."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -164,7 +162,7 @@ def _step(call: ins.Call, definitions: Mapping[int, Defined], layouts: dict[int,
     if isinstance(defined, Refused):
         raise errors.OperationFailed(defined.reason)
     kernel = defined.kernel
-    if kernel.results is None or _UNBOUNDED in defined.name:
+    if kernel.results is None or kernel.operation.packet in allow_list.UNBOUNDED_TIME:
         raise errors.PlanError(
             f"a function of one record may not use {defined.name}, whose "
             f"{'time' if kernel.results else 'shape'} depends on values"

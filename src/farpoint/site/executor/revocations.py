@@ -1,10 +1,19 @@
 """Takes a dataset back from a session whose grant has ended, and tells its researcher once."""
 
 from farpoint.errors import AccessDenied
+from farpoint.site import compiler
 from farpoint.site.executor.heap import Cell, Frame, Heap
+from farpoint.site.kernels.internals import trim_tensor_memory, zero_all_allocations
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.labels import Label, Source
 from farpoint.wire.replies import Failure
+
+
+def _hide_freed_memory() -> None:
+    """What records leave in it must not show in the result of a kernel that writes too little."""
+    zero_all_allocations()
+    compiler.release_scratch()
+    trim_tensor_memory()
 
 
 class Revocations:
@@ -40,11 +49,13 @@ class Revocations:
                 del self._opened[key]
             elif denial := self._gate.revoked(cell.label):
                 self._heap.poison(cell, Failure.of(type(denial), str(denial)))
+                _hide_freed_memory()
         for source in list(self._held):
             if denial := self._gate.ended(source):
                 self._held.remove(source)
                 self._ended[source] = Failure.of(type(denial), str(denial))
                 self._poison_ended(self._heap.cells)
+                _hide_freed_memory()
 
     def begin_turn(self, replay_frame: Frame) -> None:
         """A tick misses the values of a replay, and the results of a kernel that is running."""
@@ -52,6 +63,7 @@ class Revocations:
             self._poison_ended(self._heap.cells)
             self._poison_ended(replay_frame)
             self._ended.clear()
+            _hide_freed_memory()
 
     def _poison_ended(self, frame: Frame) -> None:
         """Copies must go too, since failures could read them."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import importlib
 import threading
 from collections.abc import Callable, Iterator
@@ -14,6 +15,7 @@ from farpoint.wire.operations import Operation
 
 Function = Callable[..., Any]
 
+_M_PERTURB = -6
 _BINDING_MODULES = (torch._C._VariableFunctions, torch._C._nn, torch._C.TensorBase)
 
 try:
@@ -47,8 +49,23 @@ class _ZeroedAllocations:
             self._inside -= 1
             self.flag.value = self._inside > 0
 
+    def around(self, function: Function) -> Function:
+        def zeroed(*arguments: Any, **keywords: Any) -> Any:
+            with self:
+                return function(*arguments, **keywords)
+
+        return zeroed
+
 
 zeroed_allocations = _ZeroedAllocations()
+
+
+@functools.cache
+def zero_all_allocations() -> None:
+    """For the rest of the process's life, with no exemption, and in libraries' own buffers too."""
+    zeroed_allocations.__enter__()
+    # glibc fills what is freed with this byte, and what it hands out with its complement.
+    ctypes.CDLL(None).mallopt(_M_PERTURB, 0xFF)
 
 
 def adopt_tensor_memory() -> None:

@@ -1,8 +1,8 @@
 """Turns a signature from a client into a checked call of one PyTorch kernel.
 
-A call normally takes the careful path, which zeroes new memory and compares the results with the
-signature. A kernel that fills its results, and whose results needed no correction, moves to a
-generated function that does nothing but call it: its layouts depend on the signature alone.
+A call normally takes the careful path, which compares the results with the signature. A kernel
+whose layouts depend on the signature alone, and whose results needed no correction, moves to a
+generated function that only calls it. Both zero new memory, unless the kernel is known to fill it.
 """
 
 import contextlib
@@ -24,7 +24,7 @@ from farpoint.site.kernels import trials as kernel_trials
 from farpoint.site.kernels.argument_checks.arguments import Arguments
 from farpoint.site.kernels.calls import INTEGER_MAX, CallSource, Run
 from farpoint.site.kernels.internals import zeroed_allocations
-from farpoint.wire import switches
+from farpoint.wire import allow_list, switches
 from farpoint.wire.layout import Layout
 from farpoint.wire.operations import lookup
 from farpoint.wire.signature import Operand, Scalar, Signature
@@ -133,13 +133,9 @@ class Kernel:
         self.checks_values = self._check_values is not None
         self._may_resize = bool(self.written) and (has_out or not operation.elementwise)
         # An empty operand sends many kernels down an early return that writes nothing.
-        self._fills = operation.fills_results and all(item.elements for item in self.operands)
-        self._is_convolution = operation.packet.startswith("convolution")
-        """Then its library, and so its results' layouts, depend on the session's thread count."""
-        if self._is_convolution:
-            # Only the ordinary ones have been tested in their thousands, and only on oneDNN.
-            is_tested = not (self.needs_trial or signature.switches)
-            self._fills = self._fills and is_tested and self.operands[0].dtype == "float32"
+        has_elements = all(item.elements for item in self.operands)
+        self._fills = operation.fills_results and has_elements
+        self._is_steady = operation.packet in allow_list.STEADY_LAYOUTS and has_elements
         self._source = CallSource(operation, signature, self._bound)
         function = kernel_quirks.function_for(operation, signature)
         self._call = self._source.caller(switches.applying(signature.switches, function))
@@ -186,8 +182,8 @@ class Kernel:
             usual
             and untouched
             and self.results is not None
-            and self._fills
-            and not (self.checks_values or self._is_convolution)
+            and self._is_steady
+            and not self.checks_values
         ):
             function = self._source.fastest_function(tensors, scalars)
             if self._takes_rows():
@@ -195,6 +191,7 @@ class Kernel:
             elif self.operation.packet == "_safe_softmax" and self._is_contiguous():
                 function = _safe_softmax
             function = switches.applying(self.signature.switches, function)
+            function = function if self._fills else zeroed_allocations.around(function)
             self.run = self._source.runner(function, self.scalar_kinds, single, self._run_carefully)
 
     def _takes_rows(self) -> bool:

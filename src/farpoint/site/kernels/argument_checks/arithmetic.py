@@ -109,10 +109,12 @@ def _range(a: Arguments) -> None:
     """The length is found by a division that can overflow."""
     for name, bound in a.present("start end"):
         a.require(type(bound) is not int or abs(bound) < 2**62, f"{name} is too large")
-    if a.dtype == torch.int64 or (a.out is not None and a.out.dtype == "int64"):
-        # PyTorch 2.11 rounds the step down to zero, divides by it, and stops the process.
-        is_fraction = type(a.step) is float and abs(a.step) < 1
-        a.require(a.operation.startswith("range") or not is_fraction, "step must be nonzero")
+    dtype = a.dtype if a.out is None else DTYPES[a.out.dtype]
+    if dtype is None or dtype.is_floating_point or dtype.is_complex:
+        return
+    # These kernels round the step to a whole number, and then divide by it.
+    if (dtype == torch.int64 or a.operation.startswith("range")) and a.step is not None:
+        a.require(abs(a.step.real) >= 1, "step must be nonzero as an integer")
 
 
 @rule("_linalg_eigvals")

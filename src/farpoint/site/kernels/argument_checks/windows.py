@@ -2,7 +2,7 @@
 
 import math
 
-from farpoint.site.kernels.argument_checks.arguments import Arguments, ValueCheck, rule
+from farpoint.site.kernels.argument_checks.arguments import INDEX_TYPES, Arguments, ValueCheck, rule
 
 WINDOW_OPTION_MAX = 1 << 20
 """For a kernel size, stride, dilation or padding."""
@@ -73,6 +73,14 @@ def _gradient_matches_input(a: Arguments) -> ValueCheck | None:
     a.typed("indices", "int64")
     last = math.prod(a.self.shape[-axes:]) - 1
     return lambda call: call.values_between("indices", 0, last)
+
+
+@rule(_both_ways("avg_pool2d avg_pool3d"))
+def _average_pool(a: Arguments) -> None:
+    """The least integer over -1 stops the process. Kernels cut the divisor down to 32 bits."""
+    if a.divisor_override is not None and a.self.dtype in INDEX_TYPES:
+        a.between("divisor_override", -EXTENT_MAX, EXTENT_MAX)
+        a.require(a.divisor_override != -1, "divisor_override must not be -1 for integers")
 
 
 @rule(_both_ways("fractional_max_pool2d fractional_max_pool3d"))
