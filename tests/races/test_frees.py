@@ -222,7 +222,7 @@ def test_race_10_release_close_expiry_and_a_crash_clean_up_once(
     world.run(close_at_s - 1)
     held.pop()
     if executor_dies:
-        world.after(1 + 0.021, executor.exit)
+        world.after(1 + 0.021, executor.kill)
     ada.session.close()
     world.run(3)
     assert (bystander.tolist(), site.objects, site.reserved_bytes) == ([1] * 4, 1, 16)

@@ -71,7 +71,7 @@ class _NoSteward:
 class ExecutorProcess(Process):
     """It is the door's pipe and the host's lock too."""
 
-    pid = None
+    pid = 0
 
     def __init__(self, site, worker):
         super().__init__(site.world.clock, site.name)

@@ -40,8 +40,8 @@ def test_values_of_many_parcels_arrive_whole_as_sessions_change_links(world):
 def test_an_idle_site_goes_back_to_one_fresh_executor(world, ada):
     pool = world.sites["a"].door.pool
     ones(ada)
-    ada.session.close()
     (used,) = pool.workers
+    ada.session.close()
     world.run(15)
     (fresh,) = pool.workers
     world.run(60)

@@ -138,11 +138,11 @@ def activity(client):
     return client.session.sites["a"].activity()
 
 
-def test_each_session_has_an_executor_until_the_memory_allows_no_more():
+def test_each_session_has_an_executor_however_small_the_quota():
     with World(sites=1, executors_max=1, memory_bytes=200 << 20) as world:
         pointers = [ones(world.connect(f"ada#{number}")) for number in range(6)]
         assert [each.tolist() for each in pointers] == [[1] * 4] * 6
-        assert [len(each.executor.sessions) for each in world.sites["a"].executors] == [2, 2, 2]
+        assert [len(each.executor.sessions) for each in world.sites["a"].executors] == [1] * 6
 
 
 def test_a_researcher_sees_their_use_and_what_they_wait_for():

@@ -68,7 +68,7 @@ def test_stopped_servers_are_replaced_and_cost_a_new_session_only_time(make_clus
 
 
 def test_a_trial_holds_up_no_other_session_and_serves_the_whole_site(make_cluster):
-    cluster = make_cluster(sites=1, rtt_ms=0, sessions_per_executor=2)
+    cluster = make_cluster(sites=1, rtt_ms=0)
     with cluster.connect() as ada, cluster.connect() as neighbour, cluster.connect() as apart:
         assert stem(ada, 8).result() == 147 * 16
         assert ones(neighbour, 2).tolist() == [1, 1]
@@ -84,7 +84,7 @@ def test_a_trial_holds_up_no_other_session_and_serves_the_whole_site(make_cluste
         assert waiting.result() == 147 * 36
         trials_s = server.cpu_times()[2:4]
         assert stem(apart, 9).result() == 147 * 36
-        assert len(cluster.executor_pids(SITE)) == 2
+        assert len(cluster.executor_pids(SITE)) == 3
         assert helpers_of(cluster, "trial_server") == [server]
         assert server.cpu_times()[2:4] == trials_s
 

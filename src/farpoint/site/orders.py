@@ -104,12 +104,11 @@ class Transfer(_Message, tag=8):
 
 
 class Ended(_Message, tag=9):
-    """The session's memory is free. It has a failure if the executor ended it."""
+    """The session's objects are free, and its executor will exit. It has a failure if the
+    executor ended it."""
 
     stream: str
     failure: Failure | None
-    is_in_kernel: bool = False
-    """The executor is still in a long kernel, which nothing but its exit can stop."""
 
 
 class Pulse(_Message, tag=30):

@@ -1,10 +1,11 @@
 """A site's door: connections, leases and routing. It does no I/O, computes nothing and never
 touches the disk, so nothing that an executor does can delay a renewal."""
 
+import contextlib
 import logging
 import secrets
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from farpoint import errors
@@ -65,6 +66,15 @@ def usage_of(sessions: Iterable[Tenancy]) -> Usage:
     known = [each for each in books if each]
     objects, size_bytes = sum(b.objects for b in known), sum(b.size_bytes for b in known)
     return Usage(objects, size_bytes, len(books))
+
+
+@contextlib.contextmanager
+def _isolated() -> Iterator[None]:
+    """One failure must not skip the rest of a tick or a shutdown, which would end no lease."""
+    try:
+        yield
+    except Exception:
+        _log.exception("the door met an internal error")
 
 
 @dataclass(eq=False)
@@ -142,27 +152,32 @@ class Door:
         now = self._now()
         if now - self._ticked_at > _STALL_S:
             self._stalled_at = now
-        for worker in self.pool.kill_stopped(min(now - self._ticked_at, _STALL_S)):
-            self._lose_stopped(worker)
-        self._ticked_at = now
+        elapsed_s, self._ticked_at = min(now - self._ticked_at, _STALL_S), now
+        with _isolated():
+            self.pool.kill_overdue(now)
+            for worker in self.pool.kill_stopped(elapsed_s):
+                self._lose_stopped(worker)
         for tenancy in [*self.sessions.values(), *self._links.values()]:
-            if tenancy.ending is None and self._has_expired(tenancy.lease, now):
-                message = (
-                    f"{self._name} heard nothing for {limits.LEASE_S:.0f} s: the lease is over"
-                )
-                self._end(tenancy, Failure.of(errors.LeaseExpired, message))
-            else:
-                tenancy.lease.tick(now, self.peers.sharers.count)
+            with _isolated():
+                self._tend_lease(tenancy, now)
         for connection, visit in list(self._visits.items()):
             if visit.tenancy is None and now - visit.opened_at > _HELLO_TIMEOUT_S:
-                self._hang_up(connection)
-        self.accounts.tick(session.identity.name for session in self.sessions.values())
-        self.link.tick(len(self.sessions))
-        self.peers.tick(sum(now - each.lease.began_at < _NEW_S for each in self.sessions.values()))
-        self._order_compression(now)
-        self.parking.tick(now)
+                with _isolated():
+                    self._hang_up(connection)
+        sessions = self.sessions.values()
+        duties: tuple[Callable[[], None], ...] = (
+            lambda: self.accounts.tick(session.identity.name for session in sessions),
+            lambda: self.link.tick(len(sessions)),
+            lambda: self.peers.tick(sum(now - each.lease.began_at < _NEW_S for each in sessions)),
+            lambda: self._order_compression(now),
+            lambda: self.parking.tick(now),
+        )
+        for duty in duties:
+            with _isolated():
+                duty()
         if self._shutdown is None:
-            self.pool.tick(now)
+            with _isolated(), contextlib.suppress(errors.QuotaExceeded):
+                self.pool.keep_a_spare()
 
     def report(self, report: orders.Report) -> None:
         """Take a message from an executor."""
@@ -184,15 +199,17 @@ class Door:
             case orders.Ended():
                 self._end(session, report.failure or self._closed())
                 self._forget(session)
-                if report.is_in_kernel and session.worker and not session.worker.streams:
-                    self.pool.stop(session.worker)
 
     def worker_exited(self, worker: Worker) -> None:
         self.pool.workers.remove(worker)
         message = f"an executor of {self._name} crashed, and the session's objects are lost"
+        failure = Failure.of(errors.ObjectLost, message)
+        if worker.pipe.pid is None and not worker.has_pulsed:
+            message = f"{self._name} cannot start a process for the session: try again later"
+            failure = Failure.of(errors.QuotaExceeded, message)
         for stream in sorted(worker.streams):
             session = self.sessions[stream]
-            self._end(session, self._shutdown or Failure.of(errors.ObjectLost, message))
+            self._end(session, self._shutdown or failure)
             self._forget(session)
 
     def block(self, names: Iterable[str]) -> None:
@@ -214,7 +231,15 @@ class Door:
         """Each executor finishes its saves and exits, and then its clients are told."""
         self._shutdown = Failure.of(errors.SiteUnreachable, f"{self._name} is shutting down")
         for worker in self.pool.workers:
-            self.pool.stop(worker)
+            with _isolated():
+                self.pool.stop(worker)
+
+    def _tend_lease(self, tenancy: Tenancy, now: float) -> None:
+        if tenancy.ending is None and self._has_expired(tenancy.lease, now):
+            message = f"{self._name} heard nothing for {limits.LEASE_S:.0f} s: the lease is over"
+            self._end(tenancy, Failure.of(errors.LeaseExpired, message))
+        else:
+            tenancy.lease.tick(now, self.peers.sharers.count)
 
     def _lose_stopped(self, worker: Worker) -> None:
         """Its clients hear at once, since a process that is stuck on a disk is slow to die."""
@@ -289,14 +314,11 @@ class Door:
         replaced = self.sessions.get(opening.predecessor or "")
         if replaced and replaced.identity == identity:
             self._end(replaced, self._closed())
-        if len(self.sessions) >= config.sessions_max:
-            raise errors.QuotaExceeded(
-                f"the site is serving its limit of {config.sessions_max} sessions: try again later"
-            )
         if not 1 <= opening.threads <= config.threads_max:
             raise errors.QuotaExceeded(f"a session may use 1 to {config.threads_max} threads")
         others = usage_of(each for each in self.sessions.values() if each.identity == identity)
-        worker = self.pool.place(stream, now)
+        served = [each.identity.name for each in self.sessions.values() if each.ending is None]
+        worker = self.pool.place(stream, identity.name, served)
         session = self.sessions[stream] = Tenancy(stream, identity, worker)
         session.lease = Lease(self._incarnation, self.link, limits.COMMAND_BYTES_MAX)
         share = self.link.admit(identity.name).outgoing
@@ -388,6 +410,8 @@ class Door:
         tenancy.ending = self._endings[tenancy.stream] = failure
         if len(self._endings) > _ENDINGS_REMEMBERED:
             del self._endings[next(iter(self._endings))]
+        if tenancy.worker:
+            self.pool.end(tenancy.worker, tenancy.stream, tenancy.lease.expires_at, self._now())
         tenancy.lease.flows.end()
         tenancy.lease.inflows.clear()
         if tenancy.lease.connection and not answer_when_freed:
@@ -396,7 +420,6 @@ class Door:
             del self._links[tenancy.stream]
             return
         self.peers.drop(tenancy.stream)
-        tenancy.worker.pipe.send(orders.End(tenancy.stream))
         details = {"researcher": tenancy.identity.name, "session": tenancy.stream[:8]}
         _log.info("session ended", extra={**details, "cause": failure.message})
 

@@ -1,22 +1,33 @@
-"""Which executor a session lives in, and when another is started."""
+"""A site's executors: each serves one session, and ends with it.
 
-from collections.abc import Callable
+No process is reused or shared, so nothing that a session leaves in memory can reach another, no
+crash or kernel can harm a neighbour, and a kill frees whatever a session still holds.
+"""
+
+import logging
+import math
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from farpoint.config import SiteConfig
+from farpoint.errors import QuotaExceeded
 from farpoint.site.memory.ledger import SLOTS
-from farpoint.site.orders import PULSE_S, Order, Stop
+from farpoint.site.orders import PULSE_S, End, Order, Stop
 from farpoint.wire.limits import LEASE_S, MIB
 
-_MEMORY_AN_EXECUTOR_BYTES = 64 * MIB
-"""A site starts an executor for each such part of its quota at most, since they need memory of
-their own. Further sessions share them."""
-_SPARE_S = 10.0
-"""How long an executor with no session is kept. A fresh one replaces the last, since a used one
-has copied pages that it shared with the fork server."""
+_MEMORY_AN_EXECUTOR_BYTES = 32 * MIB
+"""A site affords an executor for each such part of its quota, since each has its own memory."""
+_AFFORDABLE_MIN = 64
+_EXITING_MIN = 16
+_KEPT_PART = 4
+"""One in this many places is kept for researchers who have no session yet."""
+_EXIT_S, _EXIT_PAST_LEASE_S = 3.0, 0.75
+"""How long an executor has to settle its audit entries and exit, before it is killed."""
 _SUSPECT_S = 3 * PULSE_S
-"""An executor that has been silent for this long gets no new session, if there is another way."""
+"""A spare executor that has been silent for this long gets no session."""
+
+_log = logging.getLogger(__name__)
 
 
 class Pipe(Protocol):
@@ -38,10 +49,11 @@ class Worker:
     """Its place in the site's memory ledger."""
     pipe: Pipe = field(init=False)
     streams: set[str] = field(default_factory=set)
-    used_at: float = 0.0
+    """Its one session, from its admission until its objects are free."""
     has_served: bool = False
     has_pulsed: bool = False
     is_stopping: bool = False
+    kill_at: float = math.inf
     silent_s: float = 0.0
     """Since its last sign of life, in time that the door itself has run."""
 
@@ -49,35 +61,45 @@ class Worker:
 class Pool:
     def __init__(self, config: SiteConfig, spawn: Callable[[Worker], Pipe]) -> None:
         self.workers: list[Worker] = []
-        self._config = config
         self._spawn = spawn
-        affordable = min(config.memory_bytes // _MEMORY_AN_EXECUTOR_BYTES, SLOTS // 2)
-        self._processes_max = max(config.executors_max, affordable)
+        affordable = max(
+            config.memory_bytes // _MEMORY_AN_EXECUTOR_BYTES, config.executors_max, _AFFORDABLE_MIN
+        )
+        self._places = min(config.sessions_max, affordable, SLOTS // 2 - _EXITING_MIN)
 
-    def place(self, stream: str, now: float) -> Worker:
-        serving = [each for each in self._serving() if each.silent_s < _SUSPECT_S]
-        if not serving and len(self._serving()) > self._processes_max:
-            serving = self._serving()
-        worker = min(serving, key=lambda each: len(each.streams), default=None)
-        if worker is None or (
-            len(worker.streams) >= self._config.sessions_per_executor
-            and len(serving) < self._processes_max
-        ):
-            worker = self._start(now)
+    def place(self, stream: str, researcher: str, served: Sequence[str]) -> Worker:
+        """`served` has the researcher of each session that has not ended."""
+        places = self._places
+        if len(served) >= places:
+            raise QuotaExceeded(
+                f"the site is serving its limit of {places} sessions: try again later"
+            )
+        if len(served) >= places - places // _KEPT_PART and researcher in served:
+            raise QuotaExceeded(
+                f"the site is near its limit of {places} sessions, and keeps the rest for "
+                "researchers who have none: close one of yours"
+            )
+        spares = (each for each in self._running() if not each.has_served)
+        worker = next((each for each in spares if each.silent_s < _SUSPECT_S), None)
+        worker = worker or self._start()
         worker.streams.add(stream)
         worker.has_served = True
         return worker
 
-    def tick(self, now: float) -> None:
-        for worker in self._serving():
-            if worker.streams:
-                worker.used_at = now
-            elif now - worker.used_at > _SPARE_S and (
-                worker.has_served or len(self._serving()) > 1
-            ):
-                self.stop(worker)
-        if not self._serving():
-            self._start(now)
+    def end(self, worker: Worker, stream: str, lease_expires_at: float, now: float) -> None:
+        worker.is_stopping = True
+        worker.kill_at = min(now + _EXIT_S, lease_expires_at + _EXIT_PAST_LEASE_S)
+        worker.pipe.send(End(stream))
+
+    def kill_overdue(self, now: float) -> None:
+        for worker in list(self.workers):
+            if now >= worker.kill_at:
+                worker.pipe.kill()
+
+    def keep_a_spare(self) -> None:
+        """So that an idle site answers its next session at once."""
+        if not self._running():
+            self._start()
 
     def heard_from(self, slot: int) -> None:
         for worker in self.workers:
@@ -107,12 +129,20 @@ class Pool:
         worker.is_stopping = True
         worker.pipe.send(Stop())
 
-    def _serving(self) -> list[Worker]:
+    def _running(self) -> list[Worker]:
         return [worker for worker in self.workers if not worker.is_stopping]
 
-    def _start(self, now: float) -> Worker:
+    def _start(self) -> Worker:
         taken = {worker.slot for worker in self.workers}
-        worker = Worker(min(set(range(len(taken) + 1)) - taken), used_at=now)
+        if len(taken) >= 2 * self._places + _EXITING_MIN:
+            raise QuotaExceeded("too many of the site's sessions are still ending: try again later")
+        worker = Worker(min(set(range(len(taken) + 1)) - taken))
+        try:
+            worker.pipe = self._spawn(worker)
+        except OSError as error:
+            _log.exception("an executor could not be started")
+            raise QuotaExceeded(
+                f"the site cannot start a process ({error.strerror}): try again later"
+            ) from None
         self.workers.append(worker)
-        worker.pipe = self._spawn(worker)
         return worker

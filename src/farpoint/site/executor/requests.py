@@ -137,7 +137,7 @@ class Requests:
         self.withdrawn.watch(cell.label)
 
     def _on_disk(self, work: Callable[[], T]) -> Waiting[T]:
-        """The stream waits meanwhile, so operands need no copy. Other sessions go on."""
+        """The stream waits meanwhile, so operands need no copy."""
         self.is_on_disk = True
         future = self._host.offload(work)
         yield future.done

@@ -77,8 +77,6 @@ class Session:
         self.stream, self.researcher, self.threads = begin.stream, begin.researcher, begin.threads
         self.meter = Meter()
         self._cause: Cause | None = None
-        self.used_s = 0.0
-        """Executor time so far, by which sessions get fair shares."""
         self.position = 0
         """Instructions executed."""
         self._host = host
