@@ -20,11 +20,15 @@ class _Message(msgspec.Struct, array_like=True, gc=False):
     pass
 
 
-class Fork(_Message):
+class Fork(_Message, tag=40):
     """To the fork server, with the new executor's end of its pipe. The answer is its process id."""
 
     slot: int
     is_first: bool
+
+
+class ForkSum(_Message, tag=41):
+    """Like `Fork`, for the process of one sum, whose pipe leads to the executor that asked."""
 
 
 class Begin(_Message, tag=0):

@@ -5,6 +5,7 @@ import logging
 import pickle
 import socket
 import subprocess
+import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -22,6 +23,8 @@ from farpoint.wire.replies import Failure
 _PIPE_BUFFER_BYTES = 4 * MIB
 _COMPUTING_PERCENT_MIN = 10
 """Timers alone take far less of a core."""
+
+_Request = orders.Fork | orders.ForkSum
 
 _log = logging.getLogger(__name__)
 
@@ -85,28 +88,39 @@ class ForkServer:
         self._config, self._shared = config, shared
         self._running: tuple[socket.socket, subprocess.Popen[bytes]] | None = None
         self._thread = ThreadPoolExecutor(1, "spawn")
+        self._for_sums, asked = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        threading.Thread(target=self._relay, args=[asked], name="sums", daemon=True).start()
 
     def fork(self, pipe: ExecutorPipe, slot: int, is_first: bool) -> None:
         """It returns at once. If the fork fails, the pipe closes."""
-        self._thread.submit(self._fork, pipe, orders.Fork(slot, is_first))
+        self._thread.submit(self._fork, pipe.far_end, orders.Fork(slot, is_first), pipe.started)
 
-    def _fork(self, pipe: ExecutorPipe, request: orders.Fork) -> None:
-        with pipe.far_end as far_end:
+    def _relay(self, asked: socket.socket) -> None:
+        """An executor asks for a sum's process by sending one end of a pipe."""
+        while (request := socket.recv_fds(asked, 1, 1))[0]:
+            for pipe in request[1]:
+                self._thread.submit(self._fork, socket.socket(fileno=pipe), orders.ForkSum(), int)
+
+    def _fork(
+        self, far_end: socket.socket, request: _Request, started: Callable[[int], object]
+    ) -> None:
+        with far_end:
             # Once more with a new server. A second executor on one pipe would corrupt it, so only
             # if the first server never read the request, which a reset shows.
             for _ in range(2):
                 try:
-                    pipe.started(self._ask(request, far_end))
+                    started(self._ask(request, far_end))
                     return
                 except (OSError, ValueError) as error:
                     _log.exception("an executor could not be started")
                     if not isinstance(error, ConnectionError):
                         return
 
-    def _ask(self, request: orders.Fork, far_end: socket.socket) -> int:
+    def _ask(self, request: _Request, far_end: socket.socket) -> int:
         (requests, server), watchdog = self._server(), children.Watchdog()
         try:
-            socket.send_fds(requests, [frames.encode(request)], [far_end.fileno()])
+            descriptors = [far_end.fileno(), self._for_sums.fileno()]
+            socket.send_fds(requests, [frames.encode(request)], descriptors)
             while True:
                 with contextlib.suppress(TimeoutError):
                     return int(requests.recv(orders.FORK_MESSAGE_BYTES_MAX))
