@@ -122,7 +122,7 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     executors_max: _Positive = msgspec.field(default_factory=usable_cores)
     """How many compute at a time. These are the cores that researchers share."""
     sessions_per_executor: _Positive = 1
-    """Another executor is started once every running one has this many sessions."""
+    """It has no effect, since every session has its own. Existing settings files name it."""
     threads_max: _Positive = msgspec.field(default_factory=lambda: max(usable_cores(), 8))
     metrics_port: Annotated[int, msgspec.Meta(gt=0, le=PORT_MAX)] | None = None
     metrics_host: Annotated[str, msgspec.Meta(min_length=1)] = "127.0.0.1"

@@ -41,8 +41,6 @@ if TYPE_CHECKING:
 SITES_MAX = 100
 START_TIMEOUT_S = 300.0
 STOP_TIMEOUT_S = 5.0
-# Many sites' sessions would need over a thousand processes on one machine, so they share them.
-UNSHARED_SITES_MAX, SITES_PER_SHARED_SESSION = 10, 5
 
 _OWN_SETTINGS = ("name", "listen", "credentials", "stores", "state", "peers")
 
@@ -75,10 +73,6 @@ class LocalCluster:
         self._profile_lock = threading.Lock()
         self._resources = contextlib.ExitStack()
         self._finalizer = weakref.finalize(self, _release, self._resources, os.getpid())
-        if sites > UNSHARED_SITES_MAX:
-            settings.setdefault(
-                "sessions_per_executor", math.ceil(sites / SITES_PER_SHARED_SESSION)
-            )
         try:
             self._set_up(root, settings)
             self._start(self.site_names)
