@@ -79,6 +79,8 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     """Names exactly these records, for `site.dataset`."""
     budget: Budget | None = None
     """Under a private grant."""
+    is_lost: bool = False
+    """The site's disks lack it, so it has no fields, and opening it raises `ObjectLost`."""
 
 
 class Usage(msgspec.Struct, frozen=True):

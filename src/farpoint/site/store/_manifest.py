@@ -33,6 +33,11 @@ class Description(msgspec.Struct, frozen=True):
     """A save's fields that held records which the steward has since withdrawn or deleted."""
 
     @property
+    def is_lost(self) -> bool:
+        """Only the catalogue still knows of it. Any other dataset has a field."""
+        return not self.fields
+
+    @property
     def revision(self) -> str:
         """Names exactly these records of this version."""
         return f"{self.version}-{self.records.added}-{self.records.count}"
