@@ -108,7 +108,8 @@ def made_usable(site: "fp.Site") -> Iterator[None]:
 
 def _seed_locally(seed: int) -> None:
     if not _set_aside:
-        _set_aside[:] = torch.get_rng_state(), np.random.get_state(legacy=False), random.getstate()
+        of_torch = torch.default_generator.get_state()
+        _set_aside[:] = of_torch, np.random.get_state(legacy=False), random.getstate()
     torch.default_generator.manual_seed(seed)
     np.random.seed(seed & 0xFFFFFFFF)
     random.seed(seed)
@@ -116,7 +117,7 @@ def _seed_locally(seed: int) -> None:
 
 def _restore_locally() -> None:
     if _set_aside:
-        torch.set_rng_state(_set_aside[0])
+        torch.default_generator.set_state(_set_aside[0])
         np.random.set_state(_set_aside[1])
         random.setstate(_set_aside[2])
         _set_aside.clear()
