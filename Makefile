@@ -5,6 +5,9 @@ C_SOURCES := $(shell find src -name '*.[ch]' -o -name '*.cpp')
 # Half the cores, because most tests start sites of their own; two even so, because many only wait.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n > 2 ? n : 2 )))
 
+# Sets of strings then have one order, so that a test meets the same cases in every run.
+export PYTHONHASHSEED := 0
+
 .PHONY: test demo lint install
 
 test: $(INSTALLED)

@@ -1,7 +1,9 @@
 import contextlib
+import random
 import signal
 import time
 
+import numpy as np
 import pytest
 import torch
 
@@ -15,9 +17,29 @@ torch.set_num_threads(1)
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
+def _seed():
+    random.seed(0)
+    np.random.seed(0)
+    torch.manual_seed(0)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup():
+    """Shared fixtures draw the same numbers whichever test needs them first."""
+    _seed()
+
+
+@pytest.fixture(autouse=True)
+def _seeded():
+    """A test draws the same numbers whichever shared fixtures had to be made for it."""
+    _seed()
+
+
 @pytest.fixture(scope="session")
 def cluster():
-    """Three sites with no delay, shared by the tests that break nothing."""
+    """Three sites with no delay, shared by the tests that break nothing.
+
+    A fixture that adds a dataset to it needs the same scope: a worker may come back to a module."""
     with LocalCluster(sites=3, rtt_ms=0) as shared:
         yield shared
 

@@ -11,7 +11,7 @@ from farpoint.site.policy.steward import Steward
 from tests.plans.twins import compare
 
 
-@pytest.fixture(scope="module", autouse=True)
+@pytest.fixture(scope="session", autouse=True)
 def _protected(cluster):
     scans = torch.randn(64, 16, generator=torch.Generator().manual_seed(0))
     cluster.add_dataset("site-00", "bound", {"scans": scans})

@@ -85,7 +85,7 @@ def by_record(tensor, label):
     period, count = label.form.tiling.period_bytes // tensor.element_size(), label.form.tiling.count
     flat = tensor.as_strided((tensor.numel(),), (1,))
     rows = flat.view(-1, count, period).unbind(1)
-    if len(label.rows.entries) != count:
+    if len(label.rows.entries) != count or label.rows.also:
         return {}
     pairs = zip(label.rows.entries, rows, strict=True)
     return {entry: row for entry, row in pairs if isinstance(entry, int)}

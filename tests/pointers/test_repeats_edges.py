@@ -6,6 +6,7 @@ import sys
 import time
 import tracemalloc
 import weakref
+from pathlib import Path
 
 import pytest
 import torch
@@ -16,6 +17,7 @@ from farpoint.client import devices
 from farpoint.client.transport.courier import Courier
 from tests.conftest import RECLAIM_S
 from tests.pointers.test_repeats import usual_calls
+from tests.system.helpers import start_client
 
 
 @pytest.fixture(autouse=True)
@@ -90,9 +92,8 @@ def heap_bytes():
     return (use := read()).mapped_bytes + use.used_bytes
 
 
-@pytest.mark.parametrize(("heap", "count"), [("Python", 3000), ("C++", 8000)])
-def test_no_buffer_grows_by_an_integer_a_round(session, device, heap, count):
-    """`malloc`'s caches take up to 60 kB at first, so its heap needs more rounds."""
+def growth_bytes(session, heap, count):
+    device = session.sites["site-00"].device
     x, y = torch.randn(3, 4).to(device), torch.randn(4, 4).to(device)[1:]
     elsewhere = torch.ones(3, 4, device=session.sites["site-01"].device)
 
@@ -114,4 +115,23 @@ def test_no_buffer_grows_by_an_integer_a_round(session, device, heap, count):
         before, after = size_after(500), size_after(count)
     finally:
         tracemalloc.stop()
-    assert after - before < count * 20
+    return after - before
+
+
+def test_no_python_buffer_grows_by_an_integer_a_round(session):
+    assert growth_bytes(session, "Python", 3000) < 3000 * 20
+
+
+def test_no_native_buffer_grows_by_an_integer_a_round(cluster, monkeypatch):
+    """glibc counts what each thread's cache holds as used, so this client has no such caches."""
+    heap_bytes()
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
+    body = f"""
+        sys.path.insert(0, {str(Path(__file__).parents[2])!r})
+        from tests.pointers.test_repeats_edges import Courier, growth_bytes
+        Courier._timed_flush = Courier.flush
+        print(growth_bytes(session, "C++", 8000))
+    """
+    output, errors = start_client(cluster, body).communicate()
+    assert output, errors
+    assert int(output) < 8000 * 20
