@@ -15,6 +15,7 @@ import farpoint as fp
 from farpoint.client.pointer import Pointer
 from farpoint.client.transport import collector
 from farpoint.client.transport.untracking import Untracker
+from farpoint.wire.limits import COLLECT_S
 from tests.plans.twins import dataset, draw_rows, network, trainer
 
 pytestmark = pytest.mark.skipif(not collector._search, reason="the native module is not built")
@@ -40,6 +41,7 @@ def rounds(session, monkeypatch):
             run_round()
         return own.collections - before
 
+    run.collector = own
     gc.disable()
     yield run
     gc.enable()
@@ -103,6 +105,23 @@ def test_a_cycle_goes_in_two_rounds_whenever_it_is_dropped(cluster, session, dev
         del holder
         assert rounds(2) == 1
         assert gone() is None
+
+
+def test_rounds_are_short_unless_collections_are_futile(session, device, rounds):
+    own = rounds.collector
+    holder = Holder(torch.ones(2, device=device))
+    del holder
+    assert rounds(4) == 1
+    assert 2 * own.round_s <= 1
+    pointer = torch.ones(2, device=device)
+    address = id(pointer)
+    ctypes.pythonapi.Py_IncRef(ctypes.c_void_p(address))
+    del pointer
+    rounds(3)
+    slow_s = own.round_s
+    ctypes.pythonapi.Py_DecRef(ctypes.c_void_p(address))
+    rounds(2)
+    assert 2 * slow_s == COLLECT_S and 2 * own.round_s <= 1
 
 
 def test_searching_beside_a_thread_that_trains(session, device):

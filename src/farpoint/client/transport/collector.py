@@ -21,12 +21,14 @@ from farpoint.client.transport.stream import Stream
 from farpoint.client.transport.untracking import Untracker
 from farpoint.wire.limits import COLLECT_S
 
-_ROUND_S = COLLECT_S / 2
+_ROUND_S = COLLECT_S / 4
 """A storage that is not found in two rounds running brings a collection."""
+_COSTLY_ROUND_S = COLLECT_S / 2
+"""While every other round collects, whether or not anything was dropped."""
 _SOON_S = 0.3
 """The second comes this soon if a storage has left its path. In a process that has loaded many
 libraries, the search and the collection take 1.4 s, and promise 4 needs that time."""
-_OBJECTS_MAX = 2_000_000
+_OBJECTS_MAX = 1_000_000
 """A search off the known paths gives up here, which leaves time for the collection."""
 _SKIPS_MAX = 16
 _MANY_STORAGES = 50_000
@@ -69,11 +71,13 @@ class Collector:
         self._unproven: set[Key] = set()
         self._proven: set[Key] = set()
         self._has_lost_one = False
+        self._survivors: set[Key] = set()
+        """Storages that brought a collection, outlived it, and still cannot be found."""
         self._skips = self._next_skips = 0
         """Wide searches are left out while they keep failing, as when C code holds a pointer."""
 
-    def start(self, after_round: Callable[[], None]) -> "Collector":
-        arguments = (after_round,)
+    def start(self, each_second: Callable[[], None]) -> "Collector":
+        arguments = (each_second,)
         threading.Thread(None, self._run, "farpoint-collector", arguments, daemon=True).start()
         return self
 
@@ -93,9 +97,16 @@ class Collector:
         self._strike_off_reachable(unproven, 0)
         self._proven, self._has_lost_one = every - unproven, not unproven.isdisjoint(proven)
         overdue, self._unproven = unproven & self._unproven, unproven
+        self._survivors &= unproven
         if overdue and not self._are_reachable(overdue):
-            self._unproven = set()
+            self._unproven, self._survivors = set(), overdue
             self._collect()
+
+    @property
+    def round_s(self) -> float:
+        """From one round's start to the next. Short rounds leave time to collect a large heap."""
+        is_costly = self._survivors or self._own_threshold is not None
+        return _COSTLY_ROUND_S if is_costly else _ROUND_S
 
     def _collect_many(self) -> None:
         if self._own_threshold is None:
@@ -139,13 +150,15 @@ class Collector:
             except Exception:  # no memory, or an audit hook that refuses to show the frames
                 self._paths = b""
 
-    def _run(self, after_round: Callable[[], None]) -> None:
-        due = time.monotonic()
+    def _run(self, each_second: Callable[[], None]) -> None:
+        due = second = time.monotonic()
         while True:
             # A round's own time adds nothing to the delay, unless the program would hardly run.
-            due = max(due + _ROUND_S, time.monotonic() + _ROUND_S / 2)
+            due = max(due + self.round_s, time.monotonic() + self.round_s / 2)
             if self._has_lost_one:
                 due = time.monotonic() + _SOON_S
             time.sleep(max(due - time.monotonic(), 0))
             self.run_round()
-            after_round()
+            if due - second > 1 - _ROUND_S / 2:
+                second = max(second + 1, due - _ROUND_S)
+                each_second()
