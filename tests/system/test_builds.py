@@ -3,14 +3,18 @@
 import json
 import subprocess
 import sys
+import tomllib
 import warnings
+from pathlib import Path
 
 import pytest
 import torch
 
 import farpoint as fp
 from farpoint.client.transport import collector
-from farpoint.wire.builds import Build, differences
+from farpoint.wire.builds import RELEASE, Build, check_pytorch, differences
+
+ROOT = Path(__file__).parents[2]
 
 
 def told(cluster):
@@ -42,7 +46,7 @@ def test_a_clients_missing_native_module_is_reported(cluster, monkeypatch):
 
 
 def test_a_sites_missing_native_module_is_reported():
-    whole, lacking = Build("2.13", "x", ()), Build("2.13", "x", ("_tape",))
+    whole, lacking = Build("1", "2.13", "x", ()), Build("1", "2.13", "x", ("_tape",))
     (message,) = differences(whole, {"a": whole, "b": lacking, "c": lacking}).values()
     assert "missing at b, c (_tape)" in message
 
@@ -63,3 +67,37 @@ def test_sites_with_other_instructions_are_reported_at_connection_and_in_status(
     shown = json.loads(subprocess.check_output([*command, "--json"]))
     assert shown["site-01"]["build"]["processor"].endswith("DEFAULT")
     assert shown["site-00"]["build"]["pytorch"].startswith(torch.__version__)
+
+
+def test_status_shows_the_release_that_each_site_runs(cluster):
+    release = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
+    command = [sys.executable, "-m", "farpoint.cli", "status", cluster.profile()]
+    shown = json.loads(subprocess.check_output([*command, "--json"]))
+    assert {site["build"]["farpoint"] for site in shown.values()} == {release}
+    assert release in subprocess.check_output(command, text=True)
+
+
+def test_the_changelog_begins_with_this_release():
+    """pip upgrades from a git URL only if the version has risen."""
+    assert (ROOT / "CHANGELOG.md").read_text().split("\n## ")[1].startswith(f"{RELEASE}\n")
+
+
+@pytest.mark.parametrize("version", ["2.11.0", "2.13.0+cpu", "2.14.1+cu130", "2.12.0a0+git1a2b3c"])
+def test_a_tested_pytorch_is_accepted(version):
+    assert check_pytorch(version) is None
+
+
+@pytest.mark.parametrize("version", ["2.10.2", "2.15.0", "2.15.0.dev20270101+cpu", "3.0.0"])
+def test_connect_refuses_an_untested_pytorch(cluster, monkeypatch, version):
+    monkeypatch.setattr(torch, "__version__", version)
+    with pytest.raises(fp.SetupError, match="not tested with PyTorch"):
+        cluster.connect()
+
+
+def test_a_site_refuses_an_untested_pytorch(make_cluster, monkeypatch, tmp_path):
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    (installed := tmp_path / "torch-2.15.0.dist-info").mkdir()
+    (installed / "METADATA").write_text("Metadata-Version: 2.1\nName: torch\nVersion: 2.15.0\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with pytest.raises(fp.FarpointError, match=r"not tested with PyTorch 2\.15"):
+        cluster.restart("site-00")

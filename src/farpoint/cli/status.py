@@ -96,14 +96,14 @@ def _print(found: dict[str, "SiteStatus | FarpointError"]) -> None:
     sites, datasets = [], []
     for name, answer in found.items():
         if isinstance(answer, FarpointError):
-            sites.append([name, "-", "-", "-", f"unreachable: {answer}"])
+            sites.append([name, "-", "-", "-", "-", f"unreachable: {answer}"])
             continue
         usage = answer.other_sessions
         held = (
             f"{usage.objects} objects, {shared.size_text(usage.bytes)}, {usage.sessions} sessions"
         )
         round_trip, build = f"{answer.round_trip_s * 1000:.1f} ms", answer.build
-        sites.append([name, round_trip, build.pytorch, build.processor, held])
+        sites.append([name, round_trip, build.farpoint, build.pytorch, build.processor, held])
         for each in answer.datasets:
             terms = shared.release_text(each.release, each.min_records)
             if budget := each.budget:
@@ -113,7 +113,8 @@ def _print(found: dict[str, "SiteStatus | FarpointError"]) -> None:
                 terms = f"as its sources allow (saved by {each.owner})"
             fields = shared.fields_text(each.fields)
             datasets.append([name, each.name, terms, shared.time_text(each.expires), fields])
-    shared.print_table(["site", "round trip", "PyTorch", "processor", "your usage"], sites)
+    headings = ["site", "round trip", "Farpoint", "PyTorch", "processor", "your usage"]
+    shared.print_table(headings, sites)
     if datasets:
         typer.echo()
         shared.print_table(["site", "dataset", "may leave", "expires", "fields"], datasets)

@@ -1,12 +1,20 @@
 """What decides the bits and the speed of one process's kernels."""
 
 import functools
+import importlib.metadata
 import os
 import platform
 from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
+from packaging.requirements import Requirement
+from packaging.version import Version
+
+from farpoint.errors import SetupError
+
+RELEASE = importlib.metadata.version("farpoint")
+"""Read at import, so that a process that runs on through an upgrade names the code that it has."""
 
 _INSTRUCTION_SET_SETTINGS = (
     "MKL_CBWR",
@@ -24,6 +32,8 @@ _PROCESSOR_FIELDS = {
 
 
 class Build(msgspec.Struct, frozen=True):
+    farpoint: str
+    """Its release."""
     pytorch: str
     """Its version and commit."""
     processor: str
@@ -40,9 +50,21 @@ class Build(msgspec.Struct, frozen=True):
             f"{key}={os.environ[key]}" for key in _INSTRUCTION_SET_SETTINGS if key in os.environ
         )
         return cls(
+            RELEASE,
             f"{torch.__version__} ({torch.version.git_version[:8]})",
             ", ".join((_processor_type(), torch.backends.cpu.get_cpu_capability(), *settings)),
             tuple(name for name, works in native_modules.items() if not works),
+        )
+
+
+def check_pytorch(version: str) -> None:
+    """Refuses a release that is not tested, since Farpoint relies on PyTorch's private parts."""
+    needs = map(Requirement, importlib.metadata.requires("farpoint") or ())
+    (tested,) = (each.specifier for each in needs if each.name == "torch")
+    if not tested.contains(Version(version).base_version):
+        raise SetupError(
+            f"Farpoint {RELEASE} is not tested with PyTorch {version}, and could crash or give "
+            f"wrong values: run pip install 'torch{tested}'"
         )
 
 
