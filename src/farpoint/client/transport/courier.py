@@ -89,7 +89,8 @@ class Courier:
         self._ids = itertools.count(1)
         self.new_id = self._ids.__next__
         self.enqueue = self.queue.append
-        self._unseen: dict[str, Failure] = {}
+        self._unseen: dict[str, tuple[str, Failure]] = {}
+        """By origin, each with the site that it came from."""
         self._losses: deque[tuple[str, Failure]] = deque(maxlen=_LOSSES_REMEMBERED)
         self._idle_losses: set[str] = set()
         self._last_callers: dict[str, Caller] = {}
@@ -206,10 +207,11 @@ class Courier:
                 return failure.error(f" (first issued at {definition.line})")
         return failure.error()
 
-    def raise_unseen(self, *, idle_losses: bool = True) -> None:
+    def raise_unseen(self, *, idle_losses: bool = True, sites: set[str] | None = None) -> None:
         """`idle_losses` includes the loss of a stream that had no work outstanding."""
-        for failure in list(self._unseen.values()):
-            if idle_losses or failure.origin not in self._idle_losses:
+        for site, failure in list(self._unseen.values()):
+            is_asked = sites is None or site in sites
+            if is_asked and (idle_losses or failure.origin not in self._idle_losses):
                 raise self.error(failure)
 
     def unseen_loss(self) -> Failure | None:
@@ -268,13 +270,13 @@ class Courier:
         for stream in self.streams.values():
             stream.flush()
 
-    def failed(self, failure: Failure) -> None:
+    def failed(self, site: str, failure: Failure) -> None:
         if len(self._unseen) < _UNSEEN_MAX:
-            self._unseen.setdefault(failure.origin, failure)
+            self._unseen.setdefault(failure.origin, (site, failure))
 
     def undelivered(self, source: Stream, report: Undelivered) -> None:
         if target := self.streams.get(report.stream):
-            self.failed(report.failure)
+            self.failed(source.site, report.failure)
             target.cancel(source.id, report.ticket, report.failure)
 
     def reached(self, report: Reached) -> None:
@@ -289,7 +291,7 @@ class Courier:
         # First, or another thread could take an idle loss for one with work outstanding.
         if not (had_work or self._holds.has_work_for(stream)):
             self._idle_losses.add(failure.origin)
-        self._unseen[failure.origin] = failure
+        self._unseen[failure.origin] = stream.site, failure
         self._losses.append((stream.id, failure))
         for other in self.streams.values():
             other.cancel(stream.id, None, failure)

@@ -108,7 +108,7 @@ class Run(Protocol):
 
 
 class Watcher(Protocol):
-    def failed(self, failure: Failure) -> None: ...
+    def failed(self, site: str, failure: Failure) -> None: ...
 
     def undelivered(self, source: "Stream", report: Undelivered) -> None: ...
 
@@ -258,7 +258,7 @@ class Stream:
                 case Piece():
                     self._pieces.setdefault(reply.request, []).append(reply.data)
                 case Failed():
-                    self._watcher.failed(reply.failure)
+                    self._watcher.failed(self.site, reply.failure)
                 case Undelivered():
                     self._watcher.undelivered(self, reply)
                 case Reached():
