@@ -16,6 +16,8 @@ Pair = collections.namedtuple("Pair", "left right")
 
 
 def formula(tensors, weights=None):
+    if tensors[0].dtype in (torch.float16, torch.bfloat16):
+        return formula([each.float() for each in tensors], weights).to(tensors[0].dtype)
     if weights is None:
         return sum(tensors[1:], tensors[0]) / len(tensors)
     terms = [weight * tensor for weight, tensor in zip(weights, tensors, strict=True)]
@@ -75,6 +77,14 @@ def test_on_the_cpu(route, count, shapes):
     for means in fp.average(values, weights):
         for mean, column in zip(means, zip(*values, strict=True), strict=True):
             assert_bits(mean, formula(column, weights))
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16], ids=str)
+@pytest.mark.parametrize("weights", [None, [30_000] * 40], ids=["equal", "by records"])
+def test_the_mean_of_many_equal_halves_is_that_value(devices, dtype, weights):
+    values = torch.linspace(1, 3, 129).to(dtype)
+    copies = [values.to(devices[number % 2]) for number in range(40)]
+    assert_bits(fp.average(copies, weights)[0], values)
 
 
 def test_results_are_separate_tensors(route):

@@ -42,6 +42,7 @@ def average(values: Any, weights: Any = None) -> Any:
     `values` is a list or a mapping with one value for each site: a tensor, or lists, tuples and
     dicts of tensors. The result has the same structure, in new tensors with no autograd history.
     Integers and booleans keep their type, and their mean is rounded to the nearest, halves upwards.
+    Types that are narrower than float32 are weighted and added in that, and rounded once.
     """
     if isinstance(values, Tensor):
         raise TypeError("values is one tensor: give a list or a mapping with each site's value")
@@ -72,6 +73,9 @@ def mean_of(terms: Sequence[Tensor], weights: Weights) -> Tensor:
         base = first.long()
         offset = mean_of([(term.long() - base).double() for term in terms], weights)
         return (base + (offset + 0.5).floor().long()).to(first.dtype)
+    wide = torch.complex64 if first.is_complex() else torch.float32
+    if first.itemsize < wide.itemsize:
+        return mean_of([term.to(wide) for term in terms], weights).to(first.dtype)
     if weights is not None:
         terms = [weight * term for weight, term in zip(weights, terms, strict=True)]
     return sum(terms[1:], terms[0]) / (len(terms) if weights is None else sum(weights))
