@@ -1,12 +1,14 @@
-"""Keeps the newest snapshot where a new process finds it. A failed write leaves the last whole."""
+"""Keeps the newest snapshot where a new process finds it.
 
-import json
+A failed write leaves the last whole, and a write replaces only what its run has read or written.
+"""
+
+import fcntl
 import os
 import re
 import secrets
 import tempfile
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -17,12 +19,10 @@ import xxhash
 from torch import Tensor
 
 import farpoint as fp
+from farpoint.training import lineage
+from farpoint.training.checkpoint_fields import copies_of_fields, index_of, parts_of, snapshot_of
 from farpoint.training.side_by_side import at_each
-from farpoint.training.state import Frozen, Snapshot
-
-FORMAT = 1
-_LAYOUT = ("format", "step", "common", "members", "sites", "parts")
-"""An index's other entries are the snapshot's notes."""
+from farpoint.training.state import Snapshot
 
 
 class OnDisk:
@@ -31,6 +31,8 @@ class OnDisk:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._path = Path(path).resolve()
         self.title = str(self._path)
+        self._parent: list[int] | None = None
+        """The checksum of the file that this run last read or wrote."""
 
     def read(self) -> Snapshot | None:
         if not self._path.exists():
@@ -39,34 +41,51 @@ class OnDisk:
             tempfile.TemporaryFile(dir=self._path.parent).close()
             return None
         try:
-            fields = safetensors.torch.load(self._path.read_bytes())
+            stored = safetensors.torch.load(self._path.read_bytes())
         except safetensors.SafetensorError as error:
             raise self._unusable(str(error)) from None
-        stated = fields.pop("checksum", None)
-        if stated is None or not torch.equal(stated, _checksum(fields)):
+        stated = stored.pop("checksum", None)
+        if stated is None or not torch.equal(stated, _checksum(stored)):
             raise self._unusable("its checksum is missing or wrong")
-        index = _index_of(fields, self.title)
-        parts = {site: _parts_of(index, site, fields) for site in index["sites"]}
-        return _snapshot_of(index, parts)
+        self._parent, fields = stated.tolist(), _typed(stored)
+        index = index_of(fields, self.title)
+        parts = {site: parts_of(index, site, fields) for site in index["sites"]}
+        return snapshot_of(index, parts, self.title)
 
     def write(self, values: Mapping[str, Tensor]) -> None:
         """Takes the values of a snapshot's fields."""
-        data = safetensors.torch.save({**values, "checksum": _checksum(values)})
-        folder = self._path.parent
-        descriptor, draft = tempfile.mkstemp(".partial", f".{self._path.name}.", folder)
+        stored = _as_bytes(values)
+        checksum = _checksum(stored)
+        data = safetensors.torch.save({**stored, "checksum": checksum})
+        descriptor, draft = tempfile.mkstemp(".partial", f".{self._path.name}.", self._path.parent)
         try:
             with open(descriptor, "wb") as file:
                 file.write(data)
                 file.flush()
                 os.fsync(descriptor)
-            os.replace(draft, self._path)
+            self._replace_by(draft, checksum)
         finally:
             Path(draft).unlink(missing_ok=True)
-        descriptor = os.open(folder, os.O_RDONLY)
+
+    def _replace_by(self, draft: str, checksum: Tensor) -> None:
+        folder = os.open(self._path.parent, os.O_RDONLY)
         try:
-            os.fsync(descriptor)
+            fcntl.flock(folder, fcntl.LOCK_EX)
+            if self._path.exists() and not self._is_parent():
+                raise _taken(self.title)
+            os.replace(draft, self._path)
+            self._parent = checksum.tolist()
+            fcntl.flock(folder, fcntl.LOCK_UN)
+            os.fsync(folder)
         finally:
-            os.close(descriptor)
+            os.close(folder)
+
+    def _is_parent(self) -> bool:
+        try:
+            with safetensors.safe_open(self._path, "pt") as file:
+                return bool(file.get_tensor("checksum").tolist() == self._parent)
+        except safetensors.SafetensorError as error:
+            raise self._unusable(str(error)) from None
 
     def _unusable(self, reason: str) -> Exception:
         return fp.SetupError(
@@ -86,109 +105,99 @@ class AtSites:
         self._name = name
         self.title = f"the checkpoint {name!r}"
         self._sites = sites
-        self._pattern = re.compile(re.escape(name) + r"@(\d+)-[0-9a-f]{8}")
+        self._pattern = re.compile(re.escape(name) + r"@\d+-[0-9a-f]{8}")
+        self._writer = secrets.token_hex(8)
+        self._line: dict[str, int] = {}
+        self._superseded: dict[str, set[str]] = {site: set() for site in sites}
+        """The saves that this run has found or written at each site, and so may delete."""
 
     def read(self) -> Snapshot | None:
-        held = at_each(self._sites, self._saves)
-        steps = {save: step for saves in held.values() for save, step in saves.items()}
-        for save in sorted(steps, key=steps.__getitem__, reverse=True):
-            holders = [site for site in held if save in held[site]]
-            may_be_whole = steps[save] or len(holders) == len(held)
-            if may_be_whole and (snapshot := self._read_whole(save, holders)):
-                return snapshot
-        if any(steps.values()):
-            raise fp.SetupError(
-                f"some sites have lost their part of the checkpoint {self._name!r}: leave those "
-                "out of `sites`, or give another name to start afresh"
-            )
-        return None
+        held = at_each(
+            self._sites, lambda site: {x: self._open(site, x) for x in self._saves(site)}
+        )
+        indexes = {name: index for own in held.values() for name, (index, _) in own.items()}
+        saves = [lineage.Save.of(name, index) for name, index in indexes.items()]
+        last = lineage.newest(saves, held, self.title)
+        self._line = lineage.line_after(saves)
+        self._superseded = {site: set(own) for site, own in held.items()}
+        if last is None:
+            return None
+        opened = {site: own[last.name] for site, own in held.items() if last.name in own}
+        parts = {site: parts_of(index, site, fields) for site, (index, fields) in opened.items()}
+        return snapshot_of(indexes[last.name], parts, self.title)
 
     def write(self, snapshot: Snapshot) -> None:
+        """Of two runs that write at once, at least one finds the other's save, and gives way."""
         # The random part keeps a write that failed at some sites from mixing with a later one.
         save = f"{self._name}@{snapshot.step}-{secrets.token_hex(4)}"
+        self._line[self._writer] = self._line.get(self._writer, 0) + 1
 
         def store(site: str) -> None:
-            fields = copies_of_fields(snapshot, [site])
+            self._superseded[site].add(save)
+            fields = copies_of_fields(snapshot, [site], [self._writer, self._line])
             self._sites[site].save(save, {name: copy for name, (copy,) in fields.items()})
 
         def prune(site: str) -> None:
-            for other in found[site].result().keys() - {save}:
+            for other in found[site] - {save}:
                 self._sites[site].delete(other)
 
-        # Listed meanwhile, which saves a round trip.
-        with ThreadPoolExecutor(len(snapshot.parts)) as pool:
-            found = {site: pool.submit(self._saves, site) for site in snapshot.parts}
-            at_each(snapshot.parts, store)
+        at_each(snapshot.parts, self._replaceable)
+        at_each(snapshot.parts, store)
+        try:
+            found = at_each(snapshot.parts, self._replaceable)
+        except fp.SetupError:
+            at_each(snapshot.parts, lambda site: self._sites[site].delete(save))
+            raise
         at_each(snapshot.parts, prune)
 
-    def _read_whole(self, save: str, holders: list[str]) -> Snapshot | None:
-        def read_at(site: str) -> tuple[Any, dict[str, Frozen]]:
+    def _replaceable(self, site: str) -> set[str]:
+        """All the site's saves. Raises if one is of another run, unless that has not begun."""
+        saves = self._saves(site)
+        for name in saves - self._superseded[site]:
+            if not lineage.Save.of(name, self._open(site, name)[0]).is_blank:
+                raise _taken(self.title)
+        return saves
+
+    def _open(self, site: str, save: str) -> tuple[Any, dict[str, Tensor]]:
+        try:
             fields = self._sites[site].dataset(save)
-            index = _index_of(fields, self.title)
-            return index, _parts_of(index, site, fields)
+            return index_of(fields, self.title), fields
+        except fp.ObjectLost as loss:
+            raise fp.ObjectLost(
+                f"{site} has lost its part {save!r} of {self.title}: ask its steward to restore "
+                f"it, leave the site out of `sites`, or give another name to start afresh ({loss})"
+            ) from loss
 
-        indexes, parts = zip(*at_each(holders, read_at).values(), strict=True)
-        if any(site in self._sites and site not in holders for site in indexes[0]["members"]):
-            return None
-        by_site = dict(zip(holders, parts, strict=True))
-        return _snapshot_of(indexes[0], by_site)
-
-    def _saves(self, site: str) -> dict[str, int]:
+    def _saves(self, site: str) -> set[str]:
         found = self._sites[site].datasets()
-        matches = [self._pattern.fullmatch(name) for name in found if found[name].owner]
-        return {match[0]: int(match[1]) for match in matches if match}
+        return {name for name in found if found[name].owner and self._pattern.fullmatch(name)}
 
 
-def copies_of_fields(snapshot: Snapshot, sites: Sequence[str]) -> dict[str, list[Tensor]]:
-    """These sites' parts as named tensors, and an index. A common one has a copy at each site."""
-    fields: dict[str, list[Tensor]] = {}
-    entries: list[dict[str, Any]] = []
-    numbers: dict[str, dict[str, int]] = {site: {} for site in sites}
-
-    def named(segments: list[Tensor]) -> list[str]:
-        names = [str(number) for number in range(len(fields), len(fields) + len(segments))]
-        fields.update({name: [each] for name, each in zip(names, segments, strict=True)})
-        return names
-
-    for site in sites:
-        for name, part in snapshot.parts[site].items():
-            if name in snapshot.common and site != sites[0]:
-                numbers[site][name] = number = numbers[sites[0]][name]
-                if part.outline == entries[number]["outline"]:
-                    for field, copy in zip(entries[number]["at_site"], part.at_site, strict=True):
-                        fields[field].append(copy)
-            else:
-                numbers[site][name] = len(entries)
-                at_site, local = named(part.at_site), named(part.local)
-                entries.append({"outline": part.outline, "at_site": at_site, "local": local})
-    index = {"format": FORMAT, "step": snapshot.step, "common": snapshot.common, **snapshot.notes}
-    index |= {"members": list(snapshot.parts), "sites": numbers, "parts": entries}
-    text = bytearray(json.dumps(index), "ascii")
-    return {**fields, "index": [torch.frombuffer(text, dtype=torch.uint8)]}
+def _taken(title: str) -> Exception:
+    return fp.SetupError(
+        f"another run has written {title} since this one read it, so it is left alone. Give each "
+        "run a checkpoint of its own. `model()` still gives this run's model"
+    )
 
 
-def _index_of(fields: Mapping[str, Tensor], source: str) -> Any:
-    index = json.loads(fields["index"].cpu().numpy().tobytes())
-    if index["format"] != FORMAT:
-        raise fp.SetupError(f"{source} has format {index['format']}: use the release that wrote it")
-    return index
-
-
-def _snapshot_of(index: Any, parts: dict[str, dict[str, Frozen]]) -> Snapshot:
-    notes = {name: value for name, value in index.items() if name not in _LAYOUT}
-    return Snapshot(index["step"], parts, tuple(index["common"]), notes)
-
-
-def _parts_of(index: Any, site: str, fields: Mapping[str, Tensor]) -> dict[str, Frozen]:
-    entries = {name: index["parts"][number] for name, number in index["sites"][site].items()}
+def _as_bytes(values: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    """With the types in the names, since safetensors lacks some of PyTorch's."""
     return {
-        name: Frozen(
-            entry["outline"],
-            [fields[field] for field in entry["at_site"]],
-            [fields[field] for field in entry["local"]],
-        )
-        for name, entry in entries.items()
+        f"{name}:{str(each.dtype).removeprefix('torch.')}": _viewed(each, torch.uint8)
+        for name, each in values.items()
     }
+
+
+def _typed(stored: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    fields = {}
+    for key, tensor in stored.items():
+        name, _, dtype = key.partition(":")
+        fields[name] = _viewed(tensor, getattr(torch, dtype)) if dtype else tensor
+    return fields
+
+
+def _viewed(flat: Tensor, dtype: torch.dtype) -> Tensor:
+    return flat.view(dtype) if len(flat) else flat.new_empty(0, dtype=dtype)
 
 
 def _checksum(fields: Mapping[str, Tensor]) -> Tensor:

@@ -22,7 +22,7 @@ from farpoint.training.member import Member
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
-from farpoint.training.round_means import COMMON_PART, GradientMeans, round_means
+from farpoint.training.round_means import GradientMeans, round_means
 from farpoint.training.state import Frozen, Snapshot, frozen
 
 _STATISTICS = ("running_mean", "running_var")
@@ -54,7 +54,6 @@ class Federation:
         records = [each.count for each in datasets]
         self._weights: Weights = None
         if settings.weighting == "records" and len(set(records)) > 1:
-            # Shares, since a count times a half-precision value could overflow.
             self._weights = [count / sum(records) for count in records]
         self._underway: deque[steps.Underway] = deque()
         sites = [each.site for each in datasets]
@@ -148,10 +147,7 @@ class Federation:
         return states
 
     def snapshot_of(self, parts: dict[str, dict[str, Frozen]]) -> Snapshot:
-        common = ["scheduler", "underway", COMMON_PART]
-        common += ["parameters"] * (self._has_equal_parameters and not self._settings.keep_local)
-        common += ["optimizer"] * self._settings.averages_gradients
-        return Snapshot(self.step, parts, tuple(common), own=self._own_state.capture())
+        return Snapshot(self.step, parts, own=self._own_state.capture())
 
     @torch.no_grad()
     def consensus(self, *, local_statistics: bool, kept_local: bool) -> list[nn.Module]:

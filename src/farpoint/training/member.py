@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 import farpoint as fp
@@ -55,7 +55,23 @@ class Member:
         for parameter, flag in zip(model.parameters(), flags, strict=False):
             parameter.requires_grad_(bool(flag))
         for tensor, value in zip(own, state["parameters"] + state["buffers"], strict=True):
-            tensor.copy_(value)
+            if tensor.device != value.device:
+                _replace_buffer(model, tensor, value)
+            elif _form_of(tensor) != _form_of(value):
+                tensor.data = value
+            else:
+                tensor.copy_(value)
         load_optimizer(self.learner.optimizer, state["optimizer"])
         if self.scheduler:
             self.scheduler.load_state_dict(state["scheduler"])
+
+
+def _form_of(tensor: Tensor) -> tuple[Any, ...]:
+    return tensor.dtype, tensor.shape, tensor.is_contiguous() or tensor.stride()
+
+
+def _replace_buffer(model: nn.Module, old: Tensor, new: Tensor) -> None:
+    for layer in model.modules():
+        for name, buffer in list(layer.named_buffers(recurse=False, remove_duplicate=False)):
+            if buffer is old:
+                setattr(layer, name, new)

@@ -25,7 +25,7 @@ from farpoint.training.coded_sum import (
 from farpoint.training.settings import OuterOptimizer
 from farpoint.training.state import load_optimizer
 
-COMMON_PART, _OWN_PART = "common weights", "own changes"
+_COMMON_PART, _OWN_PART = "common weights", "own changes"
 T = TypeVar("T")
 
 
@@ -116,7 +116,7 @@ class ChangeMeans:
             common = {"weights": replica.common, "outer optimizer": outer}
             own["start"] = replica.start if self._overlap else None
             own["sent"] = self._sent and self._sent.codes[site]
-            states.append({COMMON_PART: common, _OWN_PART: own})
+            states.append({_COMMON_PART: common, _OWN_PART: own})
         return states
 
     @torch.no_grad()
@@ -124,7 +124,7 @@ class ChangeMeans:
         self._routing.load([state[_OWN_PART] for state in states])
         sent = []
         for replica, state in zip(self.replicas, states, strict=True):
-            common, own, device = state[COMMON_PART], state[_OWN_PART], replica.device
+            common, own, device = state[_COMMON_PART], state[_OWN_PART], replica.device
             replica.common.copy_(common["weights"])
             if replica.outer:
                 load_optimizer(replica.outer, _placed(common["outer optimizer"], device))

@@ -1,8 +1,8 @@
 """Writes checkpoints while training goes on.
 
 The values come from a snapshot, a portion after each step, so a site's link carries them mostly
-during the next forward pass, when no mean is on its way. Every site sends a share of what is
-common. A thread writes the file once they have all come.
+during the next forward pass, when no mean is on its way. Every site sends a share of what they
+have alike. A thread writes the file once they have all come.
 """
 
 import contextlib
@@ -17,7 +17,8 @@ from torch import Tensor
 
 import farpoint as fp
 from farpoint.training import packing
-from farpoint.training.checkpoints import AtSites, Keeper, OnDisk, copies_of_fields
+from farpoint.training.checkpoint_fields import copies_of_fields
+from farpoint.training.checkpoints import AtSites, Keeper, OnDisk
 from farpoint.training.state import Snapshot
 
 PORTION_BYTES_MIN, PORTION_BYTES_MAX = 256 << 10, 32 << 20

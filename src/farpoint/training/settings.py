@@ -82,8 +82,10 @@ class Settings:
                 "delay is for averaging at every step, and exactly. With average_every, "
                 "average_bits, outer_optimizer or keep_local, give overlap_rounds=True instead"
             )
-        if self.max_grad_norm is not None and not self.max_grad_norm > 0:
-            raise ValueError(f"max_grad_norm is {self.max_grad_norm}: give a positive number")
+        if self.max_grad_norm is not None:
+            if not self.max_grad_norm > 0:
+                raise ValueError(f"max_grad_norm is {self.max_grad_norm}: give a positive number")
+            object.__setattr__(self, "max_grad_norm", float(self.max_grad_norm))
 
     @property
     def averages_gradients(self) -> bool:

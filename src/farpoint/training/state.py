@@ -50,8 +50,6 @@ class Snapshot:
     step: int
     parts: dict[str, dict[str, Frozen]]
     """By site, then by the part's name."""
-    common: tuple[str, ...]
-    """The parts that have equal bits at every site."""
     notes: dict[str, Any] = field(default_factory=dict)
     """What a checkpoint keeps about the run besides its tensors, in JSON's types."""
     own: dict[str, Any] = field(default_factory=dict)

@@ -1,5 +1,6 @@
 """The ready-made loop, as the researcher sees it."""
 
+import json
 import os
 import sys
 from collections.abc import Callable, Collection, Iterable, Mapping
@@ -11,7 +12,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 import farpoint as fp
-from farpoint.training import arguments, checkpoints, independence, private_steps, terms
+from farpoint.training import arguments, checkpoints, independence, lineage, private_steps, terms
 from farpoint.training.agreement import check_agreement
 from farpoint.training.evaluation import Evaluation
 from farpoint.training.events import Event, SiteLost, SiteReturned
@@ -116,14 +117,9 @@ class Trainer(Generic[M]):
         self._recipe = Recipe(template, loss, optimizer, scheduler, settings, own)
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
         start = keeper.read() if keeper else None
+        if start and lineage.is_blank(start.step, start.notes):
+            start = None
         spent = start.notes.get("spending") if start else None
-        if (
-            start
-            and not start.step
-            and not (spent and (spent["training_cost"] or spent["evaluations"]))
-        ):
-            # Nothing is lost by starting afresh.
-            start = spent = None
         saved = start.notes["terms"] if start else {}
         datasets = self._open(selections, terms.pins_in(saved, selections))
         check_agreement(datasets.values(), self._may_differ)
@@ -136,6 +132,8 @@ class Trainer(Generic[M]):
             saving = Saving(
                 keeper, checkpoint_every, lambda: run_terms | {terms.CODE: code.lasting()}
             )
+            # Now, so that a term which cannot be written costs no training.
+            json.dumps(run_terms)
             if start:
                 compared = {terms.CODE: code.at_start()} if check_code else {}
                 terms.check_same(saved, run_terms | compared, datasets, keeper.title)

@@ -133,7 +133,7 @@ class RunState:
         for site, own in snapshot.parts.items():
             names = {_SHARED: _SHARED, _OF_MODEL: site}
             parts[site] = own | {part: frozen[x] for part, x in names.items() if x in frozen}
-        return dataclasses.replace(snapshot, parts=parts, common=(*snapshot.common, _SHARED))
+        return dataclasses.replace(snapshot, parts=parts)
 
     def _of_model(self, learner: Any) -> OwnState:
         model = learner.model

@@ -1,0 +1,139 @@
+"""A checkpoint gives back each site's state as it was, and those of format 1 still open."""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+import torch.nn.functional as F
+from torch import nn
+
+from farpoint.training import digests
+from tests.training import one_machine
+from tests.training.one_machine import OneMachine, assert_same, cosine, network
+from tests.training.test_checkpoints import assert_goes_on, kept
+
+__all__ = ["kept"]
+FORMAT_1 = Path(__file__).parent / "format_1"
+"""Written by the last release of that format after 7 steps: two files, and each site's part."""
+
+
+class Taught(nn.Module):
+    """Its frozen teacher follows the student, and so differs from site to site."""
+
+    def __init__(self):
+        super().__init__()
+        self.student, self.teacher = network(), network().requires_grad_(False)
+
+    def forward(self, scans):
+        if self.training:
+            for mean, own in zip(self.teacher.parameters(), self.student.parameters(), strict=True):
+                mean.data.lerp_(own.data, 0.1)
+        return self.student(scans) + self.teacher(scans)
+
+
+def clamping(model, batch):
+    """Writes to a trained parameter, as an embedding with `max_norm` does."""
+    model[0].weight.data.mul_(1 - 0.01 * batch["scans"].mean())
+    return one_machine.loss(model, batch)
+
+
+@pytest.mark.parametrize(
+    ("make", "settings"),
+    [(Taught, {"average_every": 3}), (network, {"loss": clamping})],
+    ids=["teacher", "written weights"],
+)
+def test_parameters_that_differ_between_sites_are_not_spliced(make_trainer, kept, make, settings):
+    make_trainer(make(), **kept, **settings).fit(6)
+    resumed = make_trainer(make(), **kept, **settings)
+    resumed.fit(9)
+    assert_same(resumed, OneMachine(make(), **settings).fit(9))
+
+
+@pytest.mark.parametrize(
+    "dtype", [torch.bool, torch.bfloat16, torch.float32, torch.int64, torch.complex128], ids=str
+)
+def test_a_digest_sees_a_changed_value_and_a_swap(session, monkeypatch, dtype):
+    monkeypatch.setattr(digests, "_PIECE_ELEMENTS", 7)
+    values = (torch.arange(40) % 2).to(dtype)
+    changed, swapped = values.clone(), values.clone()
+    changed[-1], swapped[:2] = 0, values[:2].flip(0)
+    devices = [site.device for site in session.sites.values()]
+    copies = [values, values, changed, swapped, values.view(2, 20)]
+    group = [
+        [each.to(devices[n % 3]), values[:0].to(devices[n % 3])] for n, each in enumerate(copies)
+    ]
+    assert digests.equal_to_first([group]) == [[True, True, False, False, False]]
+
+
+class Centred(nn.Module):
+    def __init__(self, start):
+        super().__init__()
+        self.register_buffer("centre", start)
+        self.register_buffer("seen", torch.tensor(0))
+        self.layers = network()
+
+    def forward(self, scans):
+        if self.training:
+            self.centre = 0.9 * self.centre + 0.1 * scans.mean(0)
+            self.seen = torch.tensor(len(scans))
+        return self.layers(scans - self.centre)
+
+
+@pytest.mark.parametrize("start", [torch.zeros(12).long(), torch.zeros(1)], ids=["type", "shape"])
+def test_a_buffer_that_was_replaced_resumes_as_it_was(make_trainer, kept, start):
+    make_trainer(Centred(start), **kept).fit(3)
+    resumed = make_trainer(Centred(start), **kept)
+    resumed.fit(5)
+    assert_same(resumed, OneMachine(Centred(start)).fit(5))
+
+
+def test_a_numpy_number_as_the_clip_s_norm_is_saved(make_trainer, kept):
+    make_trainer(max_grad_norm=np.float32(0.25), **kept).fit(2)
+    resumed = make_trainer(max_grad_norm=np.float32(0.25), **kept)
+    resumed.fit(4)
+    assert_same(resumed, OneMachine(max_grad_norm=0.25).fit(4))
+
+
+def test_complex_weights_are_saved(make_trainer, kept):
+    def loss(model, batch):
+        return F.cross_entropy(model(batch["scans"].cdouble()).abs(), batch["labels"])
+
+    torch.manual_seed(0)
+    model = nn.Linear(12, 2, dtype=torch.complex128)
+    (trainer := make_trainer(model, loss=loss, **kept)).fit(2)
+    assert torch.equal(
+        make_trainer(model, loss=loss, **kept).model().weight, trainer.model().weight
+    )
+
+
+def outer(parameters):
+    return torch.optim.SGD(parameters, 0.7, momentum=0.5)
+
+
+@pytest.mark.parametrize(
+    ("name", "settings"),
+    [("delayed", {"delay": 2}), ("outer", {"average_every": 3, "outer_optimizer": outer})],
+)
+def test_a_file_of_format_1_resumes_and_says_once_what_is_unknown(
+    make_trainer, tmp_path, caplog, name, settings
+):
+    model = network()
+    model[0].requires_grad_(False)
+    path = shutil.copy(FORMAT_1 / f"{name}.safetensors", tmp_path)
+    given = {"model": model, **settings}
+    assert_goes_on(make_trainer(scheduler=cosine, checkpoint=path, **given), **given)
+    assert make_trainer(scheduler=cosine, checkpoint=path, **given).step == 12
+    assert caplog.text.count("cannot be verified") == 1
+
+
+def test_saves_of_format_1_resume_and_are_replaced(session, make_trainer):
+    for name, site in session.sites.items():
+        fields = safetensors.torch.load_file(FORMAT_1 / f"{name}.safetensors")
+        site.save("format-1@7-0123abcd", fields)
+    given = {"checkpoint": "format-1", "checkpoint_at": "sites", "average_every": 3}
+    assert_goes_on(make_trainer(scheduler=cosine, **given), average_every=3)
+    assert make_trainer(scheduler=cosine, **given).step == 12
+    assert "format-1@7-0123abcd" not in session.sites["site-00"].datasets()
