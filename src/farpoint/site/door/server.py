@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import importlib.metadata
 import logging
 import os
 import resource
@@ -34,6 +35,7 @@ from farpoint.sockets.loop import Loop
 from farpoint.sockets.network import Listener, TlsNetwork, bind
 from farpoint.sockets.secure import TlsConnection
 from farpoint.trust import tls
+from farpoint.wire.builds import check_pytorch
 from farpoint.wire.limits import TICK_S
 from farpoint.wire.network import Connection
 
@@ -227,6 +229,7 @@ def _claim_state(config: SiteConfig) -> None:
 
 def serve(config: SiteConfig, on_ready: Callable[[], None] = lambda: None) -> None:
     """Run a site until SIGTERM or SIGINT."""
+    check_pytorch(importlib.metadata.version("torch"))
     holder = tls.own_identity(config.credentials)
     if holder != tls.Identity("site", config.name):
         raise SetupError(
