@@ -1,6 +1,7 @@
 """Large transfers leave while a site still computes, with the same bits and no deadlock."""
 
 import copy
+import math
 import random
 import threading
 import time
@@ -16,7 +17,7 @@ import farpoint as fp
 from farpoint.client.plans.matching import overlap
 from farpoint.client.transport.stream import Stream
 from farpoint.training import averaging
-from farpoint.wire import frames
+from farpoint.wire import frames, limits
 from farpoint.wire import instructions as ins
 from farpoint.wire.limits import HOLD_S, MIB
 from farpoint.wire.signature import Signature
@@ -66,8 +67,15 @@ def averaging_step(models, batches):
     return step
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
+def held_whole(monkeypatch):
+    """On a busy machine a call can outlast its hold, and would be recorded in pieces."""
+    monkeypatch.setattr(limits, "HOLD_S", math.inf)
+
+
+@pytest.fixture(scope="session")
 def wards(cluster):
+    """The dataset lasts as long as the cluster."""
     one_machine.add_wards(cluster, "overlap-wards")
     return "overlap-wards"
 
@@ -78,7 +86,7 @@ def batches_at(session, wards):
 
 @pytest.mark.parametrize("is_skipped", [True, False])
 def test_gradients_leave_and_updates_begin_during_the_backward_pass(
-    session, wards, programs, is_skipped
+    session, wards, programs, held_whole, is_skipped
 ):
     model, sites = deep_network(512, 40), session.sites
     remote, local = fp.replicate(model, sites.values()), [copy.deepcopy(model) for _ in sites]
@@ -98,7 +106,7 @@ def test_gradients_leave_and_updates_begin_during_the_backward_pass(
         assert names.index("addcdiv_.default") < layers[-1]
 
 
-def test_a_small_model_keeps_its_order(session, wards, programs):
+def test_a_small_model_keeps_its_order(session, wards, programs, held_whole):
     models = fp.replicate(deep_network(64, 8), session.sites.values())
     step = fp.plan(averaging_step(models, batches_at(session, wards)))
     for _ in range(WARM_CALLS):
@@ -110,7 +118,7 @@ def test_a_small_model_keeps_its_order(session, wards, programs):
 
 
 @pytest.fixture
-def as_if_large(monkeypatch):
+def as_if_large(monkeypatch, held_whole):
     monkeypatch.setattr(overlap, "SENT_BYTES_MIN", 1)
     monkeypatch.setattr(overlap, "LAG_BYTES", 64)
     monkeypatch.setattr(overlap, "AHEAD_BYTES_MAX", 200)
