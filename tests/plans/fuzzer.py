@@ -2,12 +2,14 @@
 
     python -m tests.plans.fuzzer 0 3000       # these seeds
     python -m tests.plans.fuzzer 17 --show    # one program's source
+    python -m tests.plans.fuzzer 0 3000 --hazards    # with failures and overlapping writes
 
 A program calls its step in several phases, and changes some state between them. It reports every
 result, error, printed line and piece of state, and the two runs must agree in every bit.
 """
 
 import argparse
+import contextlib
 import contextvars
 import itertools
 import random
@@ -77,7 +79,8 @@ class Program(NamedTuple):
 
 
 class _Writer:
-    def __init__(self, seed):
+    def __init__(self, seed, has_hazards):
+        self._has_hazards = has_hazards
         self._chance = random.Random(seed)
         self._is_closed = self._chance.random() < _CLOSED_SHARE
         self._sizes = [4, 4, 5] if seed % 4 == 3 else [4]
@@ -89,6 +92,8 @@ class _Writer:
         optimizer = pick(ingredients.OPTIMIZERS).replace("PARAMETERS", "model.parameters()")
         optimizer = optimizer[:-1] + pick([")", ")", ", foreach=True)"])
         body = [pick([self._number, self._action])() for _ in range(chance.randint(1, 5))]
+        for _ in range(self._has_hazards and chance.randint(1, 3)):
+            body.insert(chance.randint(0, len(body)), self._hazard())
         body = ["h, noted = model(scans[rows]) * number, []", *body, "h = h.tanh()"]
         body += [pick(ingredients.ENDINGS), f"return {pick(ingredients.RESULTS)}"]
         lines = [
@@ -128,7 +133,15 @@ class _Writer:
         return re.sub(r"\bN\b", f"({read})", self._chance.choice(ingredients.USES))
 
     def _action(self):
-        action = self._pick(ingredients.CLOSED_ACTIONS, ingredients.OPEN_ACTIONS)
+        return self._add(self._pick(ingredients.CLOSED_ACTIONS, ingredients.OPEN_ACTIONS))
+
+    def _hazard(self):
+        pick = self._chance.choice
+        write = pick(pick([ingredients.OVERLAPPING_WRITES, ingredients.FAILING_CALLS]))
+        action = pick(ingredients.HAZARDS)
+        return self._add(action._replace(body=action.body.replace("WRITE", write)))
+
+    def _add(self, action):
         suffix = next(self._suffixes)
         self._setups.append(self._fill(action.setup, suffix))
         self._reports.append(self._fill(action.report, suffix))
@@ -150,8 +163,8 @@ class _Writer:
         return Phase(calls, [self._fill(each, "") for each in changes])
 
 
-def program_of(seed):
-    return _Writer(seed).program()
+def program_of(seed, has_hazards=False):
+    return _Writer(seed, has_hazards).program()
 
 
 def _run(program, devices, plan):
@@ -184,12 +197,16 @@ def _copy(tensor):
 def _outcome(evaluate, text, scope):
     try:
         return evaluate(text, scope)
-    except fp.FarpointError:
-        raise
+    except fp.FarpointError as error:
+        return _failure(error)
     except Exception as error:
         # Some of PyTorch's messages name the device, or the tensor's class.
         is_torchs = isinstance(error, RuntimeError) or re.search("Tensor|Pointer", str(error))
         return type(error).__name__ if is_torchs else repr(error)
+
+
+def _failure(error):
+    return f"{type(error).__name__}: {str(error).partition(' (first issued')[0]}"
 
 
 def _state(program, scope):
@@ -207,11 +224,14 @@ def _bits(seen):
     leaves, shape = pytree.tree_flatten(seen)
     fetches = [fp.fetch(each) if isinstance(each, torch.Tensor) else None for each in leaves]
     return [shape] + [
-        (leaf.dtype, leaf.shape, leaf.requires_grad, fetch.result().detach().numpy().tobytes())
-        if fetch
-        else repr(leaf)
+        (leaf.dtype, leaf.shape, leaf.requires_grad, _fetched(fetch)) if fetch else repr(leaf)
         for leaf, fetch in zip(leaves, fetches, strict=True)
     ]
+
+
+def _fetched(fetch):
+    error = fetch.exception()
+    return _failure(error) if error else fetch.result().detach().numpy().tobytes()
 
 
 class _Neighbour(threading.Thread):
@@ -241,12 +261,12 @@ class _Neighbour(threading.Thread):
         assert self._is_right, "the neighbour's count is wrong"
 
 
-def check(seed, devices):
+def check(seed, devices, has_hazards=False):
     """Gives the planned run's counts."""
-    program = program_of(seed)
+    program = program_of(seed, has_hazards)
     with warnings.catch_warnings(action="ignore"), pytest.MonkeyPatch.context() as patch:
-        cpus = [torch.device("cpu")] * len(devices)
-        expected = _bits(contextvars.Context().run(_run, program, cpus, lambda step: step)[0])
+        places = devices if has_hazards else [torch.device("cpu")] * len(devices)
+        expected = _bits(contextvars.Context().run(_run, program, places, lambda step: step)[0])
         for name, value in program.limits.items():
             patch.setattr(holding, name, value)
         if neighbour := program.has_neighbour and _Neighbour(devices):
@@ -259,9 +279,11 @@ def check(seed, devices):
         actual = _bits(seen)
     for position, (one, other) in enumerate(zip(actual, expected, strict=False)):
         assert one == other, f"seed {seed}, value {position}: {one!s:.200} for {other!s:.200}"
-    return counts + Counter(
-        {"programs": 1, "skipped and changed": counts["changes while skipping"] > 0}
-    )
+    failures = {each[-1] for each in actual if type(each) is tuple and type(each[-1]) is str}
+    counts["overlap refused"] = any("single memory location" in each for each in failures)
+    counts["failed otherwise"] = any("single memory location" not in each for each in failures)
+    counts["skipped and changed"] = counts["changes while skipping"] > 0
+    return counts + Counter(programs=1)
 
 
 def main():
@@ -269,16 +291,20 @@ def main():
     parser.add_argument("first", type=int)
     parser.add_argument("end", type=int, nargs="?")
     parser.add_argument("--show", action="store_true")
+    parser.add_argument("--hazards", action="store_true")
     arguments = parser.parse_args()
     if arguments.show:
-        return print(program_of(arguments.first))
+        return print(program_of(arguments.first, arguments.hazards))
     torch.set_num_threads(1)
     totals = Counter()
-    with LocalCluster(sites=3, rtt_ms=0) as cluster, cluster.connect() as session:
+    with (
+        LocalCluster(sites=3, rtt_ms=0) as cluster,
+        contextlib.closing(cluster.connect()) as session,
+    ):
         devices = [site.device for site in session.sites.values()]
         for seed in range(arguments.first, arguments.end or arguments.first + 1):
             try:
-                totals += check(seed, devices)
+                totals += check(seed, devices, arguments.hazards)
             except Exception as error:
                 totals["failures"] += 1
                 print(f"{seed}: {error!r}", flush=True)

@@ -213,6 +213,42 @@ OPEN_ACTIONS = [
     _action("", "scheduler.step()"),
 ]
 
+OVERLAPPING_WRITES = [
+    *("y[1:] = y[:-1]", "y[:, 1:] = y[:, :-1]", "y[:-1].add_(y[1:])", "y.mul_(y.t())", "y.add_(y)"),
+    *("y.sub_(y[0])", "y[:2].copy_(y[2:])", "y[:, :2].mul_(y[:, 2:])", "y[::2].add_(y[1::2])"),
+    *("torch.neg(y[:3], out=y[1:])", "torch.mm(y[:2, :2], y[:2], out=y[2:])"),
+    *("y.addcmul_(y, y.flip(0))", "y[1:].lerp_(y[:3], 0.5)", "y[0].expand(4, 4).add_(1)"),
+    *("torch.cat([y[:1], y[2:3]], out=y[:2])", "y.view(16, 1).add_(y.view(1, 16).t())"),
+    *("torch._foreach_add_([y[:2], y[2:]], 1)", "torch._foreach_mul_([y[1:], y[:1]], [y[:3]] * 2)"),
+    "torch._foreach_add_([y[:3], y[1:]], [y[1:], y[:3]])",
+]
+FAILING_CALLS = [
+    *("y = y[i$]", "y.index_fill_(1, i$, K)", "y.index_add_(0, i$, y[:2] * 2)", "y[i$] = K"),
+    *("y = F.embedding(i$, y)", "y = F.cross_entropy(y[:2], i$)", "y = y.gather(0, i$[None])"),
+    *("y = y.long() // (i$[0] - 7)", "y = y.index_select(0, i$) + y[:2]"),
+]
+"""Both are of a tensor `y` of 4 by 4. An index in `i$` may come to be 7."""
+HAZARDS = [
+    *[
+        _action(
+            "i$ = send(torch.tensor([1, 2]), here)\np$ = at(here, 4, 4)",
+            f"y = {source}\nWRITE\nnoted.append({result})",
+            *("p$", "i$.fill_(7)", "i$[0] = 7", "i$.fill_(3)", "p$ = at(here, 4, 4)"),
+        )
+        for source in ("h.detach() * 2", "(p$ + 1).tanh()", "send(send(p$, far), here)", "p$")
+        for result in ("y + 1", "send(y * 2, there)")
+    ],
+    _action(
+        "m$ = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4)).to(here)\n"
+        "m$[1].weight = m$[0].weight\nm$[1].bias.data = m$[0].bias.data",
+        "h = m$(h)\nwith torch.no_grad():\n    own = list(m$.parameters())\n"
+        "    torch._foreach_lerp_(own, [send(send(p, there).sin(), here) for p in own], 0.5)\n"
+        "    noted.append(send(own[-1], far))\nh = h.detach() + model(window)",
+        "m$.state_dict()",
+    ),
+]
+"""A site reports their errors later than PyTorch does, so plans are compared with op by op."""
+
 OPTIMIZERS = [
     *("SGD(PARAMETERS, 0.05)", "SGD(PARAMETERS, 0.05, 0.9, nesterov=True)", "Adam(PARAMETERS)"),
     *("AdamW(PARAMETERS, amsgrad=True)", "AdamW([{'params': [p]} for p in PARAMETERS])"),

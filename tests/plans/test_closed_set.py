@@ -374,6 +374,114 @@ def module_whose_class_changes(plan, x, patch):
     return across(plan(lambda: x * config.gain), lambda: setattr(config, "__class__", computed))
 
 
+@case
+def call_that_is_patched_onto_a_layer(plan, x, patch):
+    layer = nn.ReLU()
+    change = partial(patch.setattr, nn.ReLU, "__call__", lambda _, y: y.tanh())
+    return across(plan(lambda: layer(x)), change)
+
+
+@case
+def operator_that_is_patched_onto_tensors(plan, x, patch):
+    change = partial(patch.setattr, torch.Tensor, "__matmul__", lambda one, other: one - other)
+    return across(plan(lambda: x @ x), change)
+
+
+@case
+def truth_that_is_patched_onto_every_module(plan, x, patch):
+    layer = nn.ReLU()
+    change = partial(patch.setattr, nn.Module, "__bool__", lambda _: False, raising=False)
+    return across(plan(lambda: x * (2 if layer else 3)), change)
+
+
+@case
+def order_of_contraction_that_is_switched_on(plan, x, patch):
+    factors = [torch.randn(shape).to(x.device) for shape in ((30, 2), (2, 30), (30, 2))]
+    step = plan(lambda: torch.einsum("ij,jk,kl->il", *factors).sum(0))
+    with torch.backends.opt_einsum.flags(enabled=False):
+        across(step, int)
+    return step()
+
+
+@case
+def function_that_listed_code_imports(plan, x, patch):
+    optimizer, log = optim.SGD([x.requires_grad_()], 0.125), []
+    change = partial(patch.setattr, torch._dynamo, "graph_break", lambda: log.append(1))
+    return across(descent(plan, [x], optimizer), change), log
+
+
+@case
+def view_whose_base_is_trained(plan, x, patch):
+    weight = torch.ones(2, 2, device=x.device, requires_grad=True)
+    with torch.no_grad():
+        row = weight[0]
+    return across(plan(lambda: (x * row).detach()), torch.no_grad()(weight.neg_))
+
+
+@case
+def view_whose_base_comes_to_be_trained(plan, x, patch):
+    weight = torch.ones(2, 2, device=x.device)
+    with torch.no_grad():
+        row = weight[0].requires_grad_()
+    step = plan(lambda: (x * row).detach())
+    return across(step, weight.requires_grad_), across(step, torch.no_grad()(weight.neg_))
+
+
+def _across_a_timeout(step, x, patch):
+    def time_out(*_):
+        patch.undo()
+        raise TimeoutError
+
+    def exhaust_credit():
+        courier, stream, _ = x._location[0].place
+        courier.run(lambda: None)
+        patch.setattr(stream, "_grant_credit", lambda: None)
+        patch.setattr(courier, "_wait_for_credit", time_out)
+        courier.run(lambda: setattr(stream, "room", 0))
+
+    for _ in range(WARM_CALLS):
+        step()
+    exhaust_credit()
+    try:
+        return step()
+    except TimeoutError:
+        return "it escaped"
+
+
+@case
+def timeout_inside_except(plan, x, patch):
+    def add():
+        try:
+            return x + 1
+        except TimeoutError:
+            return "caught"
+
+    return _across_a_timeout(plan(add), x, patch)
+
+
+@case
+def timeout_inside_finally(plan, x, patch):
+    def add():
+        try:
+            return x + 1
+        finally:
+            x.neg_()
+
+    return _across_a_timeout(plan(add), x, patch), x
+
+
+@case
+def timeout_inside_a_context_of_the_users(plan, x, patch):
+    methods = {"__enter__": lambda _: None, "__exit__": lambda *_: True}
+    patience = type("Patience", (), methods)()
+
+    def add():
+        with patience:
+            return x + 1
+
+    return _across_a_timeout(plan(add), x, patch)
+
+
 @pytest.mark.parametrize("name", CASES)
 def test_a_plan_equals_its_function(device, name):
     def program(plan):

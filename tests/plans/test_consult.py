@@ -90,13 +90,17 @@ def _ask(name):
 def test_any_outcome_is_guarded_exactly_or_not_skipped(device, name):
     x = torch.ones(2, device=device)
 
-    def function():
+    def ask():
         x.add_(1)
+        return repr(fp.consult(_ask, name))
+
+    def catch():
         try:
-            return repr(fp.consult(_ask, name))
+            return ask()
         except IndexError:
             return "raised"
 
+    function = catch if name == "exception" else ask
     plan, usual = fp.plan(function), sys.getrecursionlimit()
     try:
         for limit in [2000] * WARM_CALLS + [4000]:

@@ -12,3 +12,10 @@ def test_generated_steps_equal_plain_pytorch(devices):
     assert totals["skipped and changed"] >= SEEDS // 3
     assert totals["replays"] - totals["skips"] >= totals["calls"] // 4
     assert 0 < totals["errors"] < totals["calls"] // 4
+
+
+def test_generated_steps_that_fail_or_overlap_equal_op_by_op(devices):
+    seeds = range(SEEDS // 2)
+    totals = sum((fuzzer.check(seed, devices, has_hazards=True) for seed in seeds), Counter())
+    assert min(totals["overlap refused"], totals["failed otherwise"]) >= len(seeds) // 10
+    assert totals["skips"] and totals["replays"] >= totals["calls"] // 2

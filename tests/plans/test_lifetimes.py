@@ -159,7 +159,7 @@ def test_a_returned_loss_still_has_its_spent_graph(device):
             losses[-1].backward()
         return losses, sum(losses), losses[-1].is_leaf
 
-    assert compare(program).skips >= 4
+    assert compare(program).replays == WARM_CALLS - 1
 
 
 def test_a_graph_saved_before_a_replay_that_writes_its_tensors_raises(device):

@@ -36,7 +36,7 @@ class Researcher:
             (loss * weight).backward()
             optimizer.step()
             mirror.lerp_(model[-1].bias.detach().to(mirror.device), 0.5)
-            return loss
+            return loss.detach()
 
         @torch.no_grad()
         def inspect(window):
@@ -138,7 +138,7 @@ def test_a_loop_that_meddles_between_calls(device, seed):
                 optimizer.step()
                 optimizer.zero_grad(set_to_none=seed % 4 < 2)
                 smooth.weight.data.lerp_(model[-1].weight.data, 0.1)
-            return loss
+            return loss.detach()
 
         changes, seen = meddlers(model, optimizer, device), []
         for change in random.sample(changes, 10):

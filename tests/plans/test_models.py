@@ -53,7 +53,7 @@ def test_training_replays(device, name):
             loss = loss_of(model(batch.to(device)))
             loss.backward()
             optimizer.step()
-            return loss
+            return loss.detach()
 
         return [step(torch.randn(shape)) for _ in range(WARM_CALLS)], model.state_dict()
 

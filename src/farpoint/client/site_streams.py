@@ -9,7 +9,7 @@ from farpoint import errors
 from farpoint.client import devices
 from farpoint.client.transport import issue
 from farpoint.client.transport.courier import Courier
-from farpoint.client.transport.storage import Place
+from farpoint.client.transport.storage import Place, has_pointers
 from farpoint.wire import instructions as ins
 from farpoint.wire.replies import Failure
 
@@ -42,7 +42,7 @@ class SiteStreams:
             return True
         place = self.current_place()
         is_awaited = place is not None and place.stream.has_requests
-        return is_awaited or any(each.stream.live for each in self._places)
+        return is_awaited or any(map(has_pointers, self._places))
 
     def manual_seed(self, seed: int) -> None:
         seed = torch.Generator().manual_seed(int(seed)).initial_seed()
@@ -69,14 +69,14 @@ class SiteStreams:
             if place := self.current_place():
                 self._is_open, self._seed = False, None
                 self.courier.abandon(place.stream, REOPENED)
-                self._places = [old for old in self._places if _has_pointers(old)]
+                self._places = [old for old in self._places if has_pointers(old)]
 
     def forget(self) -> None:
         """For a closed session with no pointers: any further use says why it was closed."""
         self._is_open = False
 
     def is_vacated(self) -> bool:
-        return self.courier.is_stopped and not any(map(_has_pointers, self._places))
+        return self.courier.is_stopped and not any(map(has_pointers, self._places))
 
     def _open(self) -> None:
         # A copy, so that only the user's references to the device count.
@@ -86,7 +86,3 @@ class SiteStreams:
             self.courier.submit(((place.stream, ins.Seed(self._seed), issue.PLAIN),))
         self._places.append(place)
         self._is_open = True
-
-
-def _has_pointers(place: Place) -> bool:
-    return any(release() is not None for release in list(place.stream.live.values()))

@@ -10,6 +10,7 @@ from farpoint.client.transport.stream import Stream
 
 OUTGROWN = -1
 """The size of an empty storage that one of its tensors has left for a larger one."""
+_POINTER_LIFE, _PLAN_LIFE = np.dtype(np.float64), np.dtype(np.bool_)
 
 
 class Place(NamedTuple):
@@ -25,12 +26,20 @@ class Storage:
 
     __slots__ = ("__weakref__", "_life", "id", "place", "size_bytes")
 
-    def __init__(self, place: Place, size_bytes: int, object_id: int | None = None) -> None:
+    def __init__(
+        self, place: Place, size_bytes: int, object_id: int | None = None, *, is_plan: bool = False
+    ) -> None:
         courier = place.courier
         self.place = place
         self.size_bytes = size_bytes
         self.id = courier.new_id() if object_id is None else object_id
         # Python clears weak references to a garbage cycle before it runs the cycle's finalizers,
         # which may use a pointer or keep it. It cannot see an array, so that dies only with this.
-        self._life = np.empty(0)
+        self._life = np.empty(0, _PLAN_LIFE if is_plan else _POINTER_LIFE)
         courier.own(self._life, place.stream, self.id)
+
+
+def has_pointers(place: Place) -> bool:
+    """A plan's recordings do not count: they keep neither a session open nor a device taken."""
+    lives = (release() for release in list(place.stream.live.values()))
+    return any(it is not None and getattr(it, "dtype", None) is not _PLAN_LIFE for it in lives)

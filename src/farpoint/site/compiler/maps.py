@@ -44,7 +44,7 @@ _FORMULAS: dict[str, tuple[str, tuple[str, ...], str | int]] = {
     "zeros_like": ("fill", ("self",), 0),
     "zero": ("fill", ("self",), 0),
 }
-_ARITHMETIC = ("add", "sub", "rsub", "mul", "div")
+ARITHMETIC = ("add", "sub", "rsub", "mul", "div")
 _EXACT = ("neg", "abs", "relu", "threshold_backward", "fill")
 BY_EXP = ("sigmoid", "silu", "silu_backward")
 """PyTorch's vector loop and its scalar tail round these differently."""
@@ -180,7 +180,7 @@ def suits(step: Step) -> bool:
 
 def rounds_once(call: Call) -> bool:
     opcode = _FORMULAS.get(call.packet, ("vml",))[0]
-    return opcode in (*_ARITHMETIC, "leaky") and call.arguments.get("alpha", 1) == 1
+    return opcode in (*ARITHMETIC, "leaky") and call.arguments.get("alpha", 1) == 1
 
 
 def _count(call: Call) -> Iterator[Recipe]:

@@ -216,6 +216,7 @@ class Arena:
     def _drop(self) -> None:
         self._storage = torch.UntypedStorage(0)
         self._views: dict[tuple[int, int, Layout, int], torch.Tensor] = {}
+        self._slots: dict[tuple[int, int], torch.Tensor] = {}
         self._size_bytes = self._address = 0
 
     def reserve(self, size_bytes: int) -> int:
@@ -224,19 +225,23 @@ class Arena:
             self._drop()
             self._storage = allocate(Layout.contiguous("uint8", (size_bytes,))).untyped_storage()
             self._size_bytes, self._address = size_bytes, self._storage.data_ptr()
+        # Only between runs, or one call could get two storages for a slot.
+        if len(self._views) >= VIEWS_CACHED_MAX:
+            self._views, self._slots = {}, {}
         return self._address
 
     def view(self, key: tuple[int, int, Layout, int]) -> torch.Tensor:
         """For a slot's start and end, and an operand's layout and offset in that slot.
 
         Its storage is the slot alone, since some kernels reach all of an operand's storage.
+        All views of a slot share it, since PyTorch finds an overlap only within one storage.
         """
         tensor = self._views.get(key)
         if tensor is None:
-            if len(self._views) >= VIEWS_CACHED_MAX:
-                self._views.clear()
             start, end, layout, offset = key
-            whole = torch.empty(0, dtype=torch.uint8).set_(self._storage[start:end])
+            if (whole := self._slots.get((start, end))) is None:
+                whole = torch.empty(0, dtype=torch.uint8).set_(self._storage[start:end])
+                self._slots[start, end] = whole
             tensor = self._views[key] = view(whole, layout, offset)
         return tensor
 

@@ -39,6 +39,9 @@ def guesses(kernel: Kernel) -> list[Recipe]:
     switches = kernel.signature.switches
     if switches and (switches.flushes_denormals or operation.packet in PRIMITIVE_PACKETS):
         return []
+    # PyTorch then multiplies with another library, which a sample need not tell from MKL.
+    if switches and switches.matmul not in ("none", "ieee"):
+        return []
     if not written or any(item.is_out for item in operation.parameters):
         return []
     has_more = operation.packet in ("nll_loss_forward", *layers.PACKETS, *PRIMITIVE_PACKETS)

@@ -103,6 +103,9 @@ class _Sorter:
         for slot, layout, offset in operands:
             if self._changed_in.get(slot) is Phase.AFTER:
                 return False
+            # PyTorch takes any other strides for a partial overlap, even on an axis of length 1.
+            if slot in written and layout != tiled.whole:
+                return False
             own = self._tiled.get(slot)
             if own and (
                 offset or own.dtype != layout.dtype or not layout.has_order_of(tiled.whole)

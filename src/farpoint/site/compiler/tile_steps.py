@@ -11,8 +11,6 @@ from farpoint.wire.layout import Layout
 
 ELEMENTS_MIN = 1 << 14
 SUMS = ("sum", "mean")
-_MAY_SPREAD = ("add", "sub", "rsub", "mul", "div")
-"""With the gradients' formulas, these round alike whether or not their first operand is one."""
 
 
 class TileMap(NamedTuple):
@@ -66,7 +64,10 @@ def _map(kernel: Kernel, packet: str) -> TileMap | None:
     whole, first = destinations(kernel)[0], kernel.operands[0]
     if whole.elements < ELEMENTS_MIN:
         return None
-    may_spread = packet in _MAY_SPREAD or packet.endswith("_backward")
+    # Only the dense call is proven, so this call must add no product that could be rounded apart.
+    may_spread = packet.endswith("_backward") or (
+        packet in maps.ARITHMETIC and maps.rounds_once(Call(kernel))
+    )
     if not recipes.guesses(kernel) and may_spread and first.span_bytes == first.item_bytes:
         if kernel.written or first.dtype != whole.dtype or packet in maps.BY_EXP:
             return None

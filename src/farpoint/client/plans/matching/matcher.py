@@ -1,10 +1,11 @@
 """One plan's recordings in one session, and the choice between a replay and going op by op."""
 
+import contextlib
 import functools
-import itertools
+import logging
 from collections import OrderedDict
-from collections.abc import Callable, Hashable
-from typing import Generic, TypeVar
+from collections.abc import Callable, Hashable, Iterator
+from typing import Generic, NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
 import numpy as np
@@ -25,7 +26,7 @@ from farpoint.client.plans.matching.trace import (
 from farpoint.client.transport import holding
 from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.holding import Part, Segment
-from farpoint.client.transport.stream import Stream
+from farpoint.client.transport.stream import Note, Stream
 from farpoint.wire import instructions as ins
 
 K = TypeVar("K")
@@ -38,6 +39,17 @@ _IDLE_SEGMENTS = 4 * RECORDINGS_MAX
 """Only a recording unused for this long makes way, or a long cycle would compile at every call."""
 _CUT_CALLS_MIN = 256
 _RETRY_CALLS = 16
+
+_log = logging.getLogger(__name__)
+
+
+class _Replacement(NamedTuple):
+    """What goes in the place of one stream's parts."""
+
+    before: list[Part]
+    replay: ins.Replay
+    note: Note
+    after: list[Part]
 
 
 class Recent(Generic[K, V]):
@@ -101,10 +113,8 @@ class Matcher:
         self.courier = courier
         self.calls_max = holding.CALLS_MAX
         self.last_streams: list[Stream] = []
-        self._sites: dict[Stream, _SiteRecordings] = {}
-        self._outlines: WeakValueDictionary[Form, Outline] = WeakValueDictionary()
-        self._dependencies: Recent[Outline, Dependencies] = Recent(RECORDINGS_MAX)
-        self._placements: Recent[Hashable, list[Placement]] = Recent(RECORDINGS_MAX)
+        self._has_faulted = False
+        self._forget()
         self._segments = self._overruns = self._cut_calls = 0
         self._retry_after = _RETRY_CALLS
 
@@ -116,28 +126,57 @@ class Matcher:
         self._segments += 1
         outcomes, rest = set(), {}
         for stream, parts in segment.items():
-            *earlier, (rest[stream], _) = self._site(stream).novelty.split(parts)
+            stretches: list[tuple[list[Part], holding.Held | None]] = [(parts, None)]
+            with self.surviving_faults():
+                stretches = self._site(stream).novelty.split(parts)
+            *earlier, (rest[stream], _) = stretches
             for stretch, new_call in earlier:
                 outcomes.add(self._send({stream: stretch}, is_eager))
                 holding.send_as_issued(stream, [new_call] if new_call else [])
         outcomes.add(self._send(rest, is_eager))
         return False not in outcomes if outcomes != {None} else None
 
+    @contextlib.contextmanager
+    def surviving_faults(self) -> Iterator[None]:
+        """Around work that sends nothing but programs. An exception would end the session."""
+        try:
+            yield
+        except Exception:
+            if not self._has_faulted:
+                _log.exception("a plan could not be matched, so it goes op by op")
+            self._has_faulted = True
+            self._forget()
+
+    def _forget(self) -> None:
+        self._sites: dict[Stream, _SiteRecordings] = {}
+        self._outlines: WeakValueDictionary[Form, Outline] = WeakValueDictionary()
+        self._dependencies: Recent[Outline, Dependencies] = Recent(RECORDINGS_MAX)
+        self._placements: Recent[Hashable, list[Placement]] = Recent(RECORDINGS_MAX)
+
     def _send(self, segment: Segment, is_eager: bool) -> bool | None:
-        traces = []
+        replacements: dict[Stream, _Replacement] = {}
+        outcome: bool | None = False
+        with self.surviving_faults():
+            replacements, outcome = self._match(segment, is_eager)
         for stream, parts in segment.items():
-            trace = self._trace(stream, parts) if holding.has_work(parts) else None
-            if trace and len(trace.outline.rows):
-                traces.append(trace)
-            else:
-                holding.send_as_issued(stream, parts)
+            if replacement := replacements.get(stream):
+                holding.send_as_issued(stream, replacement.before)
+                stream.add(replacement.replay, replacement.note)
+            holding.send_as_issued(stream, replacement.after if replacement else parts)
+        return outcome
+
+    def _match(
+        self, segment: Segment, is_eager: bool
+    ) -> tuple[dict[Stream, _Replacement], bool | None]:
+        traces = [self._trace(*pair) for pair in segment.items() if holding.has_work(pair[1])]
+        traces = [trace for trace in traces if len(trace.outline.rows)]
         # A replay reorders its transfers, which is safe only if the sites at their other ends do.
         groups = [[trace] for trace in traces if not trace.tickets]
         groups += filter(None, [[trace for trace in traces if trace.tickets]])
-        missed = [group for group in groups if not self._replay(group, is_eager)]
-        for trace in itertools.chain(*missed):
-            holding.send_as_issued(trace.stream, segment[trace.stream])
-        return not missed if traces else None
+        replacements: dict[Stream, _Replacement] = {}
+        for group in groups:
+            replacements |= self._replacements(group, is_eager)
+        return replacements, len(replacements) == len(traces) if traces else None
 
     def overran(self, calls: int, *, is_same_call: bool) -> None:
         """One slow call proves nothing: a first one infers all its shapes."""
@@ -182,27 +221,25 @@ class Matcher:
     def _find(self, trace: Trace) -> tuple[Recording, bool]:
         return self._site(trace.stream).find(trace, self._segments)
 
-    def _replay(self, traces: list[Trace], is_eager: bool) -> bool:
+    def _replacements(self, traces: list[Trace], is_eager: bool) -> dict[Stream, _Replacement]:
+        """For all of them, or for none."""
         if any(trace.stream.failure for trace in traces):
-            return False
+            return {}
         recordings, known = zip(*map(self._find, traces), strict=True)
         # One site's short last batch must not send all the others op by op.
         if not is_eager and 2 * sum(known) <= len(known):
-            return False
+            return {}
         values = []
         for trace, recording in zip(traces, recordings, strict=True):
             values.append(recording.take(trace))
             recording.follow_ids(trace)
         if (programs := self._programs(traces, list(recordings))) is None:
-            return False
+            return {}
         # Each new ticket is at least the one that it stands for, and below all later ones.
         last_ticket = max(max(trace.tickets, default=0) for trace in traces)
         first_ticket = last_ticket - max(max(it.placement.tickets, default=0) for it in programs)
-        for trace, recording, program, own in zip(
-            traces, recordings, programs, values, strict=True
-        ):
-            self._send_replay(trace, recording, program, own, first_ticket)
-        return True
+        rows = zip(traces, recordings, programs, values, strict=True)
+        return {row[0].stream: self._replacement(*row, first_ticket) for row in rows}
 
     def _programs(self, traces: list[Trace], recordings: list[Recording]) -> list[Program] | None:
         pairs = list(zip(traces, recordings, strict=True))
@@ -235,26 +272,25 @@ class Matcher:
             lambda: schedule.placements(list(map(self._dependencies_of, traces)), tickets),
         )
 
-    def _send_replay(
+    def _replacement(
         self,
         trace: Trace,
         recording: Recording,
         program: Program,
         values: list[int | float],
         first_ticket: int,
-    ) -> None:
-        stream, ids = trace.stream, trace.ids
-        holding.send_as_issued(stream, list(trace.ahead))
+    ) -> _Replacement:
+        ids = trace.ids
         held = tuple(ids[program.held].tolist())
         # The stream leaves out a tuple that it sent last time.
         held = recording.last_held = recording.last_held if held == recording.last_held else held
         replaced = trace.dropped if np.any(trace.is_output & program.is_held) else []
         uploads = [trace.uploads[index].data for index in program.uploads]
         passed, plan = ids[program.passed].tolist(), program.register(self.courier)
-        for object_id in () if replaced else trace.dropped:
-            stream.free(object_id)
-        replay = ins.Replay(plan, held, passed, uploads, values, first_ticket, replaced)
-        stream.add(replay, program.note)
-        # The replay has freed what it replaces, but only a free can go round a stalled stream.
-        for object_id in replaced + ids[trace.is_spent].tolist():
-            stream.free(object_id)
+        return _Replacement(
+            [*trace.ahead, *(() if replaced else trace.dropped)],
+            ins.Replay(plan, held, passed, uploads, values, first_ticket, replaced),
+            program.note,
+            # The replay frees what it replaces, but only a free can go round a stalled stream.
+            replaced + ids[trace.is_spent].tolist(),
+        )

@@ -83,7 +83,7 @@ class Program:
     def register(self, courier: Courier) -> int:
         """Its id at the site. The first call must be on the loop."""
         if self._handle is None:
-            self._handle = Storage(Place(courier, self.stream, _NO_DEVICE), 0)
+            self._handle = Storage(Place(courier, self.stream, _NO_DEVICE), 0, is_plan=True)
             note = Note(self._definitions, size_bytes=self._size_bytes)
             self.stream.add(replace(self._register, result=self._handle.id), note)
             self._register.instructions = []

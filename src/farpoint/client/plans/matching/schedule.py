@@ -37,7 +37,8 @@ class Dependencies:
         readers: dict[int, list[int]] = defaultdict(list)
         for index, (read, written) in enumerate(self._accesses(outline)):
             earlier = {writer[slot] for slot in read if slot in writer}
-            for slot in written:
+            # A call may write several views of one slot, and must not follow itself.
+            for slot in set(written):
                 if slot in writer:
                     earlier.add(writer[slot])
                 if slot in readers:

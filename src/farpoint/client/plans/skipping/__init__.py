@@ -7,7 +7,7 @@ That is so when every piece of code that ran, and every value that it could load
     What it can reach   a `walk` takes it whole; `guards` and `tripwires` show it unchanged
     What may vary       `arguments`, `gradients`, `optimizers`; `passing` follows CPU tensors
     Learning            an `observation` of a real call; two that agree give a `case`, with its
-                        `results`, their `spent_graphs`, and `scalars`
+                        `results` and `scalars`
     Choosing            `skipper`
 
 `NotClosed` is never an error for the user: the call is left to matching.

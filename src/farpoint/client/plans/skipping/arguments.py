@@ -3,6 +3,7 @@
 import enum
 import functools
 import types
+import weakref
 from collections.abc import Hashable
 from typing import Any
 
@@ -82,7 +83,8 @@ class Arguments:
 
     def _add(self, value: Any, depth: int) -> None:
         kind: Any = torch.Tensor if type(value) in LOCAL_CLASSES else type(value)
-        self.key.append(kind)
+        # A class leads to whatever its methods have captured.
+        self.key.append(weakref.ref(kind))
         if kind in PLAIN:
             self.key.append(frozen(value))
         elif kind is Pointer and not value.requires_grad and _is_bare(value):

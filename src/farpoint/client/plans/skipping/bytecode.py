@@ -4,7 +4,7 @@ import dis
 import functools
 import sys
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from types import CodeType
 from typing import NamedTuple
 
@@ -37,6 +37,8 @@ class Loads:
     paths: tuple[Path, ...]
     tested: tuple[Path, ...]
     """Those that are only the second argument of `isinstance`."""
+    imports: tuple[str, ...]
+    """The modules that it imports, with their packages."""
     attributes: frozenset[str]
     assigns_data: bool
     objection: str | None
@@ -58,7 +60,10 @@ def loads_of(code: CodeType, is_users: bool) -> Loads:
     uses = [(s.name, _name(code, s)) for s in steps if s.name in _ATTRIBUTE_USES]
     attributes = frozenset(name for _, name in uses)
     objection = _objection(code, steps, attributes) if is_users else None
-    return Loads(tuple(paths), tuple(tested), attributes, ("STORE_ATTR", "data") in uses, objection)
+    modules = (_name(code, step).split(".") for step in steps if step.name == "IMPORT_NAME")
+    imports = dict.fromkeys(name for parts in modules for name in accumulate(parts, "{}.{}".format))
+    assigns_data = ("STORE_ATTR", "data") in uses
+    return Loads(tuple(paths), tuple(tested), tuple(imports), attributes, assigns_data, objection)
 
 
 def _steps(code: CodeType, *, finds_jumps: bool) -> list[_Step]:
@@ -115,6 +120,9 @@ def _objection(code: CodeType, steps: list[_Step], attributes: frozenset[str]) -
     for before, step in pairwise(steps):
         if step.name in closed_set.BARRED_OPCODES:
             return "imports, assigns a global, or defines or matches a class"
+        # A skipped call would raise a site's loss or a timeout outside the handler.
+        if before.name == "PUSH_EXC_INFO" and step.name != "WITH_EXCEPT_START":
+            return "has an `except` or a `finally`"
         # Equal numbers and strings may or may not be one object, and no guard tells which.
         if step.name == "IS_OP" and (step.is_joined or not _is_singleton(code, before)):
             return "uses `is` on other than None, True or False"

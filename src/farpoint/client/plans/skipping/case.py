@@ -1,7 +1,7 @@
 """One way in which a function has been seen to run, ready to be replayed without its Python."""
 
 import operator
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import accumulate, chain, compress, pairwise
 from typing import Any
@@ -16,15 +16,15 @@ from farpoint.client.plans.skipping.exact import NotClosed, frozen
 from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.observation import Effects, Origin, Sample, Table, sources_of
 from farpoint.client.plans.skipping.optimizers import Shadow, Undo
-from farpoint.client.plans.skipping.results import Materials, NewPointer, with_graphs
+from farpoint.client.plans.skipping.results import Materials, NewPointer
 from farpoint.client.plans.skipping.scalars import Rule, infer_rule
 from farpoint.client.plans.skipping.snapshot import Snapshot
-from farpoint.client.plans.skipping.spent_graphs import Rebuilder
 from farpoint.client.pointer import Pointer
 from farpoint.client.pytorch import increment_versions
 from farpoint.client.transport.courier import Courier, Entry
 from farpoint.client.transport.storage import Storage
 from farpoint.wire import instructions as ins
+from farpoint.wire.replies import Failure
 
 MISS = object()
 HeldIds = list[tuple[int, ...]]
@@ -39,7 +39,6 @@ class _Lookups:
     shadows: list[Shadow]
     written: list[Any]
     """Pointers, and the optimizers' local tensors."""
-    graphs: list[tuple[NewPointer, Rebuilder]]
     held: HeldIds | None = None
     """If the case leaves the gradients alone."""
 
@@ -51,10 +50,16 @@ class Scope:
     snapshot: Snapshot
     roots: list[Any]
     """Its key has their ids."""
+    forget: Callable[[], None]
+    """Has its skipper drop it."""
     gradients: Gradients | None = None
     """Kept only after a replay that uses them, since it holds them."""
     lookups: dict[object, _Lookups] = field(default_factory=dict)
     used_at: float = 0.0
+
+    def break_off(self, failure: Failure) -> None:
+        """Its session has ended, and with it the timer that would have dropped it."""
+        self.forget()
 
 
 @dataclass(frozen=True, slots=True)
@@ -147,8 +152,7 @@ class Case:
         pointers: Any = None, gradients.pointers, arguments.pointers
         elsewhere = [pointers[table][number] for table, number in self._written_elsewhere]
         increment_versions(lookups.written + elsewhere)
-        attached = with_graphs(lookups.graphs, new) if lookups.graphs else {}
-        materials = Materials(snapshot, arguments, new, attached)
+        materials = Materials(snapshot, arguments, new)
         result = effects.returned.build(materials)
         if reused is None:
             fresh = {leaf: node.build(materials) for leaf, node in effects.gradients}
@@ -177,7 +181,6 @@ class Case:
         lookups = scope.lookups[self._token] = _Lookups(
             [Shadow(snapshot.optimizers[step.optimizer], step.cohorts) for step in effects.steps],
             [snapshot.pointers[at] for table, at in effects.written if table is Table.SNAPSHOT],
-            [(new, Rebuilder(graph, snapshot)) for new, graph in effects.graphs],
         )
         lookups.written += chain.from_iterable(each.written for each in lookups.shadows)
         return lookups
@@ -273,9 +276,10 @@ def case_from(samples: list[Sample]) -> Case:
     programs: list[Program] = []
 
     def register() -> None:
-        for sample in samples[:-1]:
-            matcher.cover(sample.traces)
-        programs.extend(matcher.programs_for(traces, held) or ())
+        with matcher.surviving_faults():
+            for sample in samples[:-1]:
+                matcher.cover(sample.traces)
+            programs.extend(matcher.programs_for(traces, held) or ())
 
     try:
         matcher.courier.run(register)

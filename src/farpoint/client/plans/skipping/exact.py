@@ -54,6 +54,8 @@ def frozen(value: Any) -> Hashable:
         raise NotClosed("it uses a NaN, which containers compare by identity")
     if kind is float or kind is complex:
         return kind, struct.pack("dd", value.real, value.imag)
+    if kind is torch.device:
+        return kind, value.type, value.index
     if kind is range:
         return kind, value.start, value.stop, value.step
     if kind in NUMPY_SCALARS:
@@ -68,12 +70,23 @@ def frozen(value: Any) -> Hashable:
     return layout, value.is_inference(), bytes(tensors.value_bytes(value, layout))
 
 
+def copied(value: Any) -> Any:
+    """A plain value or a tuple that a plan may keep. A site's own device keeps its session open."""
+    if type(value) is torch.device:
+        return torch.device(value.type, value.index)
+    return tuple(map(copied, value)) if type(value) is tuple else value
+
+
 @dataclass(frozen=True, slots=True)
 class Constant:
     """A plain value that is compared by its exact form."""
 
     form: Hashable
     value: Any = field(compare=False)
+
+    @classmethod
+    def of(cls, value: Any) -> "Constant":
+        return cls(frozen(value), copied(value))
 
     def build(self, materials: object) -> Any:
         return self.value

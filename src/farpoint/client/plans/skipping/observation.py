@@ -19,10 +19,10 @@ from farpoint.client.plans.matching.trace import Trace, ranks_of_tickets
 from farpoint.client.plans.skipping import optimizers, pytorch
 from farpoint.client.plans.skipping.arguments import Arguments
 from farpoint.client.plans.skipping.closed_set import Author
-from farpoint.client.plans.skipping.exact import PLAIN, Identity, NotClosed, frozen
+from farpoint.client.plans.skipping.exact import PLAIN, Identity, NotClosed, copied, frozen
 from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.passing import Passing
-from farpoint.client.plans.skipping.results import Describer, Graphs, Node
+from farpoint.client.plans.skipping.results import Describer, Node
 from farpoint.client.plans.skipping.snapshot import Snapshot, StorageKey, storage_key
 from farpoint.client.plans.skipping.tracer import Code, Tracer, line_of
 from farpoint.client.pointer import Pointer
@@ -63,14 +63,13 @@ class Effects(NamedTuple):
     uploads: tuple[tuple[int | bytes, ...], ...]
     """For each site: the position of a CPU argument, or a constant."""
     returned: Node
-    graphs: Graphs
     result_count: int
     """The first new storages are the results', and the rest the gradients'."""
     gradients: tuple[tuple[int, Node], ...]
     """By index among the snapshot's pointers."""
     allocations: tuple[tuple[Place, int], ...]
     written: tuple[Origin, ...]
-    """The pointers whose version counters rose."""
+    """The pointers whose version counters rose, each as often as it did."""
     steps: tuple[OptimizerStep, ...]
     consultations: tuple[Consultation, ...]
 
@@ -111,7 +110,7 @@ class Tracing(CallCapture):
             # A replay calls this very object, so it must not be a closure that the call made.
             if _is_lasting(function) and _is_immutable((args, answer)):
                 self.consultations.append(
-                    Consultation(function, args, frozen(args), frozen(answer))
+                    Consultation(function, copied(args), frozen(args), frozen(answer))
                 )
                 is_noted = True
             return answer
@@ -196,7 +195,7 @@ class Observation(Tracing):
                 tuple(self._passing.uploads.get(each.result, each.data) for each in trace.uploads)
                 for trace in traces
             ),
-            *(returned, describer.graphs, result_count, changed, tuple(describer.allocations)),
+            *(returned, result_count, changed, tuple(describer.allocations)),
             self._written(written, gradients),
             *(tuple(self._steps), tuple(self.consultations)),
         )
@@ -263,28 +262,30 @@ class Observation(Tracing):
     def _gradient_effects(
         self, gradients: Gradients, describer: Describer
     ) -> tuple[tuple[tuple[int, Node], ...], list[Origin]]:
-        changed, written = [], []
+        changed, rises = [], Counter[Origin]()
         for leaf, (now, old) in enumerate(
             zip(gradients.of_leaves, self._old_gradients, strict=True)
         ):
             state = None if now is None else _state_of(now)
             if (state and state[:2]) != (old and old[:2]):
                 changed.append((leaf, describer.describe(now)))
-            elif state != old:
-                written.append((Table.GRADIENTS, self._gradient_numbers[id(now)]))
+            elif state and old:
+                rises[Table.GRADIENTS, self._gradient_numbers[id(now)]] = state[2] - old[2]
         if not gradients.are_plain:
             raise NotClosed("it leaves a gradient with a graph or with attributes")
-        return tuple(changed), written
+        return tuple(changed), list(rises.elements())
 
     def _written(self, old_gradients: list[Origin], gradients: Gradients) -> tuple[Origin, ...]:
         pointers, count = (
             self._snapshot.pointers + self._arguments.pointers,
             len(self._snapshot.pointers),
         )
+        firsts = {id(each): at for at, each in reversed(list(enumerate(pointers)))}
         risen = [
             at
             for at, state in enumerate(self._old_states)
-            if pytorch.version_of(pointers[at]) != state[2]
+            if firsts[state[0]] == at
+            for _ in range(pytorch.version_of(pointers[at]) - state[2])
         ]
         # Two views may or may not share a version counter, and nothing tells which.
         every = {id(each): each._location[0] for each in pointers + gradients.pointers}
@@ -301,8 +302,13 @@ class Observation(Tracing):
             raise NotClosed("it uses no session, or more than one")
         (hold,) = (each for each in self.holds if each.matcher.courier in self)
         matcher, kept, traces = hold.matcher, {key[0] for key in new}, list[Trace]()
+
+        def trace_log() -> None:
+            with matcher.surviving_faults():
+                traces.extend(matcher.traces_of(hold.log or {}, kept))
+
         try:
-            matcher.courier.run(lambda: traces.extend(matcher.traces_of(hold.log or {}, kept)))
+            matcher.courier.run(trace_log)
         except errors.FarpointError as error:
             raise NotClosed(str(error)) from None
         if not traces:

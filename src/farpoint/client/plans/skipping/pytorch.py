@@ -9,6 +9,7 @@ from typing import Any
 
 import torch
 from torch.autograd import forward_ad
+from torch.backends import opt_einsum
 from torch.nn.utils import parametrize
 from torch.utils.hooks import RemovableHandle
 
@@ -42,6 +43,9 @@ _SWITCHES: tuple[Any, ...] = (
     _C._get_math_sdp_enabled,
     _C._get_math_sdp_allow_fp16_bf16_reduction,
     functools.partial(getattr, torch.backends.mha, "_is_fastpath_enabled"),
+    functools.partial(operator.attrgetter("enabled", "strategy"), opt_einsum),
+    _C._is_view_replay_enabled,
+    torch.is_warn_always_enabled,
     torch.is_autocast_cache_enabled,
     functools.partial(torch.is_autocast_enabled, _DEVICE_TYPE),
     functools.partial(torch.is_autocast_enabled, "cpu"),
@@ -94,17 +98,3 @@ def kind_of(tensor: torch.Tensor) -> Hashable:
 
 def has_hooks(tensor: torch.Tensor) -> bool:
     return any(getattr(tensor, name) for name in TENSOR_HOOKS)
-
-
-@functools.cache
-def saved_names(kind: type) -> list[str]:
-    """The attributes in which a kind of node keeps what its derivative needs."""
-    return [name for name in dir(kind) if name.startswith("_saved_")]
-
-
-def with_nodes_like(function: Any, kind: Any, behaviour: type) -> Any:
-    """A subclass of a custom function. Its nodes have this behaviour, and pass for a `kind`."""
-    subclass: Any = type(kind.__name__, (function,), {})
-    shown = {"__module__": kind.__module__, "__class__": kind}
-    subclass._backward_cls = type(kind.__name__, (behaviour, subclass._backward_cls), shown)
-    return subclass

@@ -90,7 +90,7 @@ class Skipper:
         matchers = self._matchers
         self._calls += 1
         # A first call builds state and imports code, which later ones do not.
-        if not matchers.last_used or pytorch.is_intercepted():
+        if not matchers.last_used or matchers.last_used[0].is_stopped or pytorch.is_intercepted():
             return run(CallCapture(matchers), args, kwargs)
         if not self._ran:
             if not self._observations.is_due():
@@ -171,9 +171,12 @@ class Skipper:
             if not self._snapshots.is_due():
                 return None
             self._snapshots.fail()
-            scope = Scope(self._snapshot(roots, courier), roots)
+            forget = functools.partial(_forget, weakref.ref(self), key)
+            scope = Scope(self._snapshot(roots, courier), roots, forget)
             _remember(self._scopes, key, scope, _SCOPES_MAX)
-            expire = functools.partial(_expire, weakref.ref(self), weakref.ref(scope), key, courier)
+            if ending := courier.guard(scope):
+                scope.break_off(ending)
+            expire = functools.partial(_expire, weakref.ref(scope), courier)
             courier.loop.post(functools.partial(courier.loop.later, HOLD_S, expire))
         scope.used_at = courier.loop.now()
         return scope
@@ -242,23 +245,26 @@ class Skipper:
         self._observations.fail()
 
 
-def _expire(
-    own: weakref.ref[Skipper], target: weakref.ref[Scope], key: Hashable, courier: Courier
-) -> None:
+def _forget(own: weakref.ref[Skipper], key: Hashable) -> None:
+    if skipper := own():
+        skipper._scopes.pop(key, None)
+
+
+def _expire(target: weakref.ref[Scope], courier: Courier) -> None:
     """A snapshot holds what the function captured, which the program may have dropped since."""
-    skipper, scope = own(), target()
-    if not (skipper and scope and skipper._scopes.get(key) is scope):
+    if not (scope := target()):
         return
     idle_s = courier.loop.now() - scope.used_at
     wait_s = HOLD_S - idle_s
     if wait_s < HOLD_S / 100:
         # A plan that averages once a round must not take a snapshot each time.
-        holds_arguments = not all(isinstance(root, type) for root in scope.roots)
+        holds_arguments = not all(
+            isinstance(it, type) and issubclass(it, tuple) for it in scope.roots
+        )
         if holds_arguments or idle_s > _IDLE_S_MAX or not scope.snapshot.guards.is_all_reachable():
-            skipper._scopes.pop(key, None)
-            return
+            return scope.forget()
         # New gradients would have the sites bind afresh, and hide the old ones from the collector.
         if (gradients := scope.gradients) and not gradients.is_all_reachable():
             scope.gradients = None
         wait_s = HOLD_S
-    courier.loop.later(wait_s, functools.partial(_expire, own, target, key, courier))
+    courier.loop.later(wait_s, functools.partial(_expire, target, courier))

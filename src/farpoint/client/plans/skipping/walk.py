@@ -9,6 +9,7 @@ import enum
 import functools
 import gc
 import inspect
+import sys
 import types
 import warnings
 import weakref
@@ -105,6 +106,7 @@ class _Walk:
         self._follow(Author.USER)
         self._push([Pointer], False, "Tensor")
         self._follow(Author.LISTED)
+        self._add_switches()
         self._check_hidden()
         # A snapshot must not be all that keeps a weak reference alive.
         numbers = [self.snapshot.visits.get(id(each)) for each in self._referents]
@@ -153,9 +155,21 @@ class _Walk:
         is_test = not loads.tested or self._resolve(ran, ("isinstance",)) is isinstance
         for path in loads.tested:
             if isinstance(value := self._resolve(ran, path), type) and is_test:
-                self._tokens.append(Identity(value))
+                self._tokens.append(weakref.ref(value))
             else:
                 self._add(value, is_users, path)
+        for module in filter(None, map(sys.modules.get, loads.imports)):
+            for name in ran.code.co_names:
+                if (value := self._guards.entry(vars(module), name)) is not MISSING:
+                    self._add(value, False, name)
+
+    def _add_switches(self) -> None:
+        """Listed code asks helpers for settings that they keep in globals."""
+        for ran in self._ran.values():
+            if ran.author is Author.HELPER:
+                for name, *_ in loads_of(ran.code, False).paths:
+                    if type(ran.scope.get(name)) is bool:
+                        self._add(self._guards.entry(ran.scope, name), False, name)
 
     def _resolve(self, ran: Ran, path: Path) -> Any:
         """The first value on the path that is no module."""
@@ -300,20 +314,28 @@ class _Walk:
         if is_users:
             if not (_UNSAFE_METHODS.isdisjoint(table) and all(map(_is_closed_base, kind.__mro__))):
                 raise NotClosed(f"it can reach {kind.__qualname__}, which is not a plain class")
+            # Like an `except`, it would miss the errors of a skipped call.
+            if "__exit__" in table and not self._is_idle(table["__exit__"]):
+                raise NotClosed(f"it uses {kind.__qualname__}, which is a context manager")
             self._attributes(pairs, True)
             for part in ("__name__", "__qualname__", "__bases__"):
                 self._add(self._guards.attribute(kind, part), False, name)
         else:
             self._library_attributes(pairs)
-            self._push(kind.__bases__, False, name)
+            self._push(self._guards.attribute(kind, "__bases__"), False, name)
 
     def _library_attributes(self, pairs: list[tuple[Any, Any]]) -> None:
         """The user may have added some, and those that the user's code names are taken whole."""
         for name, value in pairs:
-            is_idle = type(value) is types.FunctionType and id(value.__code__) not in self._ran
-            if name in self._names or not is_idle:
+            if name in self._names or not self._is_idle(value):
                 is_whole = name in self._users_names and type(value) not in _METHODS
                 self._attributes([(name, value)], is_whole)
+            else:
+                # Python calls special methods unnamed, so a new one may run where another did.
+                self._tokens.append(name)
+
+    def _is_idle(self, value: Any) -> bool:
+        return type(value) is types.FunctionType and id(value.__code__) not in self._ran
 
     def _object(self, value: Any, is_whole: bool, name: object) -> None:
         kind, guards = type(value), self._guards
@@ -380,6 +402,10 @@ class _Walk:
         pairs = self._guards.items(self._guards.attributes(pointer))
         if not pointer.is_leaf or pytorch.has_hooks(pointer):
             raise NotClosed(f"it can reach a tensor with a graph or hooks, through {name}")
+        # PyTorch refuses such a view as soon as its base is written.
+        base = pointer._base if pointer.requires_grad else None
+        if base is not None and self._guards.contents(lambda: base.requires_grad):
+            raise NotClosed(f"it can reach a view of a trained tensor, through {name}")
         self._tokens += (
             self.snapshot.add_pointer(pointer),
             self._guards.flag(pointer),

@@ -1,13 +1,9 @@
-"""A skipped call's loss has the graph that running the function would have left."""
-
-import gc
-import weakref
+"""A result's graph and its version counters are those that running the function leaves."""
 
 import pytest
 import torch
 from torch import nn
 
-import farpoint as fp
 from tests.plans.twins import WARM_CALLS, assert_skipped, compare, dataset, network
 
 RESULTS = {
@@ -63,39 +59,75 @@ def test_every_node_can_be_read(device, result):
         model, step = training(device, RESULTS[result])
         step = plan(step)
         results = [step() for _ in range(WARM_CALLS)]
-        assert_skipped(step)
         tensors = torch.utils._pytree.tree_leaves(results[-2:])
         model.requires_grad_(False)
         with torch.inference_mode():
             first = drawing(tensors[:1], model)
         return first, drawing([*tensors, sum(each.sum() for each in tensors)], model)
 
-    compare(program)
+    assert compare(program).replays == WARM_CALLS - 1
 
 
 def test_a_loss_still_depends_on_the_logits_beside_it(device):
     def program(plan):
         step = plan(training(device, RESULTS["loss and logits"])[1])
         (_, earlier), (loss, logits) = [step() for _ in range(WARM_CALLS)][-2:]
-        assert_skipped(step)
         return [
             outcome(torch.autograd.grad, loss, each, allow_unused=True)
             for each in (logits, earlier)
         ]
 
+    assert compare(program).replays == WARM_CALLS - 1
+
+
+def test_an_inner_node_is_pytorchs_own(device):
+    def program(plan):
+        step = plan(training(device, RESULTS["sum of terms"])[1])
+        total, fired = [step() for _ in range(WARM_CALLS)][-1], []
+        inner = total.grad_fn.next_functions[0][0]
+        inner.register_prehook(lambda gradients: fired.append(len(gradients)))
+        return type(total.grad_fn), type(inner), outcome(total.backward), fired
+
+    assert "detach" in compare(program).why_not_skipped
+
+
+def test_a_step_that_freezes_its_model_again(device):
+    def program(plan):
+        model, train = training(device, RESULTS["loss"])
+
+        @plan
+        def step():
+            model.requires_grad_(True)
+            loss = train()
+            model.requires_grad_(False)
+            return loss
+
+        return [step() for _ in range(WARM_CALLS)]
+
     compare(program)
 
 
-def test_a_graph_that_was_read_goes_with_its_loss(device):
-    model, step = training(device, RESULTS["loss"])
-    step = fp.plan(step)
-    loss = [step() for _ in range(WARM_CALLS)][-1]
-    assert_skipped(step)
-    drawing([loss], model)
-    inner = weakref.ref(loss.grad_fn.next_functions[0][0])
-    gc.disable()
-    try:
-        del loss
-        assert inner() is None
-    finally:
-        gc.enable()
+def test_a_weight_can_be_pruned_once_the_losses_are_dropped(device):
+    def program(plan):
+        model, step = training(device, RESULTS["loss"])
+        step = plan(step)
+        for _ in range(WARM_CALLS):
+            step()
+        model.zero_grad()
+        weight = model[0].weight
+        weight.data = weight.data[:2].clone()
+        weight.square().sum().backward()
+        return weight.grad
+
+    compare(program)
+
+
+def test_a_skipped_call_counts_every_write(device):
+    def program(plan):
+        total, given = torch.zeros(2, device=device), torch.zeros(2, device=device)
+        step = plan(lambda x: (total.add_(1).add_(x.neg_().neg_().neg_()) * 2).relu_())
+        results = [step(given) for _ in range(WARM_CALLS)]
+        assert_skipped(step)
+        return [each._version for each in (total, given, *results)]
+
+    compare(program)
