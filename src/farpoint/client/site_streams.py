@@ -44,6 +44,11 @@ class SiteStreams:
         is_awaited = place is not None and place.stream.has_requests
         return is_awaited or any(map(has_pointers, self._places))
 
+    @property
+    def seed(self) -> int | None:
+        """What the generator starts from when the site is next dialled."""
+        return self._seed
+
     def manual_seed(self, seed: int) -> None:
         seed = torch.Generator().manual_seed(int(seed)).initial_seed()
         with self._lock:
