@@ -23,6 +23,7 @@ from farpoint.client.transport.stream import Waiter
 from farpoint.config import load_profile
 from farpoint.wire import instructions as ins
 from farpoint.wire import limits
+from farpoint.wire.builds import check_pytorch
 from farpoint.wire.replies import Answer
 from farpoint.wire.tensors import interned
 
@@ -93,6 +94,13 @@ class Session:
         self._wait_for_all()
         self._courier.raise_unseen()
 
+    def synchronize_at(self, sites: Iterable[str]) -> None:
+        """As `synchronize`, for the sites of these names alone."""
+        names = {self.sites[name].name for name in sites}
+        for waiter in self._mark([each for each in self._places() if each.stream.site in names]):
+            self._courier.wait(waiter)
+        self._courier.raise_unseen(sites=names)
+
     def reopen(self, site: Site | str) -> Site:
         """Start afresh at a site. Old pointers stay dead, and its generator needs a new seed."""
         self._courier.check_open()
@@ -138,6 +146,7 @@ def connect(profile: str | os.PathLike[str], threads: int = 1) -> Session:
     """A session for the researcher of a profile. `threads` is for each of its kernels."""
     if type(threads) is not int or not 1 <= threads <= _THREADS_MAX:
         raise ValueError(f"threads must be a whole number from 1 to {_THREADS_MAX}")
+    check_pytorch(torch.__version__)
     loaded = load_profile(Path(profile))
     session = Session(ThreadLoop(loaded), loaded.sites, threads)
     open_sessions.start_collector()
