@@ -1,6 +1,7 @@
 """The client's handle on a storage at a site. Every view of it shares the one handle."""
 
-from typing import NamedTuple
+import weakref
+from typing import NamedTuple, Protocol
 
 import numpy as np
 import torch
@@ -37,6 +38,27 @@ class Storage:
         # which may use a pointer or keep it. It cannot see an array, so that dies only with this.
         self._life = np.empty(0, _PLAN_LIFE if is_plan else _POINTER_LIFE)
         courier.own(self._life, place.stream, self.id)
+
+
+class Cache(Protocol):
+    """It holds storages for a plan's sake, where the program may hold none."""
+
+    def let_go(self) -> None:
+        """Any thread may ask."""
+
+
+_caches: set[weakref.ref[Cache]] = set()
+
+
+def add_cache(cache: Cache) -> None:
+    _caches.add(weakref.ref(cache, _caches.discard))
+
+
+def empty_caches() -> None:
+    """Afterwards the references to a storage are the program's own."""
+    for reference in _caches.copy():
+        if cache := reference():
+            cache.let_go()
 
 
 def has_pointers(place: Place) -> bool:

@@ -24,6 +24,8 @@ _MESSAGE_BYTES = 200
 """What is left of that for a failed one's message."""
 _FREE_OBJECTS = 1024
 """So many count as the session's own overhead, and are charged only their elements."""
+_PLANS_SHARE = 4
+"""Plans may take one part in so many of the quota on top of it, so that they crowd out nothing."""
 NOTHING = torch.empty(0)
 
 
@@ -93,7 +95,8 @@ class Heap:
         self.cells: Frame = {}
         self.size_bytes = 0
         self.other_bytes = 0
-        """Charged to the quota, but not objects: plans' instructions."""
+        """Charged, but not objects: plans' instructions, and what is being read from disk."""
+        self._plan_bytes = self._plan_allowance_bytes = 0
         self.shared_bytes = 0
         """Unexpired shares. They may outlive the session, so the site's ledger has them apart."""
         self.quota_bytes = quota_bytes
@@ -128,7 +131,17 @@ class Heap:
 
     @property
     def quota_left_bytes(self) -> int:
-        return self.quota_bytes - self.shared_bytes - self.used_bytes()
+        return self._allowed_bytes - self.used_bytes()
+
+    @property
+    def _allowed_bytes(self) -> int:
+        return self.quota_bytes + self._plan_allowance_bytes - self.shared_bytes
+
+    def charge_plan(self, size_bytes: int) -> None:
+        """A negative size is for one that is freed."""
+        self.other_bytes += size_bytes
+        self._plan_bytes += size_bytes
+        self._plan_allowance_bytes = min(self._plan_bytes, self.quota_bytes // _PLANS_SHARE)
 
     def used_bytes(self) -> int:
         return self.size_bytes + self.other_bytes + self.overhead_bytes
@@ -148,7 +161,7 @@ class Heap:
             used_bytes += _OBJECT_BYTES * charged_count
         if reservation.floor_bytes < used_bytes <= reservation.high_bytes - size_bytes:
             return
-        allowed_bytes = self.quota_bytes - self.shared_bytes
+        allowed_bytes = self._allowed_bytes
         if used_bytes + size_bytes > allowed_bytes:
             raise self.over_quota(f"{size_bytes} more bytes")
         self.before_growth(allowed_bytes - used_bytes - size_bytes)
@@ -277,5 +290,5 @@ class Heap:
         self.free(self.cells, *self.cells)
         self.prepared.clear()
         self.on_disk.clear()
-        self.size_bytes = self.other_bytes = 0
+        self.size_bytes = self.other_bytes = self._plan_bytes = self._plan_allowance_bytes = 0
         self.reservation.close()
