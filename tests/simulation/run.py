@@ -14,7 +14,7 @@ from farpoint.client.transport import stream
 from farpoint.site import orders
 from farpoint.site.door import link_shares, peers, site_link
 from farpoint.site.executor import replies
-from farpoint.wire import channel, compression, limits, window
+from farpoint.wire import compression, limits, window
 from tests.simulation import checkers, held, program
 from tests.simulation.client import Died
 from tests.simulation.disk_faults import DiskFaults
@@ -23,7 +23,7 @@ from tests.simulation.world import World
 
 SMALL_LIMITS = (
     [(limits, "UPLOAD_PIECE_BYTES", 24)],
-    [(channel, "CHUNK_BYTES", 200), (window, "CHUNK_BYTES", 200), (window, "_BYTES_MIN", 800)],
+    [(window, "CHUNK_BYTES", 200), (window, "_BYTES_MIN", 800)],
     [(window, "_THIN_BYTES", 60)],
     [(replies, "VALUE_PIECE_BYTES", 24)],
     [(stream, "WORK_MIN", 8)],
