@@ -271,7 +271,9 @@ class OpenedDatasets:
             paged[at], check = self.page(view, len(views), stack)
             checks.append(check)
             # A rule reads with Python's lock held, so it must never get paged memory.
-            is_read = at in defined.rule.indices or layout.elements <= RULE_ELEMENTS_MAX
+            is_read = layout.elements <= RULE_ELEMENTS_MAX or defined.rule.may_read(
+                at, cells[at].label
+            )
             lent[at] = lent_cell(cells[at], paged[at].clone() if is_read else stand_in(layout))
             check()
 

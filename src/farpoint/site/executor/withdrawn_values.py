@@ -18,19 +18,22 @@ class WithdrawnValues:
     def __init__(self, host: Host, heap: Heap) -> None:
         self._host, self._heap = host, heap
         self._seen: dict[str, tuple[str | None, int] | None] = {}
-        """For each import that values come from: its version and withdrawals at the last look."""
+        """For each import that values come from: its version and withdrawals at the last sweep."""
+        self._is_due = False
         self._looked_at = -math.inf
 
     def watch(self, label: Label) -> None:
         """For each value that a dataset, a save or a token gives. It may be out of date already."""
         for source in label.sources:
-            if self._seen.get(source.dataset) != (source.version, source.withdrawals):
-                self._looked_at = -math.inf
-            self._seen[source.dataset] = source.version, source.withdrawals
+            opened = source.version, source.withdrawals
+            if self._seen.setdefault(source.dataset, opened) != opened:
+                self._is_due = True
 
     def look(self, others: Iterable[Cell]) -> None:
         """Call it only between kernels. `others` are cells that have no id."""
-        if not self._seen or (now := self._host.now()) - self._looked_at < STALE_SECONDS_MAX:
+        if not self._seen:
+            return
+        if (now := self._host.now()) - self._looked_at < STALE_SECONDS_MAX and not self._is_due:
             return
         self._looked_at, store = now, self._host.store
         entries = {dataset: store.entry(dataset) for dataset in self._seen}
@@ -38,8 +41,9 @@ class WithdrawnValues:
             dataset: (entry.version, len(entry.records.withdrawals)) if entry else None
             for dataset, entry in entries.items()
         }
-        if found != self._seen:
-            self._seen, withdrawals = found, Withdrawals(store)
+        if self._is_due or found != self._seen:
+            withdrawals = Withdrawals(store)
             for cell in (*self._heap.cells.values(), *others):
                 if cell.layout and withdrawals.takes(cell.label):
                     self._heap.poison(cell, LOST)
+            self._seen, self._is_due = found, False

@@ -6,7 +6,7 @@ apart unless a rule says that it sums them, so a guess about where they lie refu
 label, rows       what a label holds
 geometry, view    from a storage's rows to an operand's axes; `write` goes back
 flow, pooling     the general rule, for values with and without a record axis
-masks             which records a product or a `where` keeps
+masks, batches    which records a product or a `where` keeps; which rows a layer keeps
 table             the operations with rules of their own, in arithmetic, joining and indexing
 step, trace, rule memoisation, for one call and for a block
 """

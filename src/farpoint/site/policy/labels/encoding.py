@@ -74,7 +74,7 @@ def _encoded(label: Label) -> _Encoded:
     entries, also = label.rows.entries, label.rows.also
     if isinstance(entries, range):
         return _Encoded(label.form, _Range(entries.start, entries.stop, entries.step), also)
-    return _Encoded(label.form, entries, also)
+    return _Encoded(label.form, tuple(entries), also)
 
 
 def decode(data: bytes) -> dict[str, Label]:

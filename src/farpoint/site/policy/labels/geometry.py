@@ -5,6 +5,7 @@ Sites never see view operations, so this is where slicing, transposing, expandin
 """
 
 import itertools
+import math
 from typing import NamedTuple
 
 from farpoint.site.policy.labels.label import Tiling
@@ -64,9 +65,17 @@ def locate(layout: Layout, offset_bytes: int, tiling: Tiling) -> Placement | Non
 
 
 def rows_crossed(place: Placement) -> tuple[int, ...]:
+    """No more than the first `ROWS_MAX`."""
     pairs = zip(place.factors, place.steps, strict=True)
     moves = itertools.product(*(range(0, factor.length * step, step) for factor, step in pairs))
     return tuple(place.first + sum(move) for move in itertools.islice(moves, ROWS_MAX))
+
+
+def rows_reached(place: Placement) -> range:
+    """Every row that the view crosses, and perhaps some between them."""
+    pairs = zip(place.factors, place.steps, strict=True)
+    reach = sum((factor.length - 1) * step for factor, step in pairs)
+    return range(place.first, place.first + reach + 1, math.gcd(*place.steps))
 
 
 def tiling_of(layout: Layout, factor: Factor) -> Tiling:

@@ -57,7 +57,11 @@ class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
     min_records: int
     version: str = ""
     withdrawals: int = 0
-    """How many the import had had when it was opened, which says what its row numbers mean."""
+    """How many the import had had when it was opened. Only later ones can touch the value."""
+    by_id: bool = False
+    """Whether rows name records by their lasting ids, or else by their row numbers at that time."""
+    records: int = 0
+    """How many the import had when it was opened, or 0 if that is not known."""
 
 
 class Tiling(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -147,7 +151,7 @@ def of_field(
     ids = range(records) if isinstance(records, int) else records
     form = Form(
         Kind.RECORDS,
-        frozenset([source]),
+        frozenset([msgspec.structs.replace(source, records=len(ids))]),
         support=len(ids),
         cause=f"the field {field!r} of dataset {source.dataset!r}",
         role=Role.RAW,

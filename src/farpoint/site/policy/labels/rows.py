@@ -1,12 +1,12 @@
 """Which records a value holds, row by row, and how many of them count.
 
-A record is its number in its dataset. Equal numbers in two datasets count as one record, which
+A record is its id in its dataset. Equal numbers in two datasets count as one record, which
 can only undercount, and lets scans in one dataset meet labels in another.
 """
 
 import functools
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import cast
 
 Entry = int | tuple[int, ...]
@@ -18,6 +18,10 @@ ROWS_MAX = 1 << 16
 """Where a record has many rows, up to this many are followed one by one."""
 RESULTS_CACHED_MAX = 64
 """A model's tensors meet the same rows one after another, and share the result."""
+
+
+class Ids(tuple[int, ...]):
+    """The records of an import that has had withdrawals. As in a range, none comes twice."""
 
 
 class Rows:
@@ -74,6 +78,14 @@ def records_in(entries: Iterable[Entry]) -> Iterator[int]:
             yield entry
         else:
             yield from entry
+
+
+def renumbered(rows: Rows, numbers: Mapping[int, int]) -> Rows:
+    def new(record: int) -> int:
+        return numbers.get(record, record)
+
+    entries = [new(e) if isinstance(e, int) else tuple(map(new, e)) for e in rows.entries]
+    return Rows(tuple(entries), frozenset(map(new, rows.also)))
 
 
 def support(rows: Rows) -> int:

@@ -14,6 +14,7 @@ from farpoint.site.policy.labels.label import (
     UNLIMITED,
     Form,
     Label,
+    Role,
     Tiling,
     interned,
     of_aggregate,
@@ -33,6 +34,7 @@ PROGRAMS_MAX = 24
 Scalars = Sequence[int | float]
 
 _NONE: list[Program] = []
+_PLACING = ("gather", "scatter", "scatter_add", "scatter_reduce")
 _form = operator.attrgetter("form")
 
 
@@ -62,6 +64,12 @@ class Rule:
         self.reads_values = self._family in table.READS_VALUES
         self.indices = _indices(kernel) if self.reads_values else ()
         """The operands that are indices. `apply` may read their values."""
+        self._placing = _indices(kernel) if self._family in _PLACING else self.indices
+
+    def may_read(self, operand: int, label: Label) -> bool:
+        """Whether `apply` needs that operand's true values, however large it is."""
+        is_classes = label.form.role is Role.GROUPS or (self._family, operand) == ("bincount", 0)
+        return is_classes or operand in self._placing
 
     def apply(
         self,
@@ -170,7 +178,7 @@ def _narrowed(
 ) -> tuple[Label, int, int]:
     """A slice of a dataset as a storage of its own, so that all batches share one key."""
     held, tiling = label.rows, label.form.tiling
-    if tiling is None or held is None or type(held.entries) is not range or label.form.peers:
+    if not (tiling and held) or type(held.entries) not in (range, rows.Ids) or label.form.peers:
         return label, offset, size_bytes
     return _slice(label, offset, span_bytes, size_bytes)
 
@@ -183,7 +191,7 @@ def _slice(label: Label, offset: int, span_bytes: int, size_bytes: int) -> tuple
     count = -(-(within + span_bytes) // period)
     if period * total != size_bytes or not 0 < count < total or first + count > total:
         return label, offset, size_bytes
-    held = rows.Rows(label.rows.entries[first : first + count], label.rows.also)
+    held = rows.Rows(label.rows.entries[first : first + count], label.rows.also, distinct=True)
     return Label(_with_count(label.form, period, count), held), within, count * period
 
 

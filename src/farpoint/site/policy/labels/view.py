@@ -120,8 +120,12 @@ def read(
             view = view.holding(trace.rows(view.form, rows.scattered, view.rows, count))
     elif len(factors) > 1:
         positions = geometry.rows_crossed(found[0])
-        view = view.holding(trace.rows(view.form, rows.taken, view.rows, total, positions))
-        view = view.but(rows=trace.compute(rows.holding, view.rows, view.rows))
+        counted = held = trace.rows(view.form, rows.taken, view.rows, total, positions)
+        if len(positions) < math.prod(lengths):
+            reached = geometry.rows_reached(found[0])
+            span = reached.start, len(reached), reached.step
+            held = trace.rows(view.form, rows.sliced, view.rows, total, *span)
+        view = view.holding(counted).but(rows=trace.compute(rows.holding, counted.rows, held.rows))
     elif lengths != [total]:
         span = found[0].first, lengths[0], found[0].steps[0] if factors else 1
         view = view.holding(trace.rows(view.form, rows.sliced, view.rows, total, *span))
