@@ -1,4 +1,7 @@
-"""The messages between a site's door and its executors."""
+"""The messages between a site's door and its executors.
+
+`Deliver` and `Arrive` keep their order. The other orders may pass those that wait at the door.
+"""
 
 import msgspec
 
@@ -46,6 +49,13 @@ class Deliver(_Message, tag=1):
     command: memoryview
     received_at: float
     """By the door's clock, which orders the saves and deletes of all sessions."""
+
+
+class Free(_Message, tag=21):
+    """The payload of an `Urgent` frame."""
+
+    stream: str
+    frees: memoryview
 
 
 class Arrive(_Message, tag=2):
@@ -123,7 +133,7 @@ class Pulse(_Message, tag=30):
     """What each researcher has added since the last pulse."""
 
 
-SessionOrder = Deliver | Arrive | Drained | Compress | End
+SessionOrder = Deliver | Free | Arrive | Drained | Compress | End
 Order = Begin | SessionOrder | Stop
 Report = Ready | Pulse | Output | Transfer | Ended
 decode_order: Decoder[Order] = Decoder(Order)

@@ -55,6 +55,10 @@ class Channel:
         """The length of a chunk, or none while one is waiting to be written."""
         return 0 if self._waiting else self._window.chunk_bytes
 
+    @property
+    def is_all_acknowledged(self) -> bool:
+        return not self._flying
+
     def attach(self, connection: Connection, ack: int, now: float) -> None:
         """Carry on over a new connection, from the first chunk that the other end lacks."""
         self._connection = None

@@ -99,9 +99,14 @@ class Ack(_Frame, tag=5):
 
 
 class Urgent(_Frame, tag=6):
-    """A small message that passes waiting chunks, and is lost with its connection."""
+    """Frees that pass waiting chunks, and are lost with their connection."""
 
     payload: bytes
+    """An encoded `list[UrgentFree]`."""
+
+
+UrgentFree = tuple[int, int]
+"""An id, and the position of its last use, after which the site frees it."""
 
 
 class Close(_Frame, tag=7):
@@ -214,6 +219,10 @@ class FrameReader(Generic[T]):
         self._cut_header = b""
         self._parts: list[memoryview] = []
         self._missing_bytes = 0
+
+    @property
+    def is_inside_frame(self) -> bool:
+        return bool(self._missing_bytes or self._cut_header)
 
     def feed(self, data: bytes) -> list[T]:
         if self._cut_header:

@@ -28,6 +28,8 @@ _BUSY_FLUSH_DELAY_S = 0.016
 _BUSY_INSTRUCTIONS = 128
 _UNSEEN_MAX = 10_000
 _LOSSES_REMEMBERED = 256
+_CLOSE_WAITS_MAX = 5
+_CLOSE_PASSES_AFTER_S = 1.0
 _CLOSED = Failure.of(errors.ObjectLost, "the session is closed")
 
 
@@ -137,6 +139,7 @@ class Courier:
 
         def end() -> None:
             stream.caller.abandon(failure)
+            self._hurry_close(stream.caller)
             self._abandoned.append(stream.caller)
             self._unseen.pop(stream.id, None)
             self._idle_losses.discard(stream.id)
@@ -222,7 +225,10 @@ class Courier:
         return None
 
     def close(self, timeout_s: float, cause: Failure | None = None) -> None:
-        """End every stream. A site that does not answer in time reclaims at the lease's end."""
+        """End every stream. A site that does not answer in time reclaims at the lease's end.
+
+        One that is still heard gets longer, since hanging up would lose a `Close` on its way.
+        """
         self._end = cause or _CLOSED
         all_ended, stopped = Waiter(), Waiter()
 
@@ -230,6 +236,7 @@ class Courier:
             self._on_all_ended = all_ended
             for stream in list(self.streams.values()):
                 stream.caller.close()
+                self._hurry_close(stream.caller)
             self._check_all_ended()
 
         def stop() -> None:
@@ -242,7 +249,11 @@ class Courier:
 
         try:
             self.loop.post(ask)
-            self.loop.wait(all_ended, timeout_s)
+            for _ in range(_CLOSE_WAITS_MAX):
+                stamps = {caller: caller.stamp for caller in self._unclosed()}
+                self.loop.wait(all_ended, timeout_s)
+                if all(stamps.get(caller) == caller.stamp for caller in self._unclosed()):
+                    break
         finally:
             self.loop.post(stop)
             self.loop.wait(stopped, timeout_s)
@@ -306,8 +317,21 @@ class Courier:
             if promise := reference():
                 promise.break_off(failure)
 
+    def _hurry_close(self, caller: Caller) -> None:
+        """A `Close` that is behind chunks in the connection's buffers takes a fresh connection."""
+
+        def pass_the_queue() -> None:
+            if not caller.flows.channel.is_all_acknowledged:
+                caller.reconnect()
+
+        self.loop.later(_CLOSE_PASSES_AFTER_S, pass_the_queue)
+
+    def _unclosed(self) -> list[Caller]:
+        callers = [*[stream.caller for stream in list(self.streams.values())], *self._abandoned]
+        return [caller for caller in callers if not caller.is_ended]
+
     def _check_all_ended(self) -> None:
-        if self._on_all_ended and not self.streams:
+        if self._on_all_ended and not self._unclosed():
             waiter, self._on_all_ended = self._on_all_ended, None
             waiter.finish(Answer(0))
 
@@ -328,7 +352,8 @@ class Courier:
         self._flush_delay_s = _BUSY_FLUSH_DELAY_S if is_busy else _FLUSH_DELAY_S
 
     def _tick(self) -> None:
-        if self.is_stopped and not self.streams:
+        self._check_all_ended()
+        if self.is_stopped and not self._unclosed():
             return
         self.loop.later(TICK_S, self._tick)
         self.flush()

@@ -5,10 +5,9 @@ Only the loop's thread changes a stream. Other threads read `failure`, and count
 leak credit.
 """
 
-import heapq
 import threading
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -164,8 +163,6 @@ class Stream:
         self._credit_waiters: list[Waiter] = []
         self._scanned_position = 0
         self._last_use: dict[int, int] = {}
-        self._overdue: list[tuple[int, int, int]] = []
-        """A heap of (position of the last use, position of the free, id)."""
         self._executed_position = 0
 
     @property
@@ -244,7 +241,8 @@ class Stream:
         self._send_overdue_frees()
 
     def connected(self) -> None:
-        self._scanned_position, self._overdue = 0, []
+        self._scanned_position = 0
+        self._last_use.clear()
 
     def message(self, data: bytes | memoryview) -> None:
         for reply in _decode_replies(data):
@@ -326,18 +324,15 @@ class Stream:
                 self._credit_waiters.pop().finish(Answer(0))
 
     def _send_overdue_frees(self) -> None:
-        """Send round the stream each free that is stuck in it, once its last use is executed."""
-        self._find_overdue_frees()
-        frees = []
-        while self._overdue and self._overdue[0][0] <= self._executed_position:
-            _, position, object_id = heapq.heappop(self._overdue)
-            if position > self._executed_position:
-                frees.append(object_id)
-        for start in range(0, len(frees), _FREES_A_FRAME):
-            piece = ins.FreeAhead(frees[start : start + _FREES_A_FRAME])
-            self.caller.send_urgent(frames.encode(piece))
+        """Send round the stream each free that is stuck in it.
 
-    def _find_overdue_frees(self) -> None:
+        None waits for word that its last use has run, since that may be behind a long fetch.
+        """
+        frees = list(self._newly_overdue_frees())
+        for start in range(0, len(frees), _FREES_A_FRAME):
+            self.caller.send_urgent(frames.encode(frees[start : start + _FREES_A_FRAME]))
+
+    def _newly_overdue_frees(self) -> Iterator[frames.UrgentFree]:
         horizon = self._network.now() - limits.OVERDUE_S
         if not self._unexecuted or self._unexecuted[0].sent_at > horizon:
             self._last_use.clear()
@@ -346,10 +341,14 @@ class Stream:
                 break
             if batch.first_position <= self._scanned_position:
                 continue
+            previous = None
             for position, instruction in enumerate(batch.instructions(), batch.first_position):
                 if isinstance(instruction, int):
                     last_use = self._last_use.pop(instruction, 0)
-                    heapq.heappush(self._overdue, (last_use, position, instruction))
+                    # Nothing can hold up a free that follows its last use in one batch.
+                    if last_use != previous and position > self._executed_position:
+                        yield instruction, last_use
                 else:
+                    previous = position
                     self._last_use.update(dict.fromkeys(ins.ids_named(instruction), position))
             self._scanned_position = batch.last_position

@@ -6,6 +6,7 @@ import pickle
 import socket
 import subprocess
 import threading
+from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,11 +14,11 @@ import psutil
 
 from farpoint.config import SiteConfig
 from farpoint.site import children, orders
-from farpoint.sockets.endpoint import Endpoint
+from farpoint.sockets.endpoint import Buffer, Endpoint
 from farpoint.sockets.loop import Loop
 from farpoint.wire import frames
 from farpoint.wire.limits import MIB
-from farpoint.wire.network import Connection
+from farpoint.wire.network import Connection, Handler
 from farpoint.wire.replies import Failure
 
 _PIPE_BUFFER_BYTES = 4 * MIB
@@ -27,6 +28,32 @@ _COMPUTING_PERCENT_MIN = 10
 _Request = orders.Fork | orders.ForkSum
 
 _log = logging.getLogger(__name__)
+
+
+class _TwoLanes(Endpoint):
+    """While the socket is full, bulk waits apart, so that what is written next passes it."""
+
+    def __init__(self, loop: Loop, handler: Handler) -> None:
+        super().__init__(loop, handler)
+        self._bulk: deque[Sequence[Buffer]] = deque()
+
+    def write_bulk(self, *parts: Buffer) -> None:
+        if self._is_blocked:
+            self._bulk.append(parts)
+        else:
+            for part in parts:
+                self.write(part)
+
+    def _drain(self, sock: socket.socket) -> None:
+        super()._drain(sock)
+        while self._bulk:
+            self._queue.extend(self._bulk.popleft())
+            super()._drain(sock)
+
+    def _detach(self) -> None:
+        self._bulk.clear()
+        self._is_blocked = False
+        super()._detach()
 
 
 class ExecutorPipe:
@@ -41,7 +68,7 @@ class ExecutorPipe:
         ours, self.far_end = socket.socketpair()
         for end in (ours, self.far_end):
             end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _PIPE_BUFFER_BYTES)
-        self._endpoint = Endpoint(loop, self)
+        self._endpoint = _TwoLanes(loop, self)
         self._endpoint.attach(ours)
 
     def started(self, pid: int) -> None:
@@ -64,8 +91,9 @@ class ExecutorPipe:
     def send(self, order: orders.Order) -> None:
         if type(order) is orders.Arrive:
             parcel, order.parcel = order.parcel, frames.NO_BYTES
-            self._endpoint.write(frames.framed_lead(order, len(parcel)))
-            self._endpoint.write(parcel)
+            self._endpoint.write_bulk(frames.framed_lead(order, len(parcel)), parcel)
+        elif type(order) is orders.Deliver:
+            self._endpoint.write_bulk(frames.framed(order))
         else:
             self._endpoint.write(frames.framed(order))
 

@@ -169,6 +169,8 @@ class Executor:
                 session.arrivals.arrive(frames.decode_parcel(order.parcel))
             case orders.Deliver():
                 session.deliver(order.command, order.received_at)
+            case orders.Free():
+                session.free_ahead(order.frees)
             case orders.Drained():
                 session.replies.undrained_bytes -= order.size_bytes
             case orders.Compress():

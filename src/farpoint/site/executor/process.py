@@ -26,7 +26,6 @@ from farpoint.site.cores.queue import CoreQueue
 from farpoint.site.cores.table import CoreTable
 from farpoint.site.executor.doorbell import Doorbell
 from farpoint.site.executor.executor import Executor
-from farpoint.site.executor.heap import Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.processor_clock import ProcessorClock
 from farpoint.site.memory.allocator import Allocator, GrowthLimit
@@ -44,10 +43,16 @@ from farpoint.wire import frames
 from farpoint.wire.limits import KIB, MIB, TICK_S
 
 _READ_BYTES = 512 * KIB
-_READS_A_TURN_MAX = 64
+_READING_S_MAX = 0.1
+"""Between two turns, or at a time beside a long kernel."""
+_REST_OF_FRAME_MS = 20
 _DISK_THREADS = 64
 _IDLE_S, _IDLE_IN_STEP_S = 1.0, 3.0
 _CACHED_BYTES_MIN = 16 * MIB
+_UNUSED_BYTES_MAX, _UNUSED_S_MAX = 12 * MIB, 0.75
+"""More freed memory than this goes back to the system once it has been unused for this long."""
+_BEHIND_S = 0.5
+"""With work this old, urgent frees may soon come, and ticks are not slowed."""
 _ROOM_POLL_S = 0.002
 _QUICK_POLLERS = 8
 """If more executors wait for room, each looks less often."""
@@ -76,6 +81,10 @@ class _Process:
         self._is_tidy = True
         self._peak_bytes = 0
         """The most that a session has needed since memory was last given back."""
+        self._held_bytes, self._held_at = 0, 0.0
+        """The most that the objects were seen to take since then, and when they last took that."""
+        self._readable = select.poll()
+        self._readable.register(pipe, select.POLLIN)
         self._late_tick = linux.Alarm()
         self._growth = GrowthLimit(config.session_memory_bytes)
         ledger = Ledger.open(config.run_dir, config.memory_bytes)
@@ -152,9 +161,7 @@ class _Process:
 
     def _note_work(self) -> None:
         self._worked_at, self._is_tidy = time.monotonic(), False
-        self._peak_bytes = max(
-            [self._peak_bytes, *[heap.footprint_bytes for heap in self._heaps()]]
-        )
+        self._peak_bytes = max(self._peak_bytes, self._footprint_bytes())
 
     def _rest_s(self) -> float:
         rest_s = min(self._executor.rest_s(), max(self._tick_due_at - time.monotonic(), 0))
@@ -168,10 +175,15 @@ class _Process:
         return future
 
     def _read_orders(self) -> None:
-        for _ in range(_READS_A_TURN_MAX):
+        """It waits a moment for the rest of a frame. Otherwise each long kernel would let only a
+        socket's buffer through, and a free or the session's end would wait for many kernels."""
+        until = time.monotonic() + _READING_S_MAX
+        while time.monotonic() < until:
             try:
                 data = self._pipe.recv(_READ_BYTES, socket.MSG_DONTWAIT)
             except BlockingIOError:
+                if self._reader.is_inside_frame and self._readable.poll(_REST_OF_FRAME_MS):
+                    continue
                 return
             except OSError:
                 data = b""
@@ -180,22 +192,36 @@ class _Process:
             self._worked_at, self._is_tidy = time.monotonic(), False
             for order in self._reader.feed(data):
                 self._executor.handle(order)
-            if len(data) < _READ_BYTES:
+            if len(data) < _READ_BYTES and not self._reader.is_inside_frame:
                 return
 
     def _tick(self) -> None:
         now = time.monotonic()
         if now >= self._tick_due_at:
-            # Sessions that wait for memory need the others' claims back promptly.
-            is_slow = self._cores.executors > _CROWD and not self.host.room.is_contended
-            period_s = _CROWDED_TICK_S if is_slow else TICK_S
+            period_s = _CROWDED_TICK_S if self._may_tick_slowly(now) else TICK_S
             self._tick_due_at = now + period_s
             self._late_tick.ring_every(TICK_S / 2, after_s=period_s + _LATE_S)
-            needed_bytes = sum(heap.footprint_bytes for heap in self._heaps())
+            needed_bytes = self._footprint_bytes()
             self._executor.tick()
             self._allocator.tick(needed_bytes)
-            if self._executor.sessions:
+            if self._executor.session:
                 self._growth.renew()
+        self._trim_unused(now)
+
+    def _may_tick_slowly(self, now: float) -> bool:
+        session = self._executor.session
+        is_behind = session is not None and now - session.backlog_since > _BEHIND_S
+        # Sessions that wait for memory need the others' claims back promptly.
+        return self._cores.executors > _CROWD and not (is_behind or self.host.room.is_contended)
+
+    def _trim_unused(self, now: float) -> None:
+        """By the clock, since ticks may be slow and a session's claim may outlast its objects."""
+        used_bytes = self._used_bytes()
+        if used_bytes >= self._held_bytes - _UNUSED_BYTES_MAX:
+            self._held_bytes, self._held_at = max(self._held_bytes, used_bytes), now
+        elif now - self._held_at >= _UNUSED_S_MAX:
+            self._allocator.trim()
+            self._held_bytes, self._held_at = used_bytes, now
 
     def _tidy_when_idle(self) -> None:
         idle_s = _IDLE_IN_STEP_S if self._executor.is_in_step else _IDLE_S
@@ -205,7 +231,7 @@ class _Process:
             self._give_back_memory()
         elif self._peak_bytes > _CACHED_BYTES_MIN:
             # Far more executors than cores may each keep a step's worth.
-            cached_bytes = self._peak_bytes - sum(heap.used_bytes() for heap in self._heaps())
+            cached_bytes = self._peak_bytes - self._used_bytes()
             if cached_bytes > _CACHED_BYTES_MIN and not self.host.room.may_keep(cached_bytes):
                 self._give_back_memory()
 
@@ -215,8 +241,11 @@ class _Process:
         self._peak_bytes = 0
         self.host.room.may_keep(0)
 
-    def _heaps(self) -> list[Heap]:
-        return [session.heap for session in self._executor.sessions.values()]
+    def _used_bytes(self) -> int:
+        return session.heap.used_bytes() if (session := self._executor.session) else 0
+
+    def _footprint_bytes(self) -> int:
+        return session.heap.footprint_bytes if (session := self._executor.session) else 0
 
     def _stand_in(self) -> None:
         while True:

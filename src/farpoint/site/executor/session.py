@@ -5,6 +5,7 @@ disk or the door, so a session that waits gives up its executor.
 """
 
 import functools
+import math
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Sequence
 from dataclasses import dataclass
@@ -28,6 +29,7 @@ from farpoint.site.executor.program import Fused, Intake, Item, Spread
 from farpoint.site.executor.read_ahead import ReadAhead
 from farpoint.site.executor.replies import Replies
 from farpoint.site.executor.requests import Requests, ShapesUndecided, StoreRequest
+from farpoint.site.executor.urgent_frees import UrgentFrees
 from farpoint.site.executor.waiting import Wait, Waiting, at_once
 from farpoint.site.kernels.internals import trim_tensor_memory
 from farpoint.site.memory.reservations import NoRoomYet
@@ -101,6 +103,7 @@ class Session:
         self._datasets.on_read = self._read_ahead
         self._running_batch: tuple[int, Sequence[ins.Instruction]] = (0, ())
         """With the position at which it starts."""
+        self._urgent_frees = UrgentFrees()
         self._consumed_bytes = 0
         self._failures = 0
         self._refusal: Failure | None = None
@@ -119,6 +122,13 @@ class Session:
         return "disk" if self.requests.is_on_disk else self._cause
 
     @property
+    def backlog_since(self) -> float:
+        """When the door got the oldest batch that is not finished."""
+        if self._running_batch[1]:
+            return self.requests.received_at
+        return self._batches[0][2] if self._batches else math.inf
+
+    @property
     def objects(self) -> int:
         return len(self.heap.cells) + len(self._plans)
 
@@ -131,8 +141,10 @@ class Session:
         self._consumed_bytes += len(encoded)
         if isinstance(command, ins.Cancel):
             self.arrivals.cancel(command)
-        else:
-            self._free(command.ids)
+
+    def free_ahead(self, encoded: memoryview) -> None:
+        self._consumed_bytes += len(encoded)
+        self._free(self._urgent_frees.add(encoded, self.position))
 
     def run(self, slice_end: float) -> None:
         """Execute until that time, or until the stream must wait."""
@@ -158,6 +170,7 @@ class Session:
         self.replies.flush(*books, force=force or self.can_go_on == self._has_batches)
 
     def tick(self, now: float, *, is_running: bool) -> None:
+        self._free(self._urgent_frees.take_due(self.position))
         if not is_running:
             self.requests.withdrawn.look(self._replay_frame.values())
             self._ahead.tick(now)
