@@ -9,12 +9,13 @@ from collections.abc import Callable
 
 from farpoint.errors import ProtocolError
 from farpoint.wire.frames import NO_BYTES, Ack, Chunk, framed, framed_lead
-from farpoint.wire.limits import CHUNK_BYTES, MIB
+from farpoint.wire.limits import MIB
 from farpoint.wire.network import Connection
 from farpoint.wire.window import ACKS_A_WINDOW, Window
 
 _PART_BYTES_MIN = 256
 """What a short chunk counts for against a message's limit."""
+_PINNED_MAX = 3
 _UNASKED_BYTES_MAX = MIB
 """A session waits for the delivery of what it has sent, so even a wide window asks this often."""
 
@@ -28,14 +29,17 @@ class Channel:
         message_bytes_max: int,
         delivered: Callable[[], None] = lambda: None,
         cleared: Callable[[], None] = lambda: None,
+        unfinished_bytes_max: int | None = None,
     ) -> None:
         """`delivered` is called for each sent message, in order, once the other end has it all.
 
-        `cleared` is called when chunks that had to wait have all been written.
+        `cleared` is called when chunks that had to wait have all been written. All flows'
+        unfinished messages together may have `unfinished_bytes_max`, by default as many as one.
         """
         self._cleared = cleared
         self.received = 0
         self._message_bytes_max = message_bytes_max
+        self._unfinished_bytes_max = unfinished_bytes_max or message_bytes_max
         self._delivered = delivered
         self._connection: Connection | None = None
         self._waiting: deque[_Piece] = deque()
@@ -45,8 +49,8 @@ class Channel:
         self._acknowledged_at_attach = 0
         self._window = Window()
         self._parts: dict[int, list[bytes | memoryview]] = {}
-        self._parts_bytes = 0
-        """Of all flows' unfinished messages."""
+        self._parts_bytes: dict[int, int] = {}
+        self.unfinished_bytes = 0
         self._unasked_bytes = self._asked_for = 0
         self._owes_ack = False
 
@@ -111,7 +115,9 @@ class Channel:
             raise ProtocolError(f"chunk {chunk.number} came when {self.received} was due")
         payload = chunk.payload
         counted_bytes = len(payload) if chunk.is_last else max(len(payload), _PART_BYTES_MIN)
-        if self._parts_bytes + counted_bytes > self._message_bytes_max:
+        message_bytes = self._parts_bytes.get(chunk.flow, 0) + counted_bytes
+        is_crowded = self.unfinished_bytes + counted_bytes > self._unfinished_bytes_max
+        if message_bytes > self._message_bytes_max or is_crowded:
             raise ProtocolError(f"a message passes the limit of {self._message_bytes_max} bytes")
         self.received += 1
         self._owes_ack |= chunk.wants_ack
@@ -119,13 +125,14 @@ class Channel:
             self.acknowledge(chunk.ack, now)
         if not chunk.is_last:
             # A short one is copied, so that it keeps no large buffer alive.
-            part = bytes(payload) if len(payload) < CHUNK_BYTES else payload
-            self._parts.setdefault(chunk.flow, []).append(part)
-            self._parts_bytes += counted_bytes
+            is_short = _PINNED_MAX * len(payload) < memoryview(payload.obj).nbytes
+            self._parts.setdefault(chunk.flow, []).append(bytes(payload) if is_short else payload)
+            self._parts_bytes[chunk.flow] = message_bytes
+            self.unfinished_bytes += counted_bytes
             return None
         if (parts := self._parts.pop(chunk.flow, None)) is None:
             return payload
-        self._parts_bytes -= sum(max(len(part), _PART_BYTES_MIN) for part in parts)
+        self.unfinished_bytes -= self._parts_bytes.pop(chunk.flow)
         return b"".join([*parts, payload])
 
     def answer(self) -> None:

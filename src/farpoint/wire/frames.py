@@ -13,6 +13,7 @@ from farpoint.wire.replies import Failure
 
 T = TypeVar("T")
 StreamId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
+_Name = Annotated[str, msgspec.Meta(max_length=NAME_CHARACTERS_MAX)]
 NO_BYTES = memoryview(b"")
 _HEADER = struct.Struct(">I")
 _HEADER_BYTES = _HEADER.size
@@ -22,6 +23,7 @@ _BINARY_32, _BINARY_HEADER = 0xC6, struct.Struct(">BI")
 _ARRAY_32 = 0xDD
 _LAYOUT_BYTES_MAX = 2048
 _SECONDS_MAX = 1e12
+_PART_BYTES_MIN = 4096
 
 encode = msgspec.msgpack.Encoder().encode
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -131,7 +133,7 @@ class Want(_Frame, tag=10):
     """Asks for grants of so many more bytes, sent or not. Zero withdraws all of the flow's."""
 
     flow: Count
-    researcher: Annotated[str, msgspec.Meta(max_length=NAME_CHARACTERS_MAX)]
+    researcher: _Name
     """Read only from a site."""
     size_bytes: Count
 
@@ -144,9 +146,9 @@ class Grant(_Frame, tag=11):
 class Parcel(msgspec.Struct, array_like=True, gc=False):
     """The message from site to site: a piece of a transfer's value, or why there is none."""
 
-    researcher: str
-    stream: str
-    source: str
+    researcher: _Name
+    stream: _Name
+    source: _Name
     ticket: int
     layout: Annotated[bytes, msgspec.Meta(max_length=_LAYOUT_BYTES_MAX)]
     """An encoded `Layout`. It is only compared with the one that the receiver expects."""
@@ -232,6 +234,9 @@ class FrameReader(Generic[T]):
             self._parts.append(view[:start])
             if start > total:
                 self._missing_bytes -= total
+                if len(self._parts[-2]) + total < _PART_BYTES_MIN:
+                    # Or a frame that trickles in would take far more memory than it has bytes.
+                    self._parts[-2:] = [memoryview(b"".join(self._parts[-2:]))]
                 return []
             parts, self._parts, self._missing_bytes = self._parts, [], 0
             frames.append(self._decode(b"".join(parts)))
