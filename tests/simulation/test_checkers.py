@@ -29,11 +29,10 @@ def a_fetch_frees_its_operand(patch):
 
 
 def a_free_ignores_the_last_use(patch):
-    def find_without_last_uses(self, find=Stream._find_overdue_frees):
-        find(self)
-        self._overdue = sorted((0, *rest) for _, *rest in self._overdue)
+    def find_without_last_uses(self, find=Stream._newly_overdue_frees):
+        return [(key, 0) for key, _ in find(self)]
 
-    patch(Stream, "_find_overdue_frees", find_without_last_uses)
+    patch(Stream, "_newly_overdue_frees", find_without_last_uses)
 
 
 def a_batch_is_repeated_after_a_reconnection(patch):

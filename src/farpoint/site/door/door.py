@@ -336,8 +336,7 @@ class Door:
             case frames.Chunk():
                 message = flows.channel.receive(frame, now)
                 if message is not None and tenancy.worker:
-                    deliver = orders.Deliver(tenancy.stream, memoryview(message), self._now())
-                    self._forward(tenancy, len(message), deliver)
+                    self._forward(tenancy, message)
                 elif message is not None:
                     self._route_parcel(message, flows.queue_s, now)
             case frames.Stamp():
@@ -352,20 +351,23 @@ class Door:
             case frames.Echo():
                 flows.echoed(frame)
             case frames.Urgent() if tenancy.worker:
-                free = orders.Free(tenancy.stream, memoryview(frame.payload))
-                self._forward(tenancy, len(frame.payload), free)
+                self._count(tenancy, len(frame.payload))
+                tenancy.worker.pipe.send(orders.Free(tenancy.stream, memoryview(frame.payload)))
             case frames.Close():
                 self._end(tenancy, self._closed(), answer_when_freed=tenancy.worker is not None)
             case _:
                 raise errors.ProtocolError(f"a {type(frame).__name__} frame is out of place")
 
-    def _forward(self, session: Tenancy, size_bytes: int, order: orders.Order) -> None:
+    def _forward(self, session: Tenancy, command: bytes | memoryview) -> None:
         assert session.worker
+        self._count(session, len(command))
+        session.worker.pipe.send(orders.Deliver(session.stream, memoryview(command), self._now()))
+
+    def _count(self, session: Tenancy, size_bytes: int) -> None:
         self.link.user(session.identity.name).received(size_bytes, session.lease.flows.queue_s)
         session.forwarded_bytes += size_bytes
         if session.backlog_bytes > limits.BACKLOG_BYTES_MAX:
             raise errors.ProtocolError("the client sent more than its credit")
-        session.worker.pipe.send(order)
 
     def _route_parcel(self, encoded: bytes | memoryview, queue_s: float, now: float) -> None:
         parcel = frames.decode_parcel(encoded)
