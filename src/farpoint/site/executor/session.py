@@ -232,7 +232,7 @@ class Session:
         self.heap.free(self.heap.cells, *keys)
         if self._plans and not self._plans.keys().isdisjoint(keys):
             for key in self._plans.keys() & keys:
-                self.heap.other_bytes -= self._plans.pop(key).size_bytes
+                self.heap.charge_plan(-self._plans.pop(key).size_bytes)
             self.heap.prepared.clear()
 
     def _run_stream(self) -> Generator[Wait, None, None]:
@@ -462,7 +462,7 @@ class Session:
         trim_tensor_memory()
         plan = self._plans[register.result] = build_plan(register, self._scope.definitions)
         # Charged and not refused, since a refused plan could not poison what it writes.
-        self.heap.other_bytes += plan.size_bytes
+        self.heap.charge_plan(plan.size_bytes)
         if self.heap.other_bytes > self.heap.quota_bytes + limits.BACKLOG_BYTES_MAX:
             raise errors.QuotaExceeded("the session's plans pass its memory quota")
 
