@@ -7,6 +7,7 @@ differs between the runs is a finding. Errors are fine.
 
 import argparse
 import ctypes
+import functools
 import json
 import mmap
 import os
@@ -26,7 +27,7 @@ from farpoint.site.kernels import argument_checks
 from farpoint.site.kernels import trials as kernel_trials
 from farpoint.wire.tensors import layout_of, view
 from tests.operations.calls import Call, load_calls, raw_bytes
-from tests.operations.mutations import single_mutations, with_odd_values
+from tests.operations.mutations import single_mutations, with_all_changed, with_odd_values
 
 CALL_CPU_S_MAX = 2
 BLOCK_BYTES_MAX = 16 << 20
@@ -112,12 +113,12 @@ def cases(calls, mutations_max, seed):
     return [*(lambda call=call: call for call in calls), *singles, *pairs]
 
 
-def cases_of_values(calls, count, seed):
-    """Valid calls, changed in their operands' values alone."""
+def random_cases(change, calls, count, seed):
+    """Valid calls, each changed by chance."""
 
     def make(number):
         chance = random.Random(f"{seed} {number}")
-        return with_odd_values(chance.choice(calls), chance)
+        return change(chance.choice(calls), chance)
 
     return [lambda number=number: make(number) for number in range(count)]
 
@@ -187,6 +188,9 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--unchecked", action="store_true", help="switch the argument checks off")
     parser.add_argument("--values", action="store_true", help="change values alone, many at once")
+    parser.add_argument(
+        "--together", action="store_true", help="change types, sizes, options and values at once"
+    )
     options = parser.parse_args()
     if options.unchecked:
         argument_checks.check_signature = lambda operation, arguments: None
@@ -198,9 +202,11 @@ def main():
     harvested = load_calls(options.calls)
     resource.setrlimit(resource.RLIMIT_DATA, (HEAP_BYTES_MAX, HEAP_BYTES_MAX))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    guard = Guard()
+    guard, choose = Guard(), cases
+    if options.values or options.together:
+        change = with_all_changed if options.together else with_odd_values
+        choose = functools.partial(random_cases, change)
     for name in map(str.strip, sys.stdin):
-        choose = cases_of_values if options.values else cases
         makers = choose(harvested[name], options.mutations, f"{options.seed} {name}")
         run_operation(name, makers, guard)
 

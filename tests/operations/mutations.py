@@ -9,6 +9,18 @@ from tests.operations.calls import snapshot, tensors_in
 
 INTEGERS = (0, 1, -1, 2, -7, 100, 2**31 - 1, 2**32 + 1, 2**62, 2**63 - 1, -(2**63))
 FLOATS = (0.0, -1.0, 0.01, 7.5, 1e30, math.inf, math.nan)
+_ELEMENTS_MAX = 1 << 15
+_TYPES = (
+    *(torch.float64, torch.float16, torch.bfloat16, torch.bfloat16, torch.complex64),
+    *(torch.int64, torch.int64, torch.int32, torch.int8, torch.uint8, torch.bool),
+)
+_EDGES = {
+    "int": (0, 1, -1, -1, 2**32 - 1),
+    "float": (0.0, 0.5, 1.0, -1.0),
+    "number": (0, 0, 0.0, 1, -1, 0.5),
+    "ScalarType": _TYPES,
+}
+"""Options at which kernels take a short cut, or divide."""
 
 
 def single_mutations(call):
@@ -38,7 +50,12 @@ def single_mutations(call):
 
 def with_odd_values(call, chance):
     """The call with odd values strewn over its operands, as a function of a record can do."""
+    if dtype := chance.choice([None, None, torch.float64, torch.float16]):
+        call = _retype_everywhere(call, dtype)
+    return _strewn(call, chance)
 
+
+def _strewn(call, chance):
     def strew(tensor):
         tensor = snapshot(tensor)
         span = tensor.untyped_storage().nbytes() // tensor.element_size()
@@ -56,9 +73,41 @@ def with_odd_values(call, chance):
         flat[places] = torch.tensor(chance.choices(odd, k=len(places)), dtype=wide).to(flat.dtype)
         return tensor
 
-    if dtype := chance.choice([None, None, torch.float64, torch.float16]):
-        call = _retype_everywhere(call, dtype)
     return call.map_tensors(strew).changed("all:odd values")
+
+
+def with_all_changed(call, chance):
+    """The call with other types, sizes, options and values at once, and mostly still valid."""
+    if dtype := chance.choice([None, *_TYPES]):
+        call = _retype_everywhere(call, dtype)
+    sizes = sorted({size for tensor in tensors_in(call.arguments) for size in tensor.shape})
+    if chance.random() < 0.5 and len(sizes) <= 4:
+        # Libraries take over from PyTorch's own loops at some size.
+        for old in sizes[::-1]:
+            new = old + chance.choice([16, 32])
+            shapes = (tensor.shape for tensor in tensors_in(call.arguments))
+            counts = (math.prod(new if size == old else size for size in each) for each in shapes)
+            if old > 1 and chance.random() < 0.7 and max(counts) <= _ELEMENTS_MAX:
+                call = _resize_everywhere(call, old, new)
+    share = chance.choice([0.2, 0.5, 1])
+    for parameter in lookup(call.name).parameters:
+        value = call.arguments.get(parameter.name, parameter.default)
+        kind = parameter.type.removeprefix("Optional[").removesuffix("]")
+        options = (not value,) if kind == "bool" else _EDGES.get(kind)
+        if options and not isinstance(value, torch.Tensor) and chance.random() < share:
+            option = chance.choice(options)
+            call = call.changed(f"{parameter.name}:{option}", **{parameter.name: option})
+    if chance.random() < 0.3:
+        call = call.map_tensors(_least).changed("all:least")
+    elif chance.random() < 0.5:
+        call = _strewn(call, chance)
+    return call
+
+
+def _least(tensor):
+    if tensor.is_floating_point() or tensor.is_complex() or tensor.dtype == torch.bool:
+        return tensor
+    return torch.full_like(tensor, torch.iinfo(tensor.dtype).min)
 
 
 def _overflowing_division(call, dtype, swap):

@@ -110,6 +110,25 @@ def test_no_call_crashes_or_touches_other_memory(harvested, calls_path, with_rul
     assert len(counts) == len(names)
 
 
+@pytest.mark.parametrize(("is_exempt", "mutations"), [(True, 60), (False, 20)])
+def test_no_call_breaks_with_types_sizes_options_and_values_changed_together(
+    harvested, calls_path, is_exempt, mutations
+):
+    """A kernel that is exempt from zeroing, and leaves part of a result unwritten, shows junk."""
+    names = sorted(name for name in harvested[0] if lookup(name).fills_results == is_exempt)
+    findings, counts = mutate(
+        calls_path, names, f"--mutations={mutations}", "--together", workers=2
+    )
+    assert [finding for finding in findings if finding["fault"] != "slow"] == []
+    assert len(counts) == len(names)
+
+
+def test_changing_all_together_finds_what_single_changes_miss(calls_path):
+    names = ["avg_pool2d.default"]
+    findings, _ = mutate(calls_path, names, "--mutations=3000", "--together", "--unchecked")
+    assert any("divisor_override:-1" in item["note"] for item in findings)
+
+
 def test_the_campaign_finds_faults_when_the_checks_are_off(calls_path):
     names = ["max_pool2d_with_indices_backward.default", "native_layer_norm_backward.default"]
     findings, _ = mutate(calls_path, names, "--mutations=300", "--unchecked")
