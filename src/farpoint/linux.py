@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import platform
+import signal
 import struct
 import time
 
@@ -17,6 +18,7 @@ _UFFDIO_API, _UFFDIO_REGISTER, _UFFDIO_UNREGISTER = 0xC018AA3F, 0xC020AA00, 0x80
 _UFFDIO_COPY = 0xC028AA03
 _UFFD_MESSAGE = struct.Struct("16xQ8x")
 _SYS_PIDFD_OPEN = 434
+_PR_SET_PDEATHSIG = 1
 
 _TimerSetting = ctypes.c_long * 4
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -44,6 +46,21 @@ def punch_hole(descriptor: int, offset: int, size_bytes: int) -> None:
 def pidfd_open(pid: int) -> int:
     # The C library has had a wrapper only since glibc 2.36.
     return _checked(_libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def die_with_parent(parent: int) -> None:
+    """Linux kills this process when the thread that forked it ends, in process `parent`."""
+    _checked(_libc.prctl(*map(ctypes.c_ulong, (_PR_SET_PDEATHSIG, signal.SIGKILL))))
+    if os.getppid() != parent:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def processor_clock(pid: int) -> int:
+    """For `time.clock_gettime`."""
+    clock = ctypes.c_int()
+    if number := _libc.clock_getcpuclockid(pid, ctypes.byref(clock)):
+        raise OSError(number, os.strerror(number))
+    return clock.value
 
 
 class Alarm:

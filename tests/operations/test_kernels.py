@@ -141,6 +141,14 @@ def test_an_integer_range_needs_a_whole_step(dtype):
             Call(f"range.{name}", arguments | more).prepare()
 
 
+def test_powers_of_complex_numbers_are_not_summed_in_a_real_type():
+    if not hasattr(torch.ops.aten, "linalg__powsum"):
+        pytest.skip("this PyTorch lacks the operation")
+    arguments = {"self": torch.ones(3, dtype=torch.complex64), "dtype": torch.bfloat16}
+    with pytest.raises(OperationFailed, match="must be complex"):
+        Call("linalg__powsum.default", arguments).prepare()
+
+
 def test_an_out_of_the_wrong_shape_is_refused_and_its_neighbours_stay():
     storage = torch.zeros(8)
     with pytest.raises(OperationFailed, match="resize"):

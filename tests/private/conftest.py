@@ -38,6 +38,9 @@ class Clinic:
     def audited(self, name):
         return [entry for entry in self.steward.audit.entries() if name in entry.datasets]
 
+    def overruns(self, name):
+        return [entry.detail for entry in self.audited(name) if entry.event == "overrun"]
+
 
 @pytest.fixture(scope="package")
 def keeping_cluster():

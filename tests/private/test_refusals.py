@@ -89,10 +89,15 @@ def test_a_tensor_that_an_earlier_function_kept(clinic, data):
         data.sum(caching, range(20), **TERMS)
 
 
-def test_a_kernel_whose_time_has_no_bound(data):
-    def looping(record):
-        return torch.special.hermite_polynomial_h(record["x"], record["x"] * 1e9)
-
+@pytest.mark.parametrize(
+    "looping",
+    [
+        lambda record: torch.special.hermite_polynomial_h(record["x"], record["x"] * 1e9),
+        lambda record: torch.special.zeta(2.0, record["x"]),
+        lambda record: torch.polygamma(2, record["x"]),
+    ],
+)
+def test_a_kernel_whose_time_has_no_bound(data, looping):
     with pytest.raises(fp.PlanError, match="time depends on values"):
         data.sum(looping, range(20), **TERMS).cpu()
 

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 import farpoint as fp
 from farpoint import accounting
-from farpoint.wire.passes import Pass
+from farpoint.wire.passes import SUM_COST_MIN, Pass
 from tests.private.conftest import SITE
 from tests.private.one_machine import kept_keys
 
@@ -60,6 +60,13 @@ def test_a_pass_is_paid_for_once_and_a_repeated_row_starts_another(clinic):
     budget = clinic.site.private(name).budget()
     assert (budget.epsilon, budget.delta) == (8, 1e-5)
     assert budget.remaining == pytest.approx(accounting.cost_of(8) - spent)
+
+
+def test_no_noise_makes_a_sum_free(clinic):
+    data = clinic.open(FIELDS)
+    for rows in ([0], [1], [2], [0]):
+        data.sum(scan, rows, clip=1, noise=1e9)
+    assert data.budget().spent == pytest.approx(4 * SUM_COST_MIN)
 
 
 def test_a_run_spends_exactly_its_budget_and_is_then_refused_at_the_call(clinic):

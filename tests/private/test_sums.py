@@ -201,8 +201,23 @@ def test_one_record_moves_a_sum_by_no_more_than_the_clip(clinic, dtype):
     without = total(range(ordinary))
     for row in range(ordinary, len(x)):
         moved = (total([row, *range(ordinary)]) - without).norm()
-        is_finite = (x[row] ** 5).double().norm().isfinite() and index[row] == 0
+        is_finite = (x[row] ** 5).isfinite().all() and index[row] == 0
         assert moved <= clip * is_finite + 1e-4, row
+
+
+def test_a_finite_result_is_clipped_however_large(clinic):
+    x = torch.tensor([[3e200, -4e200], [1.2e308, 1.6e308]], dtype=torch.float64)
+    data = clinic.open({"x": x}, epsilon=AMPLE)
+    for row, expected in enumerate([[0.6, -0.8], [0.6, 0.8]]):
+        total = data.sum(lambda record: record["x"], [row], clip=1, noise=1e-5)
+        assert total.tolist() == pytest.approx(expected, abs=1e-3)
+
+
+def test_a_field_of_no_bytes_and_a_result_of_none(clinic):
+    data = clinic.open({"x": torch.zeros(20, 0)}, epsilon=AMPLE)
+    count = data.sum(lambda record: record["x"].sum() + 1, range(20), clip=1, noise=1e-5)
+    assert count.item() == pytest.approx(20, abs=1e-3)
+    assert data.sum(lambda record: record["x"], range(20), clip=1, noise=1).tolist() == []
 
 
 def test_noise_is_gaussian_on_a_grid_and_never_repeats(clinic):

@@ -1,77 +1,22 @@
-"""A sum's turns are padded, an overrun is audited, and other sessions run meanwhile."""
+"""A sum's turns are padded, and a grant allows only a few overruns in its life."""
 
 import contextlib
-import threading
+import functools
 import time
-from types import SimpleNamespace
 
 import pytest
 import torch
 
 import farpoint as fp
-from farpoint.site.executor import turns
-from farpoint.site.policy.privacy import padding
+from farpoint.site.policy.privacy import overruns, padding
+from farpoint.site.policy.privacy.overruns import OVERRUNS_MAX
 from tests.private.conftest import AMPLE, SITE
 
 
-def test_a_turns_time_has_few_possible_values():
-    allowed_s = padding.allowance_s(0.1, overruns=0)
-    times = {padding.padded_s(allowed_s, 0.1 * ratio / 10) for ratio in range(311)}
-    assert times == {allowed_s, 4 * allowed_s, 16 * allowed_s}
-    assert padding.padded_s(allowed_s, 0.1 * 1.9) == allowed_s
-
-
-@pytest.mark.parametrize("part_s", [[1e-5], [0.002, 0.004, 0.0001], [1.0, 1.0]])
-@pytest.mark.parametrize("records", [0, 1, 1001])
-def test_a_schedule_takes_every_step_once_in_short_turns(part_s, records):
-    planned = list(turns.schedule(part_s, records))
-    assert sum(count for count, _ in planned) == records * len(part_s)
-    assert sum(expected_s for _, expected_s in planned) == pytest.approx(records * sum(part_s))
-    assert all(expected_s < turns.TURN_S + max(part_s) for _, expected_s in planned)
-
-
-def computing(seconds):
-    until_s = time.thread_time() + seconds
-    while time.thread_time() < until_s:
-        pass
-
-
-@pytest.mark.parametrize(
-    ("step", "least_s", "overruns"),
-    [
-        (lambda: None, 0.05, 0),
-        (lambda: time.sleep(0.1), 0.05, 0),
-        (lambda: computing(0.06), 0.2, 1),
-    ],
-)
-def test_a_turn_computes_through_its_padding_and_time_off_the_core_is_no_overrun(
-    step, least_s, overruns
-):
-    seen, began_s = [], time.thread_time()
-    turn = turns.PaddedTurn(0.05, lambda: seen.append(1))
-    turn.take((step() for _ in range(9)), 1)
-    turn.check()
-    assert time.thread_time() - began_s >= least_s and len(seen) == overruns
-
-
-def test_an_overrun_is_seen_once_and_while_its_kernel_still_runs():
-    seen = []
-    turn = turns.PaddedTurn(0.01, lambda: seen.append(threading.current_thread()))
-
-    def endless():
-        while not seen:
-            pass
-        yield
-
-    def watch():
-        while not seen:
-            turn.check()
-
-    watcher = threading.Thread(target=watch)
-    watcher.start()
-    turn.take(endless(), 1)
-    watcher.join()
-    assert seen == [watcher]
+def test_an_overruns_time_has_few_possible_values_and_covers_the_work():
+    multiples = {taken_s: padding.multiple(10, taken_s) for taken_s in range(11, 200)}
+    assert set(multiples.values()) == {2, 4, 8, 16, 32}
+    assert all(10 * multiple > taken_s for taken_s, multiple in multiples.items())
 
 
 def costly_unless_it_fails(record):
@@ -117,17 +62,24 @@ def test_a_private_sum_uses_one_thread_and_leaves_the_session_its_own(clinic):
         assert fields["x"][0].to(site.device).sum().cpu() == sums[3]
 
 
-def costly_on_real_records(record):
+def costly_on_real_records(record, size=400):
     """On a made-up record the matrix is not finite, and the kernel refuses it at once."""
-    square = torch.rand(300, 300, device=record["x"].device)
+    square = torch.rand(size, size, device=record["x"].device)
     return torch.ops.aten._linalg_eigvals(square / (record["x"] > 1)).real.sum()
 
 
-def test_an_overrun_is_audited(clinic):
+def overrun(data, number):
+    """Each number gives another function, whose padding has not grown yet."""
+    function = functools.partial(costly_on_real_records, size=400 + number)
+    return data.sum(function, range(16), clip=1, noise=99)
+
+
+def test_a_function_that_is_slow_on_real_records_overruns_once_and_gives_its_sums(clinic):
     data = clinic.open({"x": torch.full((16, 1), 7)})
-    data.sum(costly_on_real_records, range(16), clip=1, noise=9).cpu()
-    overruns = [entry.detail for entry in clinic.audited(data.name) if entry.event == "overrun"]
-    assert "a private sum's records were slow" in overruns
+    for _ in range(OVERRUNS_MAX):
+        overrun(data, 0).cpu()
+    # The first overrun leaves half as much room again, and a busy machine may need a second.
+    assert clinic.overruns(data.name) in ([overruns.SLOW], [overruns.SLOW] * 2)
 
 
 def test_an_overrun_is_audited_though_its_session_ends_first(clinic):
@@ -135,46 +87,62 @@ def test_an_overrun_is_audited_though_its_session_ends_first(clinic):
     with contextlib.closing(clinic.cluster.connect()) as session:
         data = session.sites[SITE].private(name)
         pending = fp.fetch(data.sum(costly_on_real_records, range(2000), clip=1, noise=9))
-        while not any(entry.event == "overrun" for entry in clinic.audited(name)):
+        while not clinic.overruns(name):
             assert not pending.done()
             time.sleep(0.05)
     assert not any(entry.event == "release" for entry in clinic.audited(name))
 
 
-def test_overruns_lengthen_a_researchers_padding_until_none_is_left_to_read(clinic):
-    name = clinic.add({"x": torch.full((2, 1), 7)})
-    overruns = padding.Overruns(clinic.steward.catalogue, "researcher")
-    counts = [0.0]
-    while len(counts) < 6 or counts[-1] > counts[-6]:
-        assert len(counts) < 100
-        with clinic.cluster.connect() as session:
-            data = session.sites[SITE].private(name)
-            data.sum(costly_on_real_records, range(2), clip=1, noise=99).cpu()
-        counts.append(overruns.count(name))
-    assert counts[-1] > 0.9 and overruns.count("another") == 0
+def test_parallel_sessions_get_few_overruns_and_only_a_new_grant_gives_more(make_cluster):
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    cluster.add_dataset(SITE, "d", {"x": torch.full((16, 1), 7)})
+    cluster.grant(SITE, "d")
+
+    def cheap_sum():
+        with cluster.connect() as session:
+            session.sites[SITE].private("d").sum(lambda r: r["x"], [0], clip=1, noise=9).cpu()
+
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(contextlib.closing(cluster.connect())) for _ in range(8)]
+        handles = [session.sites[SITE].private("d") for session in sessions]
+        pending = [fp.fetch(overrun(data, number)) for number, data in enumerate(handles)]
+        failures = [failure for each in pending if (failure := each.exception())]
+    assert len(failures) == len(pending) - (OVERRUNS_MAX - 1)
+    assert all(isinstance(failure, fp.ReleaseRefused) for failure in failures)
+    steward = cluster._steward(SITE)
+    assert sum(entry.event == "overrun" for entry in steward.audit.entries()) == OVERRUNS_MAX
+    spent = steward.budgets.balance("d", "researcher").spent
+    cluster.restart(SITE)
+    steward.add_dataset("d", {"x": torch.full((16, 1), 7)}, overwrite=True)
+    steward.grant("d", "researcher", expires=time.time() + 9999)
+    with pytest.raises(fp.ReleaseRefused, match="give the grant again"):
+        cheap_sum()
+    assert steward.budgets.balance("d", "researcher").spent == spent
+    cluster.grant(SITE, "d")
+    cheap_sum()
 
 
-def test_overruns_are_forgotten_in_time(clinic, monkeypatch):
-    overruns, now = padding.Overruns(clinic.steward.catalogue, "forgiven"), time.time()
-    for _ in range(3):
-        overruns.add("d")
-    for waited, left in [(-5, 3), (1, 2), (9, 0)]:
-        later = now + waited * padding.FORGIVEN_AFTER_S
-        monkeypatch.setattr(padding, "time", SimpleNamespace(time=lambda later=later: later))
-        assert overruns.count("d") == pytest.approx(left, abs=0.1)
+def test_an_overrun_that_the_disks_did_not_take_is_counted_before_the_next_sum(
+    clinic, monkeypatch, tmp_path
+):
+    def full(change):
+        raise fp.OperationFailed("the disk is full")
+
+    catalogue, name = clinic.steward.catalogue, clinic.add({"x": torch.zeros(2, 1)})
+    with (tmp_path / "lock").open("wb") as lock:
+        ledger = overruns.Overruns(catalogue, clinic.steward.audit, "ada", name, lock.fileno())
+        for _ in range(OVERRUNS_MAX - 1):
+            ledger.add(overruns.SLOW)
+        ledger.require_some_left()
+        with monkeypatch.context() as patch, pytest.raises(fp.OperationFailed):
+            patch.setattr(catalogue, "update", full)
+            ledger.add(overruns.SLOW)
+        with pytest.raises(fp.ReleaseRefused):
+            ledger.require_some_left()
 
 
-def test_a_long_sum_lets_the_executors_other_sessions_run_and_ends_with_its_session(clinic):
-    name = clinic.add({"x": torch.zeros(200_000, 4)})
-    with contextlib.closing(clinic.cluster.connect()) as slow:
-        data = slow.sites[SITE].private(name)
-        total = data.sum(lambda r: r["x"].repeat(1 << 18).sum(), range(200_000), clip=1, noise=1)
-        pending = fp.fetch(total)
-        while not clinic.site.datasets()[name].budget.spent:
-            assert not pending.done()
-        for number in range(20):
-            assert torch.full((), number, device=clinic.device).item() == number
-        assert len(clinic.cluster.executor_pids(SITE)) == 1 and not pending.done()
-    deadline = time.monotonic() + 5
-    while clinic.cluster.stats(SITE).bytes > 1000:
-        assert time.monotonic() < deadline
+def test_records_that_all_fail_or_are_not_numbers_are_no_overrun(clinic):
+    data = clinic.open({"x": torch.full((2000, 64), torch.nan), "y": torch.full((2000, 1), 99)})
+    weights = torch.ones(64, 8, device=clinic.device)
+    data.sum(lambda r: (r["x"] @ weights).tanh()[r["y"]], range(2000), clip=1, noise=9).cpu()
+    assert not clinic.overruns(data.name)

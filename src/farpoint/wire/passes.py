@@ -9,6 +9,8 @@ ROWS_MAX = 1 << 22
 """In one sum."""
 SCALE_MIN, SCALE_MAX = 1e-12, 1e12
 """For the clip and the noise, so that float64 neither overflows nor underflows with them."""
+SUM_COST_MIN = 1e-6
+"""A pass costs at least this for each of its sums, so a budget also bounds their number."""
 
 
 def check_terms(rows: Rows, records: int, clip: float | None, noise: float) -> None:
@@ -35,17 +37,22 @@ class Pass:
 
     def __init__(self, records: int) -> None:
         self._is_used = np.zeros(records, dtype=np.bool_)
-        self._paid = 0.0
+        self._paid, self._sums = 0.0, 0
 
     def cost(self, rows: Rows, noise: float) -> float:
-        """What must be charged before `add`: a new pass, or the difference for less noise."""
+        """What must be charged before `add`: a new pass, or what this one comes to cost more."""
         if not len(rows):
             return 0.0
-        paid = 0.0 if self._is_used[rows].any() else self._paid
-        return max(1 / noise**2 - paid, 0.0)
+        paid, sums = (0.0, 0) if self._is_used[rows].any() else (self._paid, self._sums)
+        return max(_price(noise, sums + 1) - paid, 0.0)
 
     def add(self, rows: Rows, noise: float) -> None:
         if self._is_used[rows].any():
-            self._is_used[:], self._paid = False, 0.0
+            self._is_used[:], self._paid, self._sums = False, 0.0, 0
         if len(rows):
-            self._is_used[rows], self._paid = True, max(self._paid, 1 / noise**2)
+            self._is_used[rows], self._sums = True, self._sums + 1
+            self._paid = max(self._paid, _price(noise, self._sums))
+
+
+def _price(noise: float, sums: int) -> float:
+    return max(1 / noise**2, sums * SUM_COST_MIN)

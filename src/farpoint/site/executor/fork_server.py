@@ -1,6 +1,7 @@
-"""Forks a site's executors, which so share PyTorch's pages and start in milliseconds.
+"""Forks a site's executors and sums, which so share PyTorch's pages and start in milliseconds.
 
-It starts no thread, since none would survive a fork. It ends when the door does.
+It never holds a record or anything of a researcher's: a request brings only a pipe. It starts no
+thread, since none would survive a fork. It ends when the door does.
 """
 
 import contextlib
@@ -17,10 +18,12 @@ import torch
 
 from farpoint.config import SiteConfig
 from farpoint.site import logs, orders
-from farpoint.site.executor import process, warm_up
+from farpoint.site.executor import process, sum_overseer, sum_process, warm_up
 from farpoint.site.kernels import trials
 from farpoint.wire.limits import MIB
 
+_Request = orders.Fork | orders.ForkSum
+_decode = msgspec.msgpack.Decoder(_Request).decode
 _log = logging.getLogger(__name__)
 
 
@@ -30,15 +33,24 @@ def _reap(*_: object) -> None:
             pass
 
 
-def _fork(requests: socket.socket, config: SiteConfig, fork: orders.Fork, *descriptors: int) -> int:
+def _fork(
+    requests: socket.socket, config: SiteConfig, fork: _Request, pipes: list[int], core_table: int
+) -> int:
     if pid := os.fork():
         return pid
     try:
         requests.close()
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         os.nice(orders.DOOR_PRIORITY)
-        pipe, core_table = descriptors
-        process.main(config, fork, socket.socket(fileno=pipe), core_table)
+        pipe, for_sums = (socket.socket(fileno=each) for each in pipes)
+        if isinstance(fork, orders.Fork):
+            sum_process.use(for_sums)
+            process.main(config, fork, pipe, core_table)
+        else:
+            for_sums.close()
+            os.close(core_table)
+            sum_overseer.main(config, pipe)
+            os._exit(0)
     except BaseException:
         _log.exception("executor failed")
     os._exit(1)
@@ -61,13 +73,14 @@ def main() -> None:
     # The collector would otherwise copy every page of PyTorch's objects into each executor.
     gc.freeze()
     with contextlib.suppress(ConnectionError):
-        while pipes := (request := socket.recv_fds(requests, orders.FORK_MESSAGE_BYTES_MAX, 1))[1]:
-            fork, pid = msgspec.msgpack.decode(request[0], type=orders.Fork), "failed"
+        while pipes := (request := socket.recv_fds(requests, orders.FORK_MESSAGE_BYTES_MAX, 2))[1]:
+            fork, pid = _decode(request[0]), "failed"
             try:
-                pid = str(_fork(requests, config, fork, pipes[0], core_table))
+                pid = str(_fork(requests, config, fork, pipes, core_table))
             except OSError:
                 _log.exception("the fork failed")
-            os.close(pipes[0])
+            for pipe in pipes:
+                os.close(pipe)
             requests.send(pid.encode())
     os._exit(0)
 

@@ -8,7 +8,7 @@ generated function that only calls it. Both zero new memory, unless the kernel i
 import contextlib
 import functools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any, ClassVar
 
 import msgspec
@@ -81,18 +81,13 @@ def _filled(value: object, tensors: Sequence[object], scalars: Sequence[object])
     return [_filled(item, tensors, scalars) for item in value] if type(value) is list else value
 
 
-@contextlib.contextmanager
-def frozen() -> Iterator[None]:
-    """Calls inside it leave every kernel as it was.
+def freeze() -> None:
+    """From now on, calls leave every kernel of this process as it is.
 
-    Kernels are shared, and their forms differ in speed and on invalid operands. So one that changed
-    after a private record's calls would tell later records and sessions which calls had succeeded.
+    A kernel's forms differ in speed and on invalid operands. So one that changed after a private
+    record's calls would tell later records which calls had succeeded.
     """
     Kernel.is_frozen = True
-    try:
-        yield
-    finally:
-        Kernel.is_frozen = False
 
 
 class Kernel:

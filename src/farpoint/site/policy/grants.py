@@ -66,6 +66,10 @@ def put_grant(transaction: Transaction, grant: Grant) -> None:
     transaction.put(_key(grant.dataset, grant.researcher), msgspec.json.encode(grant))
 
 
+def overruns_key(dataset: str, researcher: str) -> str:
+    return f"grant-overruns/{researcher}/{dataset}"
+
+
 def put_switch(transaction: Transaction, stopped: bool) -> None:
     _put_flag(transaction, _STOPPED, stopped)
 
@@ -82,8 +86,18 @@ class Grants:
         self._releasing_until = -math.inf
 
     def put(self, grant: Grant) -> None:
-        """Add a grant, or replace the one for the same dataset and researcher."""
-        self._change(lambda transaction: put_grant(transaction, grant))
+        """Add a grant, or replace the one for the same dataset and researcher.
+
+        Its count of overruns starts again, unless only its expiry has moved.
+        """
+
+        def change(transaction: Transaction) -> None:
+            old = grant_on_record(transaction, grant.dataset, grant.researcher)
+            if not old or old == grant or replace(old, expires=grant.expires) != grant:
+                transaction.delete(overruns_key(grant.dataset, grant.researcher))
+            put_grant(transaction, grant)
+
+        self._change(change)
 
     def revoke(self, dataset: str, researcher: str) -> bool:
         """Remove a grant, and say whether there was one."""

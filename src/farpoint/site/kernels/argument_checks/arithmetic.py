@@ -117,6 +117,13 @@ def _range(a: Arguments) -> None:
         a.require(abs(a.step.real) >= 1, "step must be nonzero as an integer")
 
 
+@rule("linalg__powsum _foreach_powsum")
+def _sum_of_powers(a: Arguments) -> None:
+    if a.dtype is not None and not a.dtype.is_complex:
+        is_real = not any(DTYPES[layout.dtype].is_complex for _, layout in a.present("self"))
+        a.require(is_real, "dtype must be complex for a complex input")
+
+
 @rule("_linalg_eigvals")
 def _eigenvalues(a: Arguments) -> ValueCheck:
     return lambda call: a.require(call.self.isfinite().all(), "the matrix must be finite")

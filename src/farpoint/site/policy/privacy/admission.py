@@ -12,8 +12,7 @@ from farpoint.site.policy.audit_chain import RELEASE
 from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.labels import OPEN, Label, of_aggregate
-from farpoint.site.policy.privacy import noise as noise_keys
-from farpoint.site.policy.privacy import padding
+from farpoint.site.policy.privacy import overruns
 from farpoint.site.policy.privacy.records import Records
 from farpoint.wire.passes import Pass, Rows
 
@@ -38,9 +37,8 @@ class SumGate:
         self._audit = audit
         self._gate = gate
         self._budgets = Budgets(catalogue)
-        self._overruns = padding.Overruns(catalogue, researcher)
-        self._researcher = researcher
-        self._state = state
+        self._catalogue = catalogue
+        self.researcher = researcher
         self._passes: dict[Hashable, Pass] = {}
 
     def admit(
@@ -54,6 +52,8 @@ class SumGate:
                 self._refuse(records, "your grant is private, so a sum needs noise")
             if not all(label.is_open for label in captured):
                 self._refuse(records, "the function reads a tensor that comes from protected data")
+            if error := overruns.refusal(self._catalogue, self.researcher, source.dataset):
+                self._gate.refuse(error, [source.dataset], 0, "researcher")
             return Admission(records, True, OPEN)
         if rows < (needed := max(grant.min_records, MIN_RECORDS_FLOOR)):
             self._refuse(records, f"it has {rows} rows, and your grant asks for {needed}")
@@ -80,7 +80,7 @@ class SumGate:
 
         def charge() -> None:
             try:
-                self._budgets.charge(records.source.dataset, self._researcher, cost)
+                self._budgets.charge(records.source.dataset, self.researcher, cost)
             except ReleaseRefused as error:
                 self._gate.refuse(error, [records.source.dataset], 0, "researcher")
             current.add(rows, noise)
@@ -90,18 +90,11 @@ class SumGate:
         current.add(rows, noise)
         return None
 
-    def keep_key(self, records: Records, key: bytes) -> None:
-        noise_keys.keep_key(self._state, self._researcher, records.source.dataset, key)
-
-    def allowance_s(self, records: Records, expected_s: float) -> float:
-        return padding.allowance_s(expected_s, self._overruns.count(records.source.dataset))
-
-    def overrun(self, records: Records) -> None:
-        """It waits for the disk."""
-        self._overruns.add(records.source.dataset)
-        kind = self._gate.event("overrun", records.source, "a private sum's records were slow")
-        if not self._audit.try_tally(kind, 0):
-            self._audit.write(kind, 0)
+    def count_death(self, admission: Admission, lock: int) -> None:
+        """Of a process that had begun on the records. It waits for the disk."""
+        if admission.is_private:
+            terms = (self.researcher, admission.records.source.dataset, lock)
+            overruns.Overruns(self._catalogue, self._audit, *terms).add(overruns.DIED)
 
     def auditing(self, admission: Admission, size_bytes: int) -> Callable[[], None] | None:
         """The disk work that logs an open result, or None if the log needs none."""

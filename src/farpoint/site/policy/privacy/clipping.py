@@ -54,10 +54,20 @@ class ClippedSum:
         for row, norm in zip(
             self._rows, torch.linalg.vector_norm(chunk, dim=1).tolist(), strict=False
         ):
-            if not math.isfinite(norm):
-                row.zero_()
-            scales.append(self._clip / norm if norm > self._clip else 1.0)
+            scales.append(_scale(row, norm, self._clip))
         self._total.addmv_(chunk.t(), torch.tensor(scales, dtype=torch.float64))
+
+
+def _scale(row: Tensor, norm: float, clip: float) -> float:
+    """What to multiply the row by. It changes a row whose norm is not finite."""
+    if math.isfinite(norm):
+        return clip / norm if norm > clip else 1.0
+    largest = torch.linalg.vector_norm(row, math.inf).item()
+    if not math.isfinite(largest):
+        row.zero_()
+        return 1.0
+    # Only the squares have overflowed.
+    return clip / float(torch.linalg.vector_norm(row.div_(largest)))
 
 
 def _chunk_rows(elements: int) -> int:

@@ -3,7 +3,6 @@
 import math
 import os
 import secrets
-from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -34,8 +33,8 @@ def keep_key(state: Path, researcher: str, dataset: str, key: bytes) -> None:
         os.write(descriptor, msgspec.json.encode(entry) + b"\n")
 
 
-def add_noise(total: Tensor, deviation: float, key: bytes) -> Iterator[None]:
-    """Noises and rounds a float64 vector in place, and yields between pieces."""
+def add_noise(total: Tensor, deviation: float, key: bytes) -> None:
+    """Noises and rounds a float64 vector in place."""
     keystream = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
     step = deviation / STEPS_A_DEVIATION
     for piece in total.split(_PIECE_ELEMENTS) if len(total) else ():
@@ -44,4 +43,3 @@ def add_noise(total: Tensor, deviation: float, key: bytes) -> Iterator[None]:
         uniform = (torch.frombuffer(words, dtype=torch.int64) >> 11).double()
         normal = uniform.add_(0.5).mul_(2.0**-52).erfinv_().mul_(math.sqrt(2))
         piece.add_(normal.mul_(deviation)).div_(step).round_().mul_(step)
-        yield

@@ -1,0 +1,116 @@
+"""An executor's end of the process that is forked for one sum. No record comes through it.
+
+Its methods block, so they are called on another thread, one at a time. Any thread may `cancel`.
+"""
+
+import contextlib
+import mmap
+import os
+import socket
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from torch import Tensor
+
+from farpoint import errors, linux
+from farpoint.site import children
+from farpoint.site.durable import opened
+from farpoint.site.executor.record_function import storage_bytes
+from farpoint.site.executor.sum_messages import (
+    Done,
+    Failed,
+    Go,
+    Link,
+    Order,
+    Ready,
+    Started,
+    starts_of,
+)
+from farpoint.site.store.reader import StoredView
+from farpoint.wire import tensors
+from farpoint.wire.layout import Layout
+
+T = TypeVar("T")
+
+_door: socket.socket | None = None
+
+
+def use(door: socket.socket) -> None:
+    """For each pipe that is sent here, the door has a sum's process forked."""
+    global _door
+    _door = door
+
+
+class SumProcess:
+    def __init__(self, lock: Path) -> None:
+        """The process takes the lock for a private sum. If it dies, the lock is held until `close`,
+        so that no other sum begins before that is counted."""
+        lock.parent.mkdir(0o700, exist_ok=True)
+        self._held = contextlib.ExitStack()
+        self.lock = self._held.enter_context(opened(lock, os.O_RDWR | os.O_CREAT))
+        self._pid: int | None = None
+        self._is_cancelled = False
+        ours, self._far_end = socket.socketpair()
+        self._link = Link(ours)
+        self._held.callback(self._link.close)
+        self._held.enter_context(self._far_end)
+
+    def begin(self, order: Order, captured: Sequence[Tensor | StoredView]) -> None:
+        """Returns once the function has been tried on made-up records."""
+        assert _door is not None
+        try:
+            with self._far_end:
+                socket.send_fds(_door, [b"\0"], [self._far_end.fileno()])
+            with open(linux.memfd_create("farpoint-captured"), "r+b") as file:
+                _write(file.fileno(), order.captured, captured)
+                self._pid = self._receive(Started).pid
+                socket.send_fds(self._link.pipe, [b"\0"], [file.fileno(), self.lock])
+            self._link.send(order)
+            self._receive(Ready)
+        except (EOFError, ConnectionError):
+            raise errors.OperationFailed("the site could not start the sum's process") from None
+
+    def finish(self, output: Layout, on_death: Callable[[], None]) -> tuple[Tensor, float]:
+        """The result, and the processor time that it took."""
+        try:
+            self._link.send(Go())
+            used_s = self._receive(Done).used_s
+            result = tensors.allocate(output)
+            self._link.connection.recv_bytes_into(tensors.memory(result))
+        except (EOFError, OSError):
+            if not self._is_cancelled:
+                on_death()
+            raise errors.OperationFailed("the sum's process died") from None
+        return result, used_s
+
+    def cancel(self) -> None:
+        """The process ends, as it does when the executor exits."""
+        self._is_cancelled = True
+        self._link.pipe.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        self._held.close()
+
+    def _receive(self, kind: type[T]) -> T:
+        watchdog = children.Watchdog()
+        while not self._link.connection.poll(children.LOOK_S):
+            if self._pid:
+                watchdog.look(self._pid, with_children=True)
+        message = self._link.receive()
+        if isinstance(message, Failed):
+            raise message.error()
+        assert isinstance(message, kind)
+        return message
+
+
+def _write(file: int, layouts: Sequence[Layout], values: Sequence[Tensor | StoredView]) -> None:
+    *starts, size_bytes = starts_of(layouts)
+    os.ftruncate(file, max(size_bytes, 1))
+    memory = memoryview(mmap.mmap(file, 0))
+    for start, layout, value in zip(starts, layouts, values, strict=True):
+        place = memory[start : start + layout.span_bytes]
+        if isinstance(value, StoredView):
+            value.reader.read(value.offset, place)
+        else:
+            place[:] = tensors.memory(storage_bytes(value))
