@@ -145,7 +145,10 @@ class Observation(Tracing):
         self._sources = sources_of(arguments)
         self._steps: list[OptimizerStep] = []
         self._step: tuple[Any, optimizers.Cohorts, optimizers.Shadow] | None = None
-        self._ambient, self._generator = pytorch.ambient(), frozen(torch.get_rng_state())
+        self._ambient, self._generator = (
+            pytorch.ambient(),
+            frozen(torch.default_generator.get_state()),
+        )
         # No gradient is kept, since the call may drop it.
         self._gradient_storages = gradients.storage_numbers
         self._old_gradients = [None if it is None else _state_of(it) for it in gradients.of_leaves]
@@ -248,7 +251,7 @@ class Observation(Tracing):
             raise NotClosed("it changes Python's state")
         if any(pytorch.version_of(tensor) != version for tensor, version in self._local):
             raise NotClosed("it writes to a CPU tensor")
-        if frozen(torch.get_rng_state()) != self._generator:
+        if frozen(torch.default_generator.get_state()) != self._generator:
             raise NotClosed("it draws random numbers on the CPU")
         pairs = zip(before.pointers, self._old_states[len(self._snapshot.pointers) :], strict=True)
         if (
