@@ -287,6 +287,6 @@ def test_a_current_store_that_comes_back_cures_old_ones(store, folders, backup, 
     shutil.copytree(folders[0], tmp_path / "current")
     for folder in folders:
         restore(folder, backup)
-    assert store.list() == []
+    assert [(each.name, each.is_lost) for each in store.list()] == [("d", True)]
     restore(folders[1], tmp_path / "current")
     assert read_version(store) == 2

@@ -9,6 +9,9 @@
   finishes an interrupted one, and repeats it on folders that come back old.
 - Nothing is answered from a mark, and nothing older is removed, until every folder has synced it
   or the catalogue has.
+- Nothing is removed because something else is absent: a store that is being restored gets its
+  files in any order. A segment that no manifest names goes only once the dataset is known to be
+  whole without it, or deleted.
 
 The manifest lock guards the marks and every write to a segment that is in place. The data lock,
 taken first, is held while a whole segment is copied, so listing datasets never waits for that.
@@ -17,7 +20,6 @@ taken first, is held while a whole segment is copied, so listing datasets never 
 import contextlib
 import hashlib
 import logging
-import re
 import secrets
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -31,15 +33,18 @@ from farpoint.site.catalogue import Catalogue
 from farpoint.site.durable import sync_directory
 from farpoint.site.store import _migration
 from farpoint.site.store._chunks import raise_unless_damage
-from farpoint.site.store._entries import Entry, keys_in, read_entry, write_entry
+from farpoint.site.store._entries import Entry, all_entries, read_entry, write_entry
 from farpoint.site.store._erasure import Spans, cut, punch_holes, spans_of
 from farpoint.site.store._folder import (
+    KEY,
     MARK,
+    SEGMENT_FILE,
     Folder,
     Incoming,
     deletion_name,
     manifest_name,
     names_in,
+    pending_name,
     segment_name,
     touch_durably,
 )
@@ -48,7 +53,6 @@ from farpoint.site.store._records import Records
 from farpoint.site.store._segment import Segment
 from farpoint.site.store._writer import SegmentWriter
 
-_KEY = re.compile(r"[0-9a-f]{64}")
 _GENERATION_GAP = 1 << 20
 """Erasures count up by one in between, so that repeating one on an old copy cannot promote it."""
 _log = logging.getLogger(__name__)
@@ -61,10 +65,20 @@ class Disks:
 
     def every_dataset(self) -> list["Copies"]:
         """Deleted ones too, in the order of their keys."""
-        keys = set(keys_in(self.catalogue))
+        keys = self._keys_in_folders().union(all_entries(self.catalogue))
+        return [Copies(self, key) for key in sorted(keys)]
+
+    def perhaps_of(self, owner: str) -> list["Copies"]:
+        """Those that the catalogue gives to this owner, and those that it may not yet know."""
+        entries = all_entries(self.catalogue)
+        keys = {key for key, entry in entries.items() if entry.owner == owner}
+        return [Copies(self, key) for key in keys | self._keys_in_folders().difference(entries)]
+
+    def _keys_in_folders(self) -> set[str]:
+        keys: set[str] = set()
         for folder in self.folders:
             keys.update(names_in(folder.datasets), _migration.earlier_keys(folder))
-        return [Copies(self, key) for key in sorted(filter(_KEY.fullmatch, keys))]
+        return set(filter(KEY.fullmatch, keys))
 
 
 class Copies:
@@ -103,9 +117,10 @@ class Copies:
         mark = self._newest_mark()
         if mark is None or mark.endswith(".deleted"):
             return None
-        for directory in self._directories:
-            if manifest := _read_manifest(directory / mark):
-                return manifest
+        readable = filter(None, (_read_manifest(each / mark) for each in self._directories))
+        if first := next(readable, None):
+            # An erasure that was repeated on old folders has the same name, and another segment.
+            return first if self._is_whole(first) else next(filter(self._is_whole, readable), first)
         raise ObjectLost(
             "every copy of the dataset's manifest is damaged: "
             "ask the steward to restore it from a backup or to delete it"
@@ -113,7 +128,7 @@ class Copies:
 
     def settle(self) -> Manifest | None:
         """The truth, once every folder and the catalogue have it. Needs the manifest lock."""
-        _migration.migrate(self.folders, self.key)
+        self._migrate()
         entry, generation = self.entry(), int((self._newest_mark() or "0")[:20])
         if entry and entry.version is None and entry.generation >= generation:
             self._mark_deleted(entry.generation)
@@ -121,14 +136,14 @@ class Copies:
         manifest = self.newest()
         if entry and entry.generation > generation and not _is_of(entry, manifest):
             # What the folders hold was replaced or deleted, and must not linger.
-            self._remove_all_but(set())
+            self._remove(self._superseded(entry.generation, set()), is_durable=True)
             raise _old_disks(entry)
         if manifest is None:
             if generation:
                 self._mark_deleted(generation)
                 self._catch_up(Entry(generation))
             else:
-                self._remove_all_but(set())
+                self._remove_uncommitted()
             return None
         try:
             self._spread(manifest)
@@ -219,6 +234,17 @@ class Copies:
         segment.read(extent.run, extent.start, memoryview(content))
         return bytes(content)
 
+    def _migrate(self) -> None:
+        entry = self.entry()
+        try:
+            _migration.migrate(self.folders, self.key, entry)
+        except _migration.Unreadable as error:
+            if error.generation > int((self._newest_mark() or "0")[:20]):
+                # So that its owner's listing shows it as lost meanwhile.
+                if error.entry and entry is None:
+                    self._catch_up(error.entry)
+                raise ObjectLost(str(error)) from error
+
     def _confirm(self, entry: Entry, done: str) -> None:
         try:
             write_entry(self._catalogue, self.key, entry, urgent=entry.version is None)
@@ -252,13 +278,16 @@ class Copies:
         with contextlib.ExitStack() as stack:
             try:
                 staged = [stack.enter_context(folder.staged(content)) for folder in self.folders]
+                if data and self._newest_mark() is None:
+                    for directory in self._directories:
+                        touch_durably(directory / pending_name(segment))
                 if data:
                     self._move_all(data, segment_name(segment))
                 if not wanted():
                     raise LeaseExpired("the session ended before the save was committed")
                 self._move_all(staged, mark)
             except BaseException:
-                self._roll_back(mark, segment_name(segment))
+                self._roll_back(mark, segment)
                 raise
 
     def _newest_mark(self) -> str | None:
@@ -281,7 +310,7 @@ class Copies:
             file.move_to(directory / name)
         self._sync()
 
-    def _roll_back(self, mark: str, data_name: str) -> None:
+    def _roll_back(self, mark: str, segment: str) -> None:
         """Take back a commit that nobody can have seen, because the locks are still held."""
         try:
             for directory in self._directories:
@@ -295,17 +324,45 @@ class Copies:
             ) from error
         for directory in self._directories:
             with contextlib.suppress(OSError):
-                (directory / data_name).unlink(missing_ok=True)
+                (directory / segment_name(segment)).unlink(missing_ok=True)
+                (directory / pending_name(segment)).unlink(missing_ok=True)
                 directory.rmdir()
 
     def _tidy(self, manifest: Manifest, is_synced: bool = False) -> None:
         """An older manifest goes last, as the sign that there may be holes left to punch."""
         kept = {manifest_name(manifest.generation), *map(segment_name, manifest.segments)}
-        if stale := self._all_but(kept):
+        if (stale := self._all_but(kept)) and not self._is_final(manifest):
+            marks = [path for path in stale if MARK.fullmatch(path.name)]
+            stale = [*self._superseded(manifest.generation, kept), *marks]
+        if stale:
             if not is_synced:
                 self._sync()
             self.punch_holes(manifest)
             self._remove(stale, is_durable=bool(manifest.holes or manifest.description.erased))
+
+    def _is_final(self, manifest: Manifest) -> bool:
+        """Whether nothing of the dataset can be still to come."""
+        entry = self.entry()
+        is_behind = entry is not None and entry.generation > manifest.generation
+        return not is_behind and self._is_whole(manifest)
+
+    def _is_whole(self, manifest: Manifest) -> bool:
+        return all(any(map(Path.exists, self.paths_of(each))) for each in manifest.segments)
+
+    def _superseded(self, generation: int, kept: set[str]) -> list[Path]:
+        """The files of the segments that only older manifests name."""
+        files = self._all_but(kept)
+        marks = (p for p in files if p.suffix == ".manifest" and int(p.stem) < generation)
+        named = {each for old in filter(None, map(_read_manifest, marks)) for each in old.segments}
+        return [path for path in files if path.stem in named]
+
+    def _remove_uncommitted(self) -> None:
+        """What a crash left of a name's first commit."""
+        files = self._all_but(set())
+        pending = {path.stem for path in files if path.suffix == ".pending"}
+        for suffix in (".data", ".pending"):
+            left = [path for path in files if path.stem in pending and path.suffix == suffix]
+            self._remove(left, is_durable=True)
 
     def _remove_all_but(self, kept: set[str]) -> None:
         if stale := self._all_but(kept):
@@ -317,13 +374,13 @@ class Copies:
             directory / name
             for directory in self._directories
             for name in names_in(directory)
-            if name not in kept and (MARK.fullmatch(name) or name.endswith(".data"))
+            if name not in kept and (MARK.fullmatch(name) or SEGMENT_FILE.fullmatch(name))
         ]
 
     def _remove(self, paths: Sequence[Path], is_durable: bool) -> None:
         for path in paths:
             path.unlink(missing_ok=True)
-        if is_durable:
+        if paths and is_durable:
             self._sync()
 
     def _sync(self) -> None:

@@ -3,7 +3,7 @@
 import msgspec
 
 from farpoint.site.catalogue import Catalogue
-from farpoint.site.store._manifest import Manifest
+from farpoint.site.store._manifest import Description, Manifest
 from farpoint.site.store._records import Records
 
 _PREFIX = "store/"
@@ -23,6 +23,9 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
         found = manifest.description
         return cls(manifest.generation, found.version, found.name, found.owner, found.records)
 
+    def as_lost(self) -> Description:
+        return Description(self.name, self.version or "", self.owner, b"", {}, records=self.records)
+
 
 _decode = msgspec.msgpack.Decoder(Entry).decode
 
@@ -38,5 +41,6 @@ def write_entry(catalogue: Catalogue, key: str, entry: Entry, *, urgent: bool = 
     catalogue.update(lambda transaction: transaction.put(_PREFIX + key, encoded), urgent=urgent)
 
 
-def keys_in(catalogue: Catalogue) -> list[str]:
-    return [key.removeprefix(_PREFIX) for key in catalogue.scan(_PREFIX)]
+def all_entries(catalogue: Catalogue) -> dict[str, Entry]:
+    found = catalogue.scan(_PREFIX).items()
+    return {key.removeprefix(_PREFIX): _decode(encoded) for key, encoded in found}

@@ -3,10 +3,12 @@
     format-2/lock                                   locked by byte range, one byte a lock
     format-2/incoming/<random>                      being written, and locked by its writer
     format-2/datasets/<key>/<segment>.data          one import's, append's or save's bytes
+    format-2/datasets/<key>/<segment>.pending       marks a name's first segment until its commit
     format-2/datasets/<key>/<generation>.manifest   commits a revision
     format-2/datasets/<key>/<generation>.deleted    commits a deletion
 
-The key is a hash of the dataset's name, so a name never acts as a path.
+The key is a hash of the dataset's name, so a name never acts as a path. Other names, such as the
+folders that file servers make, are not the store's and are passed over.
 """
 
 import contextlib
@@ -26,6 +28,9 @@ FORMAT = "format-2"
 _EARLIER_FORMAT = "format-1"
 _INCOMING_LOCK = 0
 MARK = re.compile(r"[0-9]{20}\.(manifest|deleted)")
+KEY = re.compile(r"[0-9a-f]{64}")
+SEGMENT_FILE = re.compile(r"[0-9a-f]{32}\.(data|pending)")
+_INCOMING_FILE = re.compile(r"[0-9a-f]{32}(\.labels)?")
 
 
 class Incoming:
@@ -103,7 +108,7 @@ class Folder:
     def sweep_incoming(self) -> None:
         """Remove what dead writers left. An import may be running while the site starts."""
         with self.lock(_INCOMING_LOCK):
-            for name in names_in(self._incoming):
+            for name in filter(_INCOMING_FILE.fullmatch, names_in(self._incoming)):
                 path = self._incoming / name
                 with contextlib.suppress(BlockingIOError, FileNotFoundError), opened(path) as left:
                     fcntl.flock(left, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -113,7 +118,7 @@ class Folder:
 def names_in(directory: Path) -> list[str]:
     try:
         return os.listdir(directory)
-    except FileNotFoundError:
+    except (FileNotFoundError, NotADirectoryError):
         return []
 
 
@@ -127,6 +132,10 @@ def deletion_name(generation: int) -> str:
 
 def segment_name(segment: str) -> str:
     return f"{segment}.data"
+
+
+def pending_name(segment: str) -> str:
+    return f"{segment}.pending"
 
 
 def touch_durably(path: Path) -> None:

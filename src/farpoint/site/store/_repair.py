@@ -3,13 +3,13 @@
 import functools
 import logging
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from farpoint.errors import FarpointError, ObjectLost
 from farpoint.site.durable import opened, sync_directory
 from farpoint.site.store._blocks import Run
-from farpoint.site.store._chunks import read_chunks, write_all
+from farpoint.site.store._chunks import CHUNK_BYTES, Chunk, is_zero, write_all
 from farpoint.site.store._copies import Copies
 from farpoint.site.store._folder import Folder
 from farpoint.site.store._manifest import Manifest
@@ -65,10 +65,18 @@ def restore(copies: Copies, manifest: Manifest) -> None:
                     f"every copy of a part of dataset {manifest.description.name!r} is missing: "
                     "restore it from a backup, or import or save it again"
                 )
-            source = next((path for path in paths if _size(path) == size_bytes), None)
+            # Without checksums nothing can be checked. They come last in a file that is arriving.
+            runs = {each.run for each in current.all_extents() if each.run.segment == segment}
+            table = min((run.checksums_offset for run in runs), default=-1)
+            if all((_size(path) or 0) <= table for path in paths):
+                continue
             for folder, path in zip(copies.folders, paths, strict=True):
-                if source and _size(path) != size_bytes:
-                    _copy(copies, source, folder, path, size_bytes)
+                if _size(path) != size_bytes:
+                    _log.warning("repairing %s", path)
+                    try:
+                        _rebuild(copies, current, segment, folder, path)
+                    except OSError as error:
+                        _log.error("could not repair %s: %s", path, str(error))
 
 
 def _size(path: Path) -> int | None:
@@ -78,22 +86,59 @@ def _size(path: Path) -> int | None:
         return None
 
 
-def _copy(copies: Copies, source: Path, folder: Folder, target: Path, size_bytes: int) -> None:
-    """The checksums are copied too, so damage in the source stays visible in the copy."""
-    _log.warning("repairing %s", target)
-    try:
-        target.unlink(missing_ok=True)  # The disk may not have room for both.
-        with opened(source) as good, folder.incoming() as file:
-            for offset, chunk in read_chunks(good, 0, size_bytes):
-                file.write(offset, chunk)
-            file.finish(size_bytes)
-            with copies.manifest_lock():
+def _rebuild(
+    copies: Copies, manifest: Manifest, segment: str, folder: Folder, target: Path
+) -> None:
+    """A file of the wrong size is mended where it is: it may hold what no other copy gives."""
+    size_bytes = manifest.segments[segment]
+    if target.exists():
+        with opened(target, os.O_WRONLY) as descriptor:
+            try:
+                if _fill(copies, manifest, segment, functools.partial(write_all, descriptor)):
+                    os.ftruncate(descriptor, size_bytes)
+                    os.fsync(descriptor)
+            finally:
+                with copies.manifest_lock():
+                    _erase_again(copies)
+        return
+    with folder.incoming() as file:
+        if not _fill(copies, manifest, segment, file.write):
+            return
+        file.finish(size_bytes)
+        with copies.manifest_lock():
+            # The steward may have put the file back meanwhile.
+            if not target.exists():
                 file.move_to(target)
-                if manifest := copies.newest():
-                    copies.punch_holes(manifest)
-        sync_directory(target.parent)
-    except OSError as error:
-        _log.error("could not repair %s: %s", target, str(error))
+            _erase_again(copies)
+    sync_directory(target.parent)
+
+
+def _fill(
+    copies: Copies, manifest: Manifest, segment: str, write: Callable[[int, Chunk], None]
+) -> bool:
+    """Write each block that any copy has, with its checksum. False if all are lost."""
+    source = segments_of(copies, manifest)[segment]
+    wanted = found = 0
+    for run, step in _steps(manifest):
+        if run.segment == segment:
+            wanted += len(step)
+            for blocks, content, checksums in source.salvage(run, step):
+                (offset, size_bytes), (table, _) = run.regions_of(blocks)
+                for start in range(0, size_bytes, CHUNK_BYTES):
+                    if not is_zero(chunk := content[start : start + CHUNK_BYTES]):
+                        write(offset + start, chunk)
+                write(table, checksums)
+                found += len(blocks)
+    if found < wanted:
+        name = manifest.description.name
+        _log.error("%d blocks of dataset %r are damaged in every copy", wanted - found, name)
+    return found > 0 or not wanted
+
+
+def _erase_again(copies: Copies) -> None:
+    """A save's fields may have been erased while they were being copied."""
+    if manifest := copies.newest():
+        copies.punch_holes(manifest)
 
 
 def scrub(copies: Copies, manifest: Manifest, first_step: int) -> Iterator[int]:

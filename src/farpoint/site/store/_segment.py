@@ -1,18 +1,19 @@
 """Reads a segment from its copies. No byte is handed on until its block's checksum has matched."""
 
 import contextlib
+import itertools
 import mmap
 import os
 import threading
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from farpoint.errors import ObjectLost
 from farpoint.site.durable import opened
 from farpoint.site.store import _direct
 from farpoint.site.store._blocks import CHECKSUM_BYTES, Run, bad_blocks
-from farpoint.site.store._chunks import bypass_cache, new_buffer, raise_unless_damage
+from farpoint.site.store._chunks import Chunk, bypass_cache, new_buffer, raise_unless_damage
 from farpoint.wire.limits import MIB
 
 _STRIPE_BYTES = 64 * MIB
@@ -66,6 +67,22 @@ class Segment:
         if lost:
             raise ObjectLost(lost)
 
+    def salvage(self, run: Run, blocks: range) -> Iterator[tuple[range, Chunk, Chunk]]:
+        """Each stretch of these blocks that the copies hold between them, with its checksums."""
+        if len(blocks) == 1:
+            if found := self._find(run, blocks[0], self._paths):
+                yield blocks, *found
+            return
+        content = memoryview(bytearray(run.regions_of(blocks)[0][1]))
+        for path in self._paths:
+            failed, checksums = self._try(path, run, blocks, content)
+            if not failed:
+                yield blocks, content, checksums
+                return
+        half = len(blocks) // 2
+        yield from self.salvage(run, blocks[:half])
+        yield from self.salvage(run, blocks[half:])
+
     def _read_part(self, run: Run, start: int, into: memoryview, is_direct: bool) -> None:
         blocks = run.blocks_over(start, start + len(into))
         low, high = run.bytes_of(blocks)
@@ -103,21 +120,40 @@ class Segment:
 
     def _recover(self, run: Run, block: int, bad: Path) -> bytes:
         """A block from any copy that has it, which is then written over the bad one."""
-        blocks = range(block, block + 1)
-        content = bytearray(run.regions_of(blocks)[0][1])
-        for path in sorted(self._paths, key=lambda each: each == bad):
-            self._reopen(path)
-            if (path, True) in self._descriptors:
-                self._reopen(path, is_direct=True)
-            failed, checksum = self._try(path, run, blocks, memoryview(content))
-            if not failed:
-                self._repair(bad, run, block, bytes(content), checksum)
-                return bytes(content)
+        if found := self._find(run, block, sorted(self._paths, key=lambda each: each == bad)):
+            self._repair(bad, run, block, *found)
+            return found[0]
         raise ObjectLost(
             f"a part of dataset {self._dataset!r} has been withdrawn, or is damaged or missing in "
             "every copy: open the dataset again, and if that does not help, ask the steward to "
             "restore it from a backup"
         )
+
+    def _find(self, run: Run, block: int, paths: Sequence[Path]) -> tuple[bytes, bytes] | None:
+        """A block's true bytes and its checksum, which may be in different copies."""
+        blocks = range(block, block + 1)
+        data, table = run.regions_of(blocks)
+        contents: list[bytes] = []
+        checksums: list[bytes] = []
+        for path in paths:
+            self._reopen(path)
+            if (path, True) in self._descriptors:
+                self._reopen(path, is_direct=True)
+            contents += self._whole(path, *data)
+            checksums += self._whole(path, *table)
+            for content, checksum in itertools.product(contents, checksums):
+                if not bad_blocks(run, blocks, memoryview(content), checksum):
+                    return content, checksum
+        return None
+
+    def _whole(self, path: Path, offset: int, size_bytes: int) -> Iterator[bytes]:
+        """Those bytes of a copy, if it gives them all."""
+        content, descriptor = bytearray(size_bytes), self._descriptors.get((path, False))
+        try:
+            if descriptor is not None and os.preadv(descriptor, [content], offset) == size_bytes:
+                yield bytes(content)
+        except OSError as error:
+            raise_unless_damage(error)
 
     def _descriptor(self, path: Path, *, is_direct: bool = False) -> int | None:
         if (path, is_direct) not in self._descriptors:

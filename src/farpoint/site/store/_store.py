@@ -267,7 +267,8 @@ class Store:
         # Saves add their own entries meanwhile. Without the index, all is read.
         with contextlib.suppress(OSError):
             for description in found:
-                self._index.add(description)
+                if not description.is_lost:
+                    self._index.add(description)
             self._index.mark_complete()
         return found
 
@@ -286,13 +287,15 @@ class Store:
             with _logging_errors(copies):
                 # The steward may have restored it from a backup since the start.
                 self._index.add(manifest.description)
+                with copies.manifest_lock():
+                    copies.punch_holes(copies.newest() or manifest)
                 _repair.restore(copies, manifest)
                 skipped = first_step if copies.key == first_key else 0
                 for step in _repair.scrub(copies, manifest, skipped):
                     yield copies.key, step
 
     def list(self) -> list[Description]:
-        """Every dataset, in name order. One that is lost is logged, and fails when opened."""
+        """Every dataset, in name order. One that is lost says so, and fails when opened."""
         with _disk_errors("list", "the store"):
             return self._describe_all(self._disks.every_dataset())
 
@@ -300,9 +303,7 @@ class Store:
         """Like `list`, for an owner's saves and those of `names` that exist."""
         with _disk_errors("list", "the store"):
             named = {copies.key: copies for copies in map(self._copies, names)}
-            # A listing could miss both entries of a dataset that is being replaced.
-            with self._copies(owner).owner_lock():
-                owned = {each.key: each for each in self._quota.candidates(owner)}
+            owned = {each.key: each for each in self._disks.perhaps_of(owner)}
             found = self._describe_all((owned | named).values())
         return [each for each in found if each.owner == owner or key_of(each.name) in named]
 
@@ -335,12 +336,10 @@ class Store:
         """`is_thorough` also erases withdrawn bytes from a segment that was put back on its own."""
         found = []
         for copies in datasets:
-            tolerated = (OSError, FarpointError) if is_thorough else (ObjectLost,)
+            tolerated = (OSError, FarpointError) if is_thorough else ()
             with _logging_errors(copies, tolerated), copies.manifest_lock():
-                if manifest := copies.settle():
-                    found.append(manifest.description)
-                    if is_thorough:
-                        copies.punch_holes(manifest)
+                if description := _listed(copies, is_thorough):
+                    found.append(description)
         return sorted(found, key=lambda description: description.name)
 
     def _copies(self, name: str) -> Copies:
@@ -366,6 +365,28 @@ def _description(
     description = Description(name, secrets.token_hex(16), owner, provenance, fields, described)
     check(description)
     return with_ids(description)
+
+
+def _listed(copies: Copies, is_thorough: bool) -> Description | None:
+    """No trouble keeps a dataset that the catalogue has out of a listing, not even a full disk."""
+    try:
+        if (manifest := copies.settle()) and is_thorough:
+            copies.punch_holes(manifest)
+        return manifest and manifest.description
+    except (OSError, ObjectLost, OperationFailed) as error:
+        _log.error("dataset %s: %s", copies.key, str(error))
+        is_lost = isinstance(error, ObjectLost)
+        if not is_lost and copies.entry() is None:
+            raise
+    if (entry := copies.entry()) is None or entry.version is None:
+        return None
+    with contextlib.suppress(OSError, ObjectLost):
+        found = None if is_lost else copies.newest()
+        if found and found.description.version == entry.version:
+            if entry.owner is None:
+                return found.description.with_records(entry.records)
+            return found.description
+    return entry.as_lost()
 
 
 def _standing(copies: Copies) -> tuple[bool, str | None, Description | None]:
