@@ -123,6 +123,8 @@ class Done(_Reply, tag=2):
     """Everything up to this position has been executed."""
 
     position: int
+    spare_bytes: int = 0
+    """About how much of its quota the session has not needed lately."""
 
 
 class Undelivered(_Reply, tag=3):
