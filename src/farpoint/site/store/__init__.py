@@ -4,7 +4,8 @@ store                    the public operations; `quota`, `index` and `order` ser
 manifest, records        what a dataset is made of, and its records' lasting ids
 blocks, writer, segment  a segment's layout and checksums; writing one; reading one
 copies, entries, folder  the rules that keep the folders and the catalogue alike
-erasure, migration       withdrawing bytes; leaving format 1
+erasure, moved           withdrawing bytes; following the neighbours that this moves
+migration                leaving format 1
 repair, scrub            mending copies from each other
 reader, cache, pager     an open dataset. `reader` is public, and apart because it loads PyTorch
 direct, derived          reading past the page cache; readers of casts and cohorts, public too
@@ -13,8 +14,19 @@ direct, derived          reading past the page cache; readers of casts and cohor
 from farpoint.site.store._entries import Entry
 from farpoint.site.store._manifest import Description
 from farpoint.site.store._order import StaleStamp, Timing
+from farpoint.site.store._records import Batch, Records
 from farpoint.site.store._scrub import Scrubber
 from farpoint.site.store._store import Store
 from farpoint.site.store._writer import Writer
 
-__all__ = ["Description", "Entry", "Scrubber", "StaleStamp", "Store", "Timing", "Writer"]
+__all__ = [
+    "Batch",
+    "Description",
+    "Entry",
+    "Records",
+    "Scrubber",
+    "StaleStamp",
+    "Store",
+    "Timing",
+    "Writer",
+]

@@ -2,6 +2,7 @@
 
     format-2/lock                                   locked by byte range, one byte a lock
     format-2/incoming/<random>                      being written, and locked by its writer
+    format-2/incoming/<random>.labels               what that save holds, for a withdrawal to find
     format-2/datasets/<key>/<segment>.data          one import's, append's or save's bytes
     format-2/datasets/<key>/<segment>.pending       marks a name's first segment until its commit
     format-2/datasets/<key>/<generation>.manifest   commits a revision
@@ -17,7 +18,7 @@ import os
 import re
 import secrets
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from farpoint.errors import SetupError
@@ -27,6 +28,7 @@ from farpoint.site.store._chunks import Chunk, bypass_cache, write_all
 FORMAT = "format-2"
 _EARLIER_FORMAT = "format-1"
 _INCOMING_LOCK = 0
+_LABELS = ".labels"
 MARK = re.compile(r"[0-9]{20}\.(manifest|deleted)")
 KEY = re.compile(r"[0-9a-f]{64}")
 SEGMENT_FILE = re.compile(r"[0-9a-f]{32}\.(data|pending)")
@@ -92,10 +94,30 @@ class Folder:
                 release = struct.pack("hhqqi4x", fcntl.F_UNLCK, os.SEEK_SET, number, 1, 0)
                 fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, release)
 
-    def incoming(self) -> contextlib.closing[Incoming]:
+    def incoming(self, name: str | None = None) -> contextlib.closing[Incoming]:
         with self.lock(_INCOMING_LOCK):
             make_directory(self._incoming)
-            return contextlib.closing(Incoming(self._incoming / secrets.token_hex(16)))
+            return contextlib.closing(Incoming(self._incoming / (name or secrets.token_hex(16))))
+
+    @contextlib.contextmanager
+    def labelled(self, labels: bytes) -> Iterator[Incoming]:
+        """A file that `cancel_incoming` can take away from its writer."""
+        name = secrets.token_hex(16)
+        with self.incoming(name + _LABELS) as about:
+            about.write(0, labels)
+            with self.incoming(name) as file:
+                yield file
+
+    def cancel_incoming(self, must_go: Callable[[bytes], bool]) -> None:
+        """Empty the files for whose labels that is true. They can no longer be committed."""
+        for about in self._incoming.glob("*" + _LABELS):
+            path = about.with_suffix("")
+            with contextlib.suppress(FileNotFoundError), opened(path, os.O_WRONLY) as descriptor:
+                if must_go(about.read_bytes()):
+                    # First, since it fails if the writer has moved the file into place.
+                    path.unlink()
+                    os.ftruncate(descriptor, 0)
+                    os.fsync(descriptor)
 
     @contextlib.contextmanager
     def staged(self, content: bytes) -> Iterator[Incoming]:

@@ -53,5 +53,7 @@ class Index:
 
 def charge_bytes(description: Description) -> int:
     """What a dataset takes of each folder."""
-    runs, data_bytes = place_fields(description.version, description.fields)
+    erased = set(description.erased)
+    fields = {key: each for key, each in description.fields.items() if key not in erased}
+    runs, data_bytes = place_fields(description.version, fields)
     return data_bytes + len(msgspec.json.encode((description, runs))) + _FILES_OVERHEAD_BYTES

@@ -85,6 +85,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """The size of each one's file."""
     holes: list[tuple[str, int, int]] = []
     """The segment, offset and size of what was withdrawn, which every copy must have erased."""
+    stranded: list[Extent] = []
+    """What was withdrawn from blocks that other records could not be moved out of."""
 
     def all_extents(self) -> Iterator[Extent]:
         for extents in self.extents.values():
@@ -147,11 +149,12 @@ def check(description: Description) -> None:
         )
 
 
-def with_ids(description: Description) -> Description:
+def with_ids(description: Description, is_named: bool = False) -> Description:
     """A new import's records get their row numbers for ids."""
     if description.owner is not None:
         return description
-    return replace(description, records=Records(next(iter(description.fields.values())).shape[0]))
+    count = next(iter(description.fields.values())).shape[0]
+    return replace(description, records=Records().with_batch(description.version, count, is_named))
 
 
 def appended(old: Manifest, part: Manifest) -> Manifest:
@@ -164,7 +167,8 @@ def appended(old: Manifest, part: Manifest) -> Manifest:
             f"a record of {before.name!r} has {', '.join(has)}, but the new ones have "
             f"{', '.join(gets)}: give the same fields, types and shapes"
         )
-    records = replace(before.records, added=before.records.added + more.records.added)
+    [batch] = more.records.batches
+    records = before.records.with_batch(batch.token, more.records.added, batch.is_named)
     described = {**before.descriptions, **more.descriptions}
     return replace(
         old,

@@ -87,9 +87,11 @@ class Store:
         overwrite: bool = False,
         still_wanted: Callable[[], bool] = lambda: True,
         timing: Timing | None = None,
+        on_start: Callable[[], None] = lambda: None,
     ) -> Description:
         """Return once every folder has the new version on disk.
 
+        `on_start` is called before any value is written, and once `cancel_saves` would find it.
         A save or delete with a `timing` is refused if it might undo a later one.
         """
         from farpoint.site.store import _tensors
@@ -103,6 +105,7 @@ class Store:
             still_wanted=still_wanted,
             timing=timing,
         ) as writer:
+            on_start()
             for field, values in fields.items():
                 for piece in _tensors.tensors_in(values):
                     writer.write(field, piece)
@@ -120,9 +123,10 @@ class Store:
         still_wanted: Callable[[], bool] = lambda: True,
         timing: Timing | None = None,
         descriptions: Mapping[str, FieldDescription] | None = None,
+        is_named: bool = False,
     ) -> Iterator[Writer]:
         """Stream a dataset in. Leaving the block cleanly commits it; an error leaves nothing."""
-        new = _description(name, layouts, owner, provenance, descriptions)
+        new = _description(name, layouts, owner, provenance, descriptions, is_named)
         copies = self._copies(name)
         with _disk_errors("save", name):
             with copies.manifest_lock():
@@ -148,9 +152,11 @@ class Store:
         name: str,
         layouts: Mapping[str, Layout],
         descriptions: Mapping[str, FieldDescription] | None = None,
+        is_named: bool = False,
     ) -> Iterator[Writer]:
         """Like `writer`, for more records of an import. `descriptions` replace those it has."""
-        part, copies = _description(name, layouts, None, b"", descriptions), self._copies(name)
+        part = _description(name, layouts, None, b"", descriptions, is_named)
+        copies = self._copies(name)
         with _disk_errors("append to", name):
             before = self._current(copies, name)
             with self._segment(part) as (writer, manifest, files):
@@ -161,6 +167,12 @@ class Store:
                     old = copies.settle()
                     if old is None or old.description.version != before.description.version:
                         raise OperationFailed(f"{name!r} was replaced or deleted meanwhile")
+                    if (
+                        is_named
+                        and old.description.records.added != before.description.records.added
+                    ):
+                        # The steward's map has the ids already.
+                        raise OperationFailed(f"{name!r} was appended to meanwhile: append again")
                     new = copies.commit(appended(old, manifest), part.version, files, lambda: True)
         writer.description = new.description
         writer.record_ids = range(old.description.records.added, new.description.records.added)
@@ -181,6 +193,12 @@ class Store:
                 manifest = copies.withdraw(manifest, sorted(new))
         return manifest.description
 
+    def cancel_saves(self, must_go: Callable[[bytes], bool]) -> None:
+        """Erase the unfinished saves for whose provenance that is true. They then fail."""
+        with _disk_errors("cancel", "unfinished saves"):
+            for folder in self._disks.folders:
+                folder.cancel_incoming(must_go)
+
     def erase(self, save: Description, fields: Collection[str]) -> None:
         """Take these fields of a save off every disk, unless the save has been replaced."""
         copies = self._copies(save.name)
@@ -194,6 +212,7 @@ class Store:
 
     def open(self, name: str, revision: str | None = None) -> "Stored":
         """It reads no data, unless a folder lacks its copy. Check the grant before it."""
+        from farpoint.site.store._moved import follow_moves
         from farpoint.site.store.reader import FieldReader, Stored
 
         copies = self._copies(name)
@@ -214,7 +233,7 @@ class Store:
             for field, layout in found.fields.items()
             if field not in erased
         }
-        return Stored(found, readers, self._cache)
+        return follow_moves(Stored(found, readers, self._cache), lambda: self.open(name))
 
     def describe(self, name: str) -> Description:
         with _disk_errors("look up", name):
@@ -314,7 +333,11 @@ class Store:
         with contextlib.ExitStack() as stack:
             for folder in self._disks.folders:
                 folder.sweep_incoming()
-            files = [stack.enter_context(folder.incoming()) for folder in self._disks.folders]
+            labels = new.provenance
+            files = [
+                stack.enter_context(folder.labelled(labels) if labels else folder.incoming())
+                for folder in self._disks.folders
+            ]
             segment = stack.enter_context(
                 contextlib.closing(SegmentWriter(runs, size_bytes, files))
             )
@@ -359,12 +382,13 @@ def _description(
     owner: str | None,
     provenance: bytes,
     descriptions: Mapping[str, FieldDescription] | None,
+    is_named: bool,
 ) -> Description:
     fields = {key: contiguous(each.dtype, each.shape) for key, each in layouts.items()}
     described = checked(descriptions or {}, fields)
     description = Description(name, secrets.token_hex(16), owner, provenance, fields, described)
     check(description)
-    return with_ids(description)
+    return with_ids(description, is_named)
 
 
 def _listed(copies: Copies, is_thorough: bool) -> Description | None:
@@ -372,7 +396,7 @@ def _listed(copies: Copies, is_thorough: bool) -> Description | None:
     try:
         if (manifest := copies.settle()) and is_thorough:
             copies.punch_holes(manifest)
-        return manifest and manifest.description
+        return manifest.description if manifest else None
     except (OSError, ObjectLost, OperationFailed) as error:
         _log.error("dataset %s: %s", copies.key, str(error))
         is_lost = isinstance(error, ObjectLost)

@@ -5,7 +5,7 @@ import bisect
 import contextlib
 import functools
 import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -80,6 +80,8 @@ class FieldReader(Reader):
         # An earlier revision ends before the newest does.
         count = bisect.bisect_left(starts, layout.span_bytes)
         self.extents, self._starts = extents[:count], starts[:count]
+        self.read_moved: Callable[[int, memoryview], bool] = lambda start, into: False
+        """Tried for bytes that are no longer where they were."""
 
     def read(self, start: int, into: memoryview) -> None:
         if not 0 <= start <= self.layout.span_bytes - len(into):
@@ -92,7 +94,13 @@ class FieldReader(Reader):
                 run, step_bytes = extent.run, extent.run.block_bytes
                 end = min(extent.end, (first + _READ_BYTES_MAX) // step_bytes * step_bytes)
                 piece, into = into[: end - first], into[end - first :]
-                self._segments[run.segment].read(run, first, piece, self._bypass.takes(len(piece)))
+                try:
+                    self._segments[run.segment].read(
+                        run, first, piece, self._bypass.takes(len(piece))
+                    )
+                except ObjectLost:
+                    if not self.read_moved(start, piece):
+                        raise
                 start += len(piece)
         except OSError as error:
             raise OperationFailed(f"a store's disk failed: {error.strerror}") from None
