@@ -15,7 +15,7 @@ from farpoint.client.dispatch.traits import Traits, traits_of
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
 from farpoint.client.pytorch import STRIDED, make_wrapper
 from farpoint.client.transport import issue
-from farpoint.client.transport.storage import OUTGROWN, Place, Storage
+from farpoint.client.transport.storage import OUTGROWN, Place, Storage, empty_caches
 from farpoint.wire import instructions as ins
 from farpoint.wire import operations, switches, tensors
 from farpoint.wire.layout import Layout
@@ -231,6 +231,8 @@ def _grow(pointer: Pointer, size_bytes: int) -> None:
     options = {"dtype": pointer.dtype, "device": pointer.device}
     grown = run(aten.empty.memory_format, [size_bytes // pointer.element_size()], **options)
     old_bytes = pointer._location[0].size_bytes
+    if old_bytes and _holders(pointer) > _holders(grown):
+        empty_caches()
     if old_bytes == OUTGROWN or (old_bytes and _holders(pointer) > _holders(grown)):
         raise errors.OperationFailed(
             "a tensor at a site cannot grow while another shares its storage: make a new one of "
