@@ -28,6 +28,13 @@ def function_for(operation: Operation, signature: Signature) -> Function:
         """Its first operand may be one record of a dataset that is larger than memory."""
         return entry(kernel_results.copy_as(tensor, layout_of(tensor)), *arguments, **keywords)
 
+    def attention(query: Tensor, key: Tensor, value: Tensor, *rest: Any, **keywords: Any) -> Any:
+        """It projects with one product if its inputs are one object, as equal views stand for."""
+        key = query if key.is_set_to(query) else key
+        return entry(query, key, key if value.is_set_to(key) else value, *rest, **keywords)
+
+    if operation.packet == "_native_multi_head_attention":
+        return attention
     if operation.packet == "mkldnn_rnn_layer":
         return lstm_layer
     return on_own_storage if operation.packet in _COPY_THE_WHOLE_STORAGE else entry
