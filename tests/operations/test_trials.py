@@ -1,7 +1,10 @@
 """Valid convolutions whose kernels leave their buffers give an error, and harm nothing."""
 
+import os
+import socket
 import subprocess
 import sys
+import time
 
 import msgspec
 import psutil
@@ -75,6 +78,35 @@ def test_a_trial_passes_a_sound_convolution_after_its_process_was_lost():
         assert result.equal(*dilated(size).run_in_pytorch())
         (server, *_) = sorted(trial_servers(), key=psutil.Process.create_time, reverse=True)
         server.kill()
+
+
+def test_a_trial_is_killed_once_nobody_waits_for_it():
+    endless = convolution([(2, 16, 60, 60, 60), (16, 16, 41, 41, 41)], torch.float32, stride=[1])
+    signature = endless.changed("", padding=[20]).prepare()[0].signature
+    request = msgspec.msgpack.encode((1, msgspec.msgpack.encode(signature)))
+    pipes, before = [os.pipe(), os.pipe()], trial_servers()
+
+    def trials():
+        return [each for new in trial_servers() if new not in before for each in new.children()]
+
+    def wait_for(count, patience_s):
+        deadline = time.monotonic() + patience_s
+        while len(trials()) != count:
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+
+    with trial_launcher.start() as server:
+        for _, writing in pipes:
+            socket.send_fds(server, [request], [writing])
+            os.close(writing)
+        wait_for(1, 120)
+        time.sleep(0.5)
+        running = trials()
+        os.close(pipes[0][0])
+        time.sleep(0.5)
+        assert trials() == running
+        os.close(pipes[1][0])
+        wait_for(0, 5)
 
 
 def test_a_trial_that_cannot_be_made_is_an_error_but_no_verdict(monkeypatch):

@@ -4,6 +4,8 @@ import os
 import threading
 import time
 
+from farpoint.site.executor.sum_process import SumProcess
+
 _STATISTICS_BYTES = 128
 
 
@@ -23,7 +25,9 @@ class ProcessorClock:
         self._left_out.append(time.pthread_getcpuclockid(thread.ident))
 
     def used_s(self) -> float:
-        return time.process_time() - sum(map(time.clock_gettime, self._left_out))
+        return (
+            SumProcess.used_s + time.process_time() - sum(map(time.clock_gettime, self._left_out))
+        )
 
     def preempted_s(self) -> float:
         """It stands still on a kernel that keeps no such count."""

@@ -9,7 +9,7 @@ import os
 import socket
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import ClassVar, TypeVar
 
 from torch import Tensor
 
@@ -43,6 +43,9 @@ def use(door: socket.socket) -> None:
 
 
 class SumProcess:
+    used_s: ClassVar[float] = 0.0
+    """The processor time of all this executor's finished sums, padding included."""
+
     def __init__(self, lock: Path) -> None:
         """The process takes the lock for a private sum. If it dies, the lock is held until `close`,
         so that no other sum begins before that is counted."""
@@ -71,18 +74,17 @@ class SumProcess:
         except (EOFError, ConnectionError):
             raise errors.OperationFailed("the site could not start the sum's process") from None
 
-    def finish(self, output: Layout, on_death: Callable[[], None]) -> tuple[Tensor, float]:
-        """The result, and the processor time that it took."""
+    def finish(self, output: Layout, on_death: Callable[[], None]) -> Tensor:
         try:
             self._link.send(Go())
-            used_s = self._receive(Done).used_s
+            SumProcess.used_s += self._receive(Done).used_s
             result = tensors.allocate(output)
             self._link.connection.recv_bytes_into(tensors.memory(result))
         except (EOFError, OSError):
             if not self._is_cancelled:
                 on_death()
             raise errors.OperationFailed("the sum's process died") from None
-        return result, used_s
+        return result
 
     def cancel(self) -> None:
         """The process ends, as it does when the executor exits."""

@@ -228,7 +228,7 @@ class Sums:
 
     def _finish(self, job: _Job, process: SumProcess) -> Waiting[None]:
         on_death = functools.partial(self._gate.count_death, job.admission, process.lock)
-        result, _ = yield from self._await(lambda: process.finish(job.order.output, on_death))
+        result = yield from self._await(lambda: process.finish(job.order.output, on_death))
         if audit := self._gate.auditing(job.admission, result.nbytes):
             yield from self._on_disk(audit)
         label = self._gate.label(job.admission)

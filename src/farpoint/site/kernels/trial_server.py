@@ -7,16 +7,19 @@ brings a pipe for its verdict.
 import contextlib
 import ctypes
 import gc
+import itertools
 import os
 import resource
 import select
 import signal
 import socket
 import sys
+from collections.abc import Collection
 
 import msgspec
 import torch
 
+from farpoint import linux
 from farpoint.config import usable_cores
 from farpoint.site import orders
 from farpoint.site.kernels import kernels
@@ -52,23 +55,36 @@ class _Server:
 
     def run(self) -> None:
         while True:
+            events = select.poll()
             # A trial's memory is charged to no quota, so their number is bounded.
-            asked = [self._requests.fileno()] * (len(self._running) < 2 * usable_cores())
-            ready = select.select([*asked, *self._running], [], [], _IDLE_S)[0]
+            if len(self._running) < 2 * usable_cores():
+                events.register(self._requests, select.POLLIN)
+            for descriptor in self._running:
+                events.register(descriptor, select.POLLIN)
+            for asker in itertools.chain(*self._askers.values()):
+                events.register(asker, select.POLLERR)
+            ready = dict(events.poll(_IDLE_S * 1000))
             if not ready and not self._running:
                 return
-            for descriptor in ready:
-                if descriptor in self._running:
-                    self._finish(descriptor)
-                    continue
+            self._drop_askers(ready)
+            for descriptor in ready.keys() & self._running:
+                self._finish(descriptor)
+            if self._requests.fileno() in ready:
                 request, pipes, _, _ = socket.recv_fds(self._requests, _REQUEST_BYTES_MAX, 1)
                 if not pipes:
                     return
                 self._take(request, pipes[0])
 
-    def end_trials(self) -> None:
-        for pid, _ in self._running.values():
-            os.kill(pid, signal.SIGKILL)
+    def _drop_askers(self, gone: Collection[int]) -> None:
+        """Their sessions have ended. A trial that nobody waits for is killed."""
+        for descriptor, (pid, request) in list(self._running.items()):
+            askers = self._askers[request]
+            for asker in set(askers).intersection(gone):
+                askers.remove(asker)
+                os.close(asker)
+            if not askers:
+                os.kill(pid, signal.SIGKILL)
+                self._finish(descriptor)
 
     def _take(self, request: bytes, asker: int) -> None:
         if verdict := self._verdicts.get(request):
@@ -81,11 +97,13 @@ class _Server:
 
     def _begin(self, request: bytes) -> None:
         reading, writing = os.pipe()
+        server = os.getpid()
         if pid := os.fork():
             os.close(writing)
             self._running[reading] = pid, request
             return
         try:
+            linux.die_with_parent(server)
             for askers in self._askers.values():
                 for asker in askers:
                     os.close(asker)
@@ -129,7 +147,6 @@ def main() -> None:
         torch.conv2d(torch.ones(2, 8, 8, 8), torch.ones(8, 8, 3, 3))
         gc.freeze()
         server.run()
-    server.end_trials()
     os._exit(0)
 
 

@@ -32,7 +32,12 @@ class SumGate:
     """One for each session, beside its `Gate`."""
 
     def __init__(
-        self, gate: Gate, catalogue: Catalogue, audit: Audit, researcher: str, state: Path
+        self,
+        gate: Gate,
+        catalogue: Catalogue,
+        audit: Audit,
+        researcher: str,
+        state: Path | None = None,
     ) -> None:
         self._audit = audit
         self._gate = gate
