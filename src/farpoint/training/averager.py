@@ -17,6 +17,7 @@ from farpoint.training.settings import (
     check_flag,
     check_outer_optimizer,
 )
+from farpoint.training.unfreezing import Unfreezing, too_late
 
 Copy = nn.Module | Iterable[Tensor]
 
@@ -58,6 +59,9 @@ class Averager:
         parameters = list(map(_parameters_of, by_key.values(), names))
         if not parameters or not nesting.columns(parameters, names):
             raise ValueError("there is nothing to average: give each site's model or parameters")
+        self._parameters = parameters
+        self._unfreezing = Unfreezing(map(_frozen_in, by_key.values()))
+        self._has_layout = bool(bits or overlap or outer_optimizer)
         shares = checked_weights(weights, list(by_key))
         self._means = round_means(
             parameters, every, shares, bits, overlap, outer_optimizer, of_gradients=gradients
@@ -71,7 +75,6 @@ class Averager:
             "sites": len(parameters),
             "parameters": sum(each.numel() for each in parameters[0]),
         }
-        self._dtypes = [each.dtype for each in parameters[0]]
         self._is_checked = False
 
     @property
@@ -83,16 +86,18 @@ class Averager:
         """Count a step, and average if it ends a round. Only the first call waits."""
         if not self._is_checked:
             self._check_equal_starts()
+        self._take_unfrozen(self._unfreezing.newly_unfrozen())
         self._means.step()
 
     def common_weights(self) -> list[Tensor]:
         """A copy, at the first site, of the weights that the sites stand for together now."""
-        pairs = zip(self._means.common_values()[0], self._dtypes, strict=True)
-        return [values.detach().to(dtype, copy=True) for values, dtype in pairs]
+        pairs = zip(self._means.common_values()[0], self._parameters[0], strict=True)
+        return [values.detach().to(like.dtype, copy=True) for values, like in pairs]
 
     def state_dict(self) -> dict[str, Any]:
         """As a module's does, it holds the tensors themselves, at their sites."""
-        return {"terms": dict(self._terms), "steps": self.steps, "sites": self._means.states()}
+        state = {"terms": dict(self._terms), "steps": self.steps, "sites": self._means.states()}
+        return state | {"unfrozen": list(self._unfreezing.unfrozen)}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Its tensors may be at the sites or on the CPU. Load the models' states too."""
@@ -102,8 +107,16 @@ class Averager:
                     f"the state is of an Averager that differs in {name}: "
                     f"{state['terms'][name]}, not {value}"
                 )
+        known = self._unfreezing.unfrozen
+        self._take_unfrozen([name for name in state.get("unfrozen", ()) if name not in known])
         self._means.load(state["sites"])
         self._means.steps, self._is_checked = state["steps"], True
+
+    def _take_unfrozen(self, names: list[str]) -> None:
+        if names and self._has_layout:
+            raise ValueError(too_late(names[0]))
+        for own, unfrozen in zip(self._parameters, self._unfreezing.take(names), strict=True):
+            own += unfrozen
 
     def _check_equal_starts(self) -> None:
         """Only changes travel, so a difference between the starts would stay for good."""
@@ -115,6 +128,11 @@ class Averager:
                     "fp.replicate, or load this Averager's state_dict too"
                 )
         self._is_checked = True
+
+
+def _frozen_in(given: Copy) -> dict[str, Tensor]:
+    named = given.named_parameters() if isinstance(given, nn.Module) else ()
+    return {name: each for name, each in named if not each.requires_grad}
 
 
 def _parameters_of(given: Copy, name: str) -> list[Tensor]:

@@ -13,17 +13,16 @@ from torch import Tensor, nn
 
 import farpoint as fp
 from farpoint.training import packing, steps
-from farpoint.training.averaging import Weights, average
+from farpoint.training.averaging import Weights
 from farpoint.training.batches import Batches
 from farpoint.training.generators import SiteGenerators, derived_seed
-from farpoint.training.kept_local import not_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.member import Member
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
-from farpoint.training.replication import copy_on
 from farpoint.training.round_means import GradientMeans, round_means
 from farpoint.training.state import Frozen, Snapshot, frozen
+from farpoint.training.unfreezing import Unfreezing, too_late
 
 _STATISTICS = ("running_mean", "running_var")
 _PACKED_ELEMENTS_MAX = 1 << 16
@@ -45,6 +44,7 @@ class Federation:
         with self._own_state.shared.edited_by_script():
             self.members = [Member(recipe, each) for each in datasets]
         self.names = [each.site.name for each in datasets]
+        self._unfreezing = Unfreezing(member.frozen for member in self.members)
         self._batches = [
             Batches(each, settings.seed, steps_per_pass, each.count)
             if steps_per_pass
@@ -52,9 +52,9 @@ class Federation:
             for each in datasets
         ]
         records = [each.count for each in datasets]
-        self._weights: Weights = None
+        self.weights: Weights = None
         if settings.weighting == "records" and len(set(records)) > 1:
-            self._weights = [count / sum(records) for count in records]
+            self.weights = [count / sum(records) for count in records]
         self._underway: deque[steps.Underway] = deque()
         sites = [each.site for each in datasets]
         self.generators = SiteGenerators(
@@ -63,7 +63,7 @@ class Federation:
         self.round_means = round_means(
             [member.averaged for member in self.members],
             settings.average_every,
-            self._weights,
+            self.weights,
             settings.average_bits,
             settings.overlap_rounds,
             settings.outer_optimizer,
@@ -75,12 +75,14 @@ class Federation:
         learners = [member.learner for member in self.members]
         self._own_state.go_on_from(start, dict(zip(self.names, learners, strict=True)))
         self._local_step = fp.plan(functools.partial(steps.local_step, learners))
-        everyone = (learners, self._weights)
+        everyone = (learners, self.weights)
         self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
         self._delayed_step = fp.plan(functools.partial(steps.delayed_step, *everyone))
         self._plans: list[Any] = [self._local_step, self._shared_step, self._delayed_step]
         if isinstance(self.round_means, GradientMeans):
-            coded = (learners, self.round_means.coders, self._weights)
+            trained = set(map(id, learners[0].trained))
+            places = [place for place, each in enumerate(learners[0].held) if id(each) in trained]
+            coded = (learners, self.round_means.coders, places, self.weights)
             self._coded_step = fp.plan(functools.partial(steps.coded_step, *coded))
             self._plans.append(self._coded_step)
 
@@ -124,6 +126,8 @@ class Federation:
             losses = self.round_means.step_with(self._coded_step, rows)
         else:
             losses = (self._shared_step if settings.averages_gradients else self._local_step)(rows)
+        if names := self._unfreezing.newly_unfrozen():
+            self._own_state.leave_out(self._take_unfrozen(names))
         for member in self.members:
             if member.scheduler and self.step >= settings.delay:
                 member.scheduler.step()
@@ -132,44 +136,40 @@ class Federation:
             self.round_means.step()
         return losses
 
+    def _take_unfrozen(self, names: list[str]) -> dict[str, list[Tensor]]:
+        settings = self._settings
+        has_layout = settings.average_bits or settings.overlap_rounds or settings.outer_optimizer
+        if has_layout and (late := [name for name in names if name not in settings.keep_local]):
+            raise fp.OperationFailed(too_late(late[0]))
+        taken = self._unfreezing.take(names)
+        for member, parameters in zip(self.members, taken, strict=True):
+            member.add_trained(parameters)
+        return dict(zip(self.names, taken, strict=True))
+
+    def check_optimizers(self) -> None:
+        if any(member.learner.holds_others for member in self.members):
+            raise fp.OperationFailed(
+                "an optimizer's parameters have changed: give it all of them when it is made, and "
+                "freeze with `requires_grad_(False)` those that are not to train yet"
+            )
+
     def snapshot(self) -> Snapshot:
         """A copy of each site's state, which stays at that site. Nothing waits."""
         return self.snapshot_of({name: frozen(state) for name, state in self.states().items()})
 
     def states(self) -> dict[str, dict[str, Any]]:
         """By site, then by the part's name. They share their tensors with training."""
-        underway = [(each.is_used, each.means(self._weights)) for each in self._underway]
+        underway = [(each.is_used, each.means(self.weights)) for each in self._underway]
         states, of_rounds = {}, self.round_means.states()
         for number, member in enumerate(self.members):
             state = member.state() | {"generator": self.generators.state(member.site)}
             state["underway"] = [(is_used, means[number]) for is_used, means in underway]
+            state["unfrozen"] = list(self._unfreezing.unfrozen)
             states[member.site.name] = state | of_rounds[number]
         return states
 
     def snapshot_of(self, parts: dict[str, dict[str, Frozen]]) -> Snapshot:
         return Snapshot(self.step, parts, own=self._own_state.capture())
-
-    @torch.no_grad()
-    def consensus(self, *, local_statistics: bool, kept_local: bool) -> list[nn.Module]:
-        """A copy at each site of the model that they stand for together. Training is untouched.
-
-        Without `kept_local`, even the tensors that training keeps at their site are averaged.
-        """
-        models, averaged = [], []
-        kept = self._settings.keep_local if kept_local else ()
-        for member, common in zip(self.members, self.round_means.common_values(), strict=True):
-            learner = member.learner
-            models.append(model := copy_on(learner.model, learner.device))
-            copies = dict(zip(map(id, _tensors(learner.model)), _tensors(model), strict=True))
-            for parameter, values in zip(member.averaged, common, strict=True):
-                if values is not parameter:
-                    copies[id(parameter)].copy_(values)
-            own = [*member.kept, *([] if local_statistics else _statistics(learner.model))]
-            averaged.append([copies[id(each)] for each in not_kept(learner.model, own, kept)])
-        for tensors, means in zip(averaged, average(averaged, self._weights), strict=True):
-            for tensor, mean in zip(tensors, means, strict=True):
-                tensor.copy_(mean)
-        return [model.eval() for model in models]
 
     @torch.no_grad()
     def finiteness(self) -> list[tuple[str, Future[Tensor]]]:
@@ -216,10 +216,12 @@ class Federation:
             if name in holders:
                 self.generators.load(member.site, state["generator"])
             loaded.append(state)
+        self._take_unfrozen(loaded[0].get("unfrozen", []))
         self.round_means.load(loaded)
         for entries in zip(*[state["underway"] for state in loaded], strict=True):
             means = [own for _, own in entries]
-            self._underway.append(steps.Underway.of_means(entries[0][0], means))
+            is_used = self.members[0].learner.for_each_held(entries[0][0])
+            self._underway.append(steps.Underway.of_means(is_used, means))
 
 
 def not_finite(answers: list[tuple[str, Future[Tensor]]]) -> list[str]:
@@ -235,15 +237,15 @@ def _finiteness(tensors: list[Tensor]) -> list[Future[Tensor]]:
     return [fp.fetch(segment.isfinite().all()) for segment in packing.pack(values)]
 
 
-def _tensors(model: nn.Module) -> list[Tensor]:
-    return [*model.parameters(), *model.buffers()]
+def statistics_of(model: nn.Module) -> list[tuple[Tensor, bool]]:
+    """The normalisation layers' running statistics, each with whether its layer is training."""
+    return [
+        (buffer, module.training)
+        for module in model.modules()
+        for name, buffer in module.named_buffers(recurse=False)
+        if name in _STATISTICS
+    ]
 
 
 def _statistics(model: nn.Module) -> list[Tensor]:
-    """The running statistics of the normalisation layers that are not frozen."""
-    return [
-        buffer
-        for module in model.modules()
-        for name, buffer in module.named_buffers(recurse=False)
-        if module.training and name in _STATISTICS
-    ]
+    return [each for each, is_training in statistics_of(model) if is_training]

@@ -19,6 +19,12 @@ _CPU = torch.device("cpu")
 
 
 def check_layers(model: nn.Module) -> None:
+    for name, parameter in model.named_parameters():
+        if parameter._post_accumulate_grad_hooks:
+            raise ValueError(
+                f"{name} has a hook for its accumulated gradient, and with privacy none is "
+                "accumulated. Use `register_hook`, which sees each record's"
+            )
     for name, layer in model.named_modules():
         title = f"the model's layer {name!r} is a {type(layer).__name__}"
         if isinstance(layer, _BatchNorm) and (layer.training or layer.running_mean is None):

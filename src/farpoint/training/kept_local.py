@@ -35,13 +35,13 @@ def names_kept(model: nn.Module, keep_local: Choice | Collection[Choice]) -> tup
                 "see its `named_modules()`"
             )
         kept |= found
-    return tuple(name for name, tensor in _named(model) if id(tensor) in kept)
+    return tuple(name for name, tensor in named_tensors(model) if id(tensor) in kept)
 
 
 def not_kept(model: nn.Module, tensors: Iterable[T], kept: Collection[str]) -> list[T]:
-    local = {id(each) for name, each in _named(model) if name in kept}
+    local = {id(each) for name, each in named_tensors(model) if name in kept}
     return [each for each in tensors if id(each) not in local]
 
 
-def _named(model: nn.Module) -> list[tuple[str, Tensor]]:
+def named_tensors(model: nn.Module) -> list[tuple[str, Tensor]]:
     return [*model.named_parameters(), *model.named_buffers()]

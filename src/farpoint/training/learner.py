@@ -37,31 +37,45 @@ class Learner:
         self.optimizer = recipe.optimizer(self.model)
         if not isinstance(self.optimizer, Optimizer):
             raise TypeError(f"optimizer gave a {type(self.optimizer).__name__}, not an Optimizer")
-        self.trained = trained_by(self.optimizer, self.model)
+        self.held = held_by(self.optimizer, self.model)
+        self._held_count = _count_of(self.optimizer)
+        self.trained: list[Tensor] = []
+        """Those of them that require a gradient, or did at any step so far."""
         self._loss = recipe.loss
         self._micro_batch_size = recipe.settings.micro_batch_size
         self._max_grad_norm = recipe.settings.max_grad_norm
+
+    @property
+    def holds_others(self) -> bool:
+        return _count_of(self.optimizer) != self._held_count
+
+    def for_each_held(self, is_used: tuple[bool, ...]) -> tuple[bool, ...]:
+        """A checkpoint of format 1 has these flags only for the parameters that were not frozen."""
+        if len(is_used) == len(self.held):
+            return is_used
+        used = {id(each) for each, flag in zip(self.trained, is_used, strict=True) if flag}
+        return tuple(id(each) in used for each in self.held)
 
     @torch.enable_grad()
     def differentiate(self, rows: Tensor) -> tuple[Tensor, list[Tensor | None]]:
         """The batch's loss and gradients."""
         loss, gradients = self._loss_and_gradients(rows)
         if self._max_grad_norm is not None:
-            for parameter, gradient in zip(self.trained, gradients, strict=True):
+            for parameter, gradient in zip(self.held, gradients, strict=True):
                 parameter.grad = gradient
-            nn.utils.clip_grad_norm_(self.trained, self._max_grad_norm)
+            nn.utils.clip_grad_norm_(self.held, self._max_grad_norm)
         self.model.zero_grad()
         return loss, gradients
 
     def descend(self, gradients: list[Tensor | None]) -> None:
-        for parameter, gradient in zip(self.trained, gradients, strict=True):
+        for parameter, gradient in zip(self.held, gradients, strict=True):
             parameter.grad = gradient
         self.optimizer.step()
         self.optimizer.zero_grad()
 
     def _loss_and_gradients(self, rows: Tensor) -> tuple[Tensor, list[Tensor | None]]:
         loss = in_passes(self._backward, self.data, rows, self._micro_batch_size)["loss"]
-        return loss, [parameter.grad for parameter in self.trained]
+        return loss, [parameter.grad for parameter in self.held]
 
     def _backward(self, batch: Mapping[str, Tensor], share: float) -> dict[str, Tensor]:
         loss = checked_loss(self._loss(self.model, batch))
@@ -69,14 +83,18 @@ class Learner:
         return {"loss": loss.detach()}
 
 
-def trained_by(optimizer: Optimizer, model: nn.Module) -> list[nn.Parameter]:
+def held_by(optimizer: Optimizer, model: nn.Module) -> list[nn.Parameter]:
     held = {id(each) for group in optimizer.param_groups for each in group["params"]}
     if not held <= set(map(id, model.parameters())):
         raise ValueError(
             "the optimizer has parameters of another model: build it on the one that it is "
             "given, as in `lambda model: torch.optim.AdamW(model.parameters())`"
         )
-    return [each for each in model.parameters() if each.requires_grad and id(each) in held]
+    return [each for each in model.parameters() if id(each) in held]
+
+
+def _count_of(optimizer: Optimizer) -> int:
+    return sum(len(group["params"]) for group in optimizer.param_groups)
 
 
 def in_passes(

@@ -20,16 +20,26 @@ class Member:
     def __init__(self, recipe: Recipe, records: Records) -> None:
         self.site = records.site
         self.learner = (PrivateLearner if recipe.settings.privacy else Learner)(recipe, records)
-        model, kept = self.learner.model, recipe.settings.keep_local
-        self.averaged: list[Tensor] = [*not_kept(model, self.learner.trained, kept)]
+        self._keep_local = recipe.settings.keep_local
+        self.averaged: list[Tensor] = []
         """The parameters that a round averages."""
-        averaged = set(map(id, self.averaged))
-        self.kept: list[Tensor] = [p for p in self.learner.trained if id(p) not in averaged]
+        self.kept: list[Tensor] = []
+        self.add_trained([each for each in self.learner.held if each.requires_grad])
+        held, named = set(map(id, self.learner.held)), self.learner.model.named_parameters()
+        self.frozen = {name: x for name, x in named if id(x) in held and not x.requires_grad}
+        """Those that the optimizer holds, and that were frozen when the model was given."""
         self.scheduler = recipe.scheduler(self.learner.optimizer) if recipe.scheduler else None
         for each in filter(None, (self.learner.optimizer, self.scheduler)):
             leave_to_trainer(each)
         if isinstance(self.scheduler, ReduceLROnPlateau):
             raise ValueError("ReduceLROnPlateau would wait for a metric: use a schedule by steps")
+
+    def add_trained(self, parameters: list[Tensor]) -> None:
+        averaged = not_kept(self.learner.model, parameters, self._keep_local)
+        ids = set(map(id, averaged))
+        self.learner.trained += parameters
+        self.averaged += averaged
+        self.kept += [each for each in parameters if id(each) not in ids]
 
     def state(self) -> dict[str, Any]:
         model = self.learner.model

@@ -37,7 +37,9 @@ class PrivateLearner(Learner):
 
     def _gradients_of(self, record: Batch) -> tuple[Tensor | None, ...]:
         loss = checked_loss(self._loss(self.model, _batch_of(record)))
-        return torch.autograd.grad(loss, self.trained, allow_unused=True)
+        trainable = [each for each in self.held if each.requires_grad]
+        gradients = iter(torch.autograd.grad(loss, trainable, allow_unused=True))
+        return tuple(next(gradients) if each.requires_grad else None for each in self.held)
 
 
 def planned_spending(settings: Settings, datasets: Collection[Records]) -> Spending:

@@ -1,16 +1,31 @@
 """Copies of a module at several sites."""
 
 import copy
-from collections.abc import Iterable, Mapping
+import gc
+import logging
+import types
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, TypeVar, overload
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 import farpoint as fp
+from farpoint.training.kept_local import named_tensors
 
 K = TypeVar("K")
 M = TypeVar("M", bound=nn.Module)
+
+_BOOKKEEPING = ("_location", "_is_param")
+"""The attributes that make a tensor a pointer, and a pointer a parameter."""
+_NEVER_COPIED = (
+    type,
+    types.ModuleType,
+    types.FunctionType,
+    types.BuiltinFunctionType,
+    types.FrameType,
+    logging.Logger,
+)
 
 
 @overload
@@ -20,7 +35,8 @@ def replicate(module: M, sites: "Iterable[fp.Site]") -> list[M]: ...
 def replicate(module: nn.Module, sites: Any) -> Any:
     """A copy of the module at each site, without its gradients: a list, or a dict for a mapping.
 
-    Tied weights stay tied. A module that is at a site already goes directly from there.
+    Tied weights stay tied, and parameters keep their hooks and attributes. A module that is at a
+    site already goes directly from there.
     """
     if isinstance(sites, Mapping):
         return dict(zip(sites, replicate(module, sites.values()), strict=True))
@@ -32,17 +48,71 @@ def replicate(module: nn.Module, sites: Any) -> Any:
     return [copy_on(module, site.device) for site in targets]
 
 
-def copy_on(module: M, device: torch.device) -> M:
-    """Each tensor is copied straight to the device, and once, however often the module names it."""
-    copies: dict[int, Any] = {}
-    for name, tensor in (*module.named_parameters(), *module.named_buffers()):
-        if nn.parameter.is_lazy(tensor):
-            raise ValueError(f"{name} has no shape yet: run the module once on made-up input first")
-        moved = tensor.detach().to(device, copy=True)
-        is_parameter = isinstance(tensor, nn.Parameter)
-        copies[id(tensor)] = nn.Parameter(moved, tensor.requires_grad) if is_parameter else moved
+def copy_on(module: M, device: torch.device, given: Mapping[int, Any] | None = None) -> M:
+    """Each tensor is copied straight to the device, and once, however often the module names it.
+
+    `given` has, by their ids, what stands for some of the module's tensors or layers.
+    """
     # Left by the last forward pass, as `weight_norm` does. `deepcopy` refuses their graphs.
-    for layer in module.modules():
-        stored = [each for each in vars(layer).values() if isinstance(each, torch.Tensor)]
-        copies |= {id(each): each.detach() for each in stored if each.grad_fn}
-    return copy.deepcopy(module, copies)
+    copies = {id(each): each.detach() for each in _tensors_in(module) if each.grad_fn}
+    copied = []
+    for name, tensor in named_tensors(module):
+        if id(tensor) not in (given or ()):
+            copies[id(tensor)] = _moved(name, tensor, device)
+            copied.append(tensor)
+    copies |= given or {}
+    result = copy.deepcopy(module, copies)
+    for tensor in copied:
+        vars(copies[id(tensor)]).update(copy.deepcopy(_attributes(tensor), copies))
+        _carry_hooks(tensor, copies)
+    return result
+
+
+def loose_tensors(module: nn.Module) -> list[Tensor]:
+    """Those that it holds, and that are neither parameters nor buffers."""
+    registered = {id(each) for _, each in named_tensors(module)}
+    return [each for each in _tensors_in(module) if id(each) not in registered]
+
+
+def _moved(name: str, tensor: Tensor, device: torch.device) -> Tensor:
+    if nn.parameter.is_lazy(tensor):
+        raise ValueError(f"{name} has no shape yet: run the module once on made-up input first")
+    if type(tensor) is not nn.Parameter and issubclass(type(tensor), nn.Parameter):
+        raise ValueError(
+            f"{name} is a {type(tensor).__name__}, and its copy at a site would be a plain "
+            "nn.Parameter: make it one, and mark it with an attribute"
+        )
+    moved = tensor.detach().to(device, copy=True)
+    return nn.Parameter(moved, tensor.requires_grad) if isinstance(tensor, nn.Parameter) else moved
+
+
+def _carry_hooks(tensor: Tensor, copies: dict[int, Any]) -> None:
+    made = copies[id(tensor)]
+    for hooks, register in (
+        (tensor._backward_hooks, made.register_hook),
+        (tensor._post_accumulate_grad_hooks, made.register_post_accumulate_grad_hook),
+    ):
+        for hook in (hooks or {}).values():
+            # A frozen parameter takes no hook, but keeps those that it has.
+            requires_grad, made.requires_grad = made.requires_grad, True
+            register(copy.deepcopy(hook, copies))
+            made.requires_grad = requires_grad
+
+
+def _attributes(tensor: Tensor) -> dict[str, Any]:
+    return {name: value for name, value in vars(tensor).items() if name not in _BOOKKEEPING}
+
+
+def _tensors_in(module: nn.Module) -> Iterator[Tensor]:
+    """All that `deepcopy` could meet."""
+    seen: dict[int, Any] = {}
+    waiting: list[Any] = [module]
+    while waiting:
+        value = waiting.pop()
+        if id(value) not in seen and not isinstance(value, _NEVER_COPIED):
+            seen[id(value)] = value
+            if isinstance(value, Tensor):
+                waiting += _attributes(value).values()
+                yield value
+            else:
+                waiting += gc.get_referents(value)

@@ -30,7 +30,7 @@ T = TypeVar("T")
 
 
 class WeightMeans:
-    """The plain mean of the weights. It keeps nothing from round to round."""
+    """The plain mean of the weights. It keeps nothing, so each site's list may grow."""
 
     def __init__(self, parameters: Sequence[list[Tensor]], every: int, weights: Weights) -> None:
         self.steps, self._every = 0, every

@@ -265,6 +265,7 @@ class Run:
         self.spending = spending
 
     def _issue(self) -> Issued:
+        self.federation.check_optimizers()
         self._is_torn = True
         losses = self.federation.advance()
         issued = Issued(self.step, dict(zip(self.federation.names, losses, strict=True)))

@@ -18,7 +18,7 @@ class Underway(NamedTuple):
     """One step's gradients, sent and not yet summed."""
 
     is_used: tuple[bool, ...]
-    """For each trained parameter, whether it has a gradient."""
+    """For each of the optimizer's parameters, whether it has a gradient."""
     terms: list[list[list[Tensor]]]
     """For each site and each packed segment, what is to be averaged there."""
 
@@ -54,15 +54,19 @@ def shared_step(
 def coded_step(
     learners: Sequence[Learner],
     coders: Sequence[Coder],
+    places: Sequence[int],
     weights: Weights,
     route: Route,
     errors: list[Tensor],
     rows: Sequence[Tensor],
 ) -> tuple[list[Tensor], list[Tensor]]:
+    """`places` are those of the coded parameters among all that an optimizer holds."""
     losses, gradients = _differentiate(learners, rows)
-    means, errors = mean_gradients(coders, weights, route, errors, gradients)
-    for learner, mean in zip(learners, means, strict=True):
-        learner.descend(mean)
+    coded = [[own[place] for place in places] for own in gradients]
+    means, errors = mean_gradients(coders, weights, route, errors, coded)
+    for learner, own in zip(learners, means, strict=True):
+        by_place = dict(zip(places, own, strict=True))
+        learner.descend([by_place.get(place) for place in range(len(learner.held))])
     return losses, errors
 
 
@@ -79,7 +83,7 @@ def delayed_step(
     )
     if due is not None:
         for learner, segments in zip(learners, due.means(weights), strict=True):
-            pairs = zip(learner.trained, due.is_used, strict=True)
+            pairs = zip(learner.held, due.is_used, strict=True)
             forms = [packing.Form.of(parameter) for parameter, is_used in pairs if is_used]
             means = iter(packing.unpack(segments, forms))
             learner.descend([next(means) if is_used else None for is_used in due.is_used])
@@ -96,5 +100,5 @@ def _differentiate(
         if any(each is not None for each in column):
             for learner, own in zip(learners, gradients, strict=True):
                 if own[position] is None:
-                    own[position] = torch.zeros_like(learner.trained[position])
+                    own[position] = torch.zeros_like(learner.held[position])
     return [loss for loss, _ in results], gradients

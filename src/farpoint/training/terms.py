@@ -14,7 +14,7 @@ import farpoint as fp
 from farpoint.training.batches import batch_size_for
 from farpoint.training.changes import built_on
 from farpoint.training.kept_local import not_kept
-from farpoint.training.learner import Recipe, trained_by
+from farpoint.training.learner import Recipe, held_by
 from farpoint.training.made_up import made_up_batch, tried
 from farpoint.training.own_state.holders import GENERATORS
 from farpoint.training.records import Pin, Records, Selection
@@ -130,7 +130,8 @@ def _optimization(recipe: Recipe) -> Terms:
 
 def _outer_terms(recipe: Recipe, inner: Optimizer) -> list[str] | None:
     model, settings = recipe.model, recipe.settings
-    averaged = not_kept(model, trained_by(inner, model), settings.keep_local)
+    trained = [each for each in held_by(inner, model) if each.requires_grad]
+    averaged = not_kept(model, trained, settings.keep_local)
     if not settings.outer_optimizer or not averaged:
         return None
     optimizer = built_on(averaged, settings.outer_optimizer)

@@ -12,7 +12,15 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 import farpoint as fp
-from farpoint.training import arguments, checkpoints, independence, lineage, private_steps, terms
+from farpoint.training import (
+    arguments,
+    checkpoints,
+    consensus,
+    independence,
+    lineage,
+    private_steps,
+    terms,
+)
 from farpoint.training.agreement import check_agreement
 from farpoint.training.evaluation import Evaluation
 from farpoint.training.events import Event, SiteLost, SiteReturned
@@ -221,7 +229,7 @@ class Trainer(Generic[M]):
 
         With a `summary`, the metric gives a value for each record, and the result is the summary of
         them all. The records are by default those of training. The model is that of `model()`, but
-        with each site's own of what is kept local, and with `local_statistics` of BatchNorm's.
+        with each site's own of what is kept local, and with `local_statistics` of all buffers.
 
         With privacy, the result is the noised mean of each record's value, cut to ±`bound`.
         """
@@ -243,7 +251,9 @@ class Trainer(Generic[M]):
                 independence.check_metric(metric or recipe.loss, recipe.model, datasets[0])
         metric = metric or recipe.loss
         try:
-            models = federation.consensus(local_statistics=local_statistics, kept_local=True)
+            models = consensus.for_evaluation(
+                federation, recipe.settings.keep_local, local_statistics=local_statistics
+            )
             if bound is None or not recipe.settings.privacy:
                 evaluation = Evaluation(metric, summary, recipe.model, recipe.settings, settle)
                 with untouched():
@@ -267,8 +277,8 @@ class Trainer(Generic[M]):
         name = site.name if isinstance(site, fp.Site) else site
         if name is not None and name not in federation.names:
             raise ValueError(f"site is {name!r}: give one of {federation.names}")
-        models: Any = federation.consensus(local_statistics=False, kept_local=name is not None)
-        model: M = copy_on(models[federation.names.index(name) if name else 0], _CPU)
+        kept = self._recipe.settings.keep_local if name else ()
+        model: M = consensus.fetched(federation, kept, federation.names.index(name) if name else 0)
         return model
 
     @property

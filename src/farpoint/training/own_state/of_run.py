@@ -1,7 +1,7 @@
 """A run's own state: one part that all sites' steps share, and one for each site's model."""
 
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import torch
@@ -90,6 +90,11 @@ class RunState:
         self._of_report = None
         self.shared.note_changes()
         portable.left_by_runs.update(self.shared.numbers())
+
+    def leave_out(self, trained: Mapping[str, Iterable[Any]]) -> None:
+        """Each site's parameters that have begun to train."""
+        for name, parameters in trained.items():
+            self._of_models[name].skip(parameters)
 
     def forget_models(self) -> None:
         self._of_models = {}

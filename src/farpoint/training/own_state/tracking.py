@@ -78,6 +78,11 @@ class OwnState:
     def objects(self) -> Iterable[Any]:
         return self._search.objects.values()
 
+    def skip(self, objects: Iterable[Any]) -> None:
+        for each in objects:
+            self._skipped[id(each)] = each
+            self._watches.pop(id(each), None)
+
     def numbers(self) -> dict[Place, float]:
         """Those in the given objects, as last seen."""
         watches = {path: self._watches.get(id(each)) for path, each in self.given.items()}
