@@ -1,8 +1,8 @@
 """How many bits of a synthetic record the time of private sums gives a researcher who tries.
 
-Run it with `python -m benchmarks.private_timing`. The site has two cores, so that three sessions
-fill it, and default settings otherwise. Each sum works on one record, and is long or short by one
-of its bits. Its noise is so large that it costs no budget to speak of. Meanwhile another session
+Run it with `python -m benchmarks.private_timing`. The site has two cores, and default
+settings otherwise. Each sum works on one record, and is long or short by one
+of its bits. Its noise is so large that it has the least cost. Meanwhile another session
 times a probe over and over. A linear classifier learns the bit from those times and the sum's own,
 and is scored on sums that it has not seen.
 """
@@ -31,7 +31,6 @@ class Reader:
     name: str
     elements: int
     probe_elements: int
-    shares_executor: bool = False
     takes_turns: bool = False
     """Whether its executor and the sum's queue for one core."""
     probe_threads: int = 1
@@ -42,9 +41,8 @@ class Reader:
 
 
 READERS = (
-    Reader("Overruns", 500, 0, overruns=True),
-    Reader("Waits at the same executor", 1 << 19, 1, shares_executor=True),
-    Reader("Load on the same executor", 1 << 20, 1 << 24, shares_executor=True),
+    Reader("Overruns", 800, 0, overruns=True),
+    Reader("The sum's own time", 1 << 21, 0),
     Reader("A kernel's speed on both cores", 1 << 21, 1 << 22, probe_threads=2),
     Reader("The memory's speed on the other core", 1 << 23, 1 << 22, is_streaming=True),
     Reader("Turns at the same core", 1 << 20, 1 << 24, takes_turns=True),
@@ -91,8 +89,9 @@ def measure(cluster: fp.LocalCluster, reader: Reader, seconds: float) -> str:
             return (values + values + values if reader.is_streaming else values.lgamma()).sum()
 
         began_s = time.perf_counter()
-        while time.perf_counter() - began_s < seconds:
-            seen.append(observed(fp.fetch(data.sum(signal, [0], clip=1, noise=NOISE)), probe))
+        with contextlib.suppress(fp.ReleaseRefused):
+            while time.perf_counter() - began_s < seconds:
+                seen.append(observed(fp.fetch(data.sum(signal, [0], clip=1, noise=NOISE)), probe))
         budget = data.budget()
     assert budget
     entries = cluster._steward(SITE).audit.entries()
@@ -117,11 +116,7 @@ def main() -> None:
     for number in arguments.readers:
         os.sched_setaffinity(0, cores[2 * number :][:2] or cores[:2])
         reader = READERS[number]
-        settings = {
-            "sessions_per_executor": 1 + reader.shares_executor,
-            "executors_max": 2 - reader.takes_turns,
-        }
-        with fp.LocalCluster(1, 0, None, None, **settings) as cluster:
+        with fp.LocalCluster(1, 0, executors_max=2 - reader.takes_turns) as cluster:
             for thread in os.listdir("/proc/self/task"):
                 os.sched_setaffinity(int(thread), cores)
             print(measure(cluster, reader, arguments.seconds), flush=True)

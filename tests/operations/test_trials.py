@@ -1,5 +1,6 @@
 """Valid convolutions whose kernels leave their buffers give an error, and harm nothing."""
 
+import contextlib
 import os
 import socket
 import subprocess
@@ -69,7 +70,11 @@ def test_an_ordinary_convolution_gets_a_trial_if_it_may_run_in_low_precision(pre
 
 
 def trial_servers():
-    return [each for each in psutil.Process().children() if "trial_server" in str(each.cmdline())]
+    found = []
+    for each in psutil.Process().children():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            found += [each] if "trial_server" in str(each.cmdline()) else []
+    return found
 
 
 def test_a_trial_passes_a_sound_convolution_after_its_process_was_lost():
