@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import socket
 from collections import deque
 
@@ -23,13 +24,15 @@ class Endpoint:
 
     held_bytes_max = 512 * KIB
     """More than this is sent at once, while it is in the cache, and not at the round's end."""
+    queued_bytes_max = queued_writes_max = math.inf
+    """Past either, the other end is not reading, and the connection breaks."""
 
     def __init__(self, loop: Loop, handler: Handler | None) -> None:
         self._loop = loop
         self._handler = handler
         self._socket: socket.socket | None = None
         self._queue: deque[Buffer] = deque()
-        self._held_bytes = 0
+        self._held_bytes = self._queued_bytes = 0
         self._is_flush_due = self._is_blocked = self._is_closing = False
         self._send_error: OSError | None = None
 
@@ -44,7 +47,12 @@ class Endpoint:
             return
         self._queue.append(data)
         self._held_bytes += len(data)
+        self._queued_bytes += len(data)
         if self._is_blocked:
+            is_long = len(self._queue) > self.queued_writes_max
+            if is_long or self._queued_bytes > self.queued_bytes_max:
+                self._stop_sending(self._socket, ConnectionAbortedError())
+                self._loop.later(0, lambda: self._lose(None))
             return
         if self._held_bytes > self.held_bytes_max:
             self._send()
@@ -105,8 +113,18 @@ class Endpoint:
         if handler:
             handler.closed(self, failure)
 
+    def _stop_sending(self, sock: socket.socket, error: OSError) -> None:
+        """The next read reports it, after anything that the other end said last."""
+        self._send_error = self._send_error or error
+        self._queue.clear()
+        self._queued_bytes = 0
+        # Not every error makes the socket readable, and a gap must end the connection.
+        with contextlib.suppress(OSError):
+            sock.shutdown(socket.SHUT_RD)
+
     def _detach(self) -> None:
         self._queue.clear()
+        self._queued_bytes = 0
         if sock := self._socket:
             self._socket = None
             self._loop.forget(sock.fileno())
@@ -128,12 +146,7 @@ class Endpoint:
         except BlockingIOError:
             is_blocked = True
         except OSError as error:
-            # The next read reports it, after anything that the other end said last.
-            self._send_error = self._send_error or error
-            self._queue.clear()
-            # Not every error makes the socket readable, and a gap must end the connection.
-            with contextlib.suppress(OSError):
-                sock.shutdown(socket.SHUT_RD)
+            self._stop_sending(sock, error)
         if is_blocked != self._is_blocked:
             self._is_blocked = is_blocked
             self._loop.watch(sock.fileno(), READ | WRITE if is_blocked else READ, self)
@@ -143,6 +156,7 @@ class Endpoint:
         queue = self._queue
         while queue:
             sent_bytes = sock.sendmsg(itertools.islice(queue, _BUFFERS_A_SEND_MAX))
+            self._queued_bytes -= sent_bytes
             while queue and sent_bytes >= len(queue[0]):
                 sent_bytes -= len(queue.popleft())
             if sent_bytes:

@@ -7,7 +7,8 @@ import socket
 import ssl
 import threading
 import time
-from collections import Counter
+import weakref
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -22,6 +23,8 @@ from farpoint.wire.replies import Failure
 _LISTEN_BACKLOG = 4096
 _ACCEPTS_A_ROUND_MAX = 16
 _ACCEPT_PAUSE_S = 1.0
+_HANDSHAKES_MAX = 2048
+"""A handshake is given up once so many later connections have come."""
 
 _Candidate = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
 """What `getaddrinfo` gives."""
@@ -42,6 +45,7 @@ class TlsNetwork:
         self._addresses = addresses
         self._workspace = Workspace()
         self._dials: Counter[str] = Counter()
+        self._answered: deque[weakref.ref[TlsConnection]] = deque()
 
     def later(self, delay_s: float, action: Callable[[], None]) -> None:
         self._loop.later(delay_s, action)
@@ -57,11 +61,17 @@ class TlsNetwork:
     def answer(self, sock: socket.socket, context: ssl.SSLContext, handler: Handler) -> None:
         """Serve a connection that a listener has accepted."""
         _tune(sock)
-        TlsConnection(self._loop, self._workspace, handler).shake_hands(sock, context, None)
+        connection = TlsConnection(self._loop, self._workspace, handler)
+        connection.shake_hands(sock, context, None)
+        self._answered.append(weakref.ref(connection))
+        if len(self._answered) > _HANDSHAKES_MAX and (oldest := self._answered.popleft()()):
+            oldest.end_if_insecure()
 
 
 class _Dial(TlsConnection):
     """Tries each of a name's addresses in turn, until one answers."""
+
+    _site_identity: tls.Identity | None = None
 
     def start(self, context: ssl.SSLContext, site: str, address: Address | None, turn: int) -> None:
         """Each `turn` begins at the next address, since one that drops packets gives no error."""
@@ -96,6 +106,14 @@ class _Dial(TlsConnection):
         cure = "check the address, or ask its steward to start the site"
         message = f"{self._where} refused the connection: {cure}"
         self._lose(Failure.of(errors.SiteUnreachable, message) if self._was_refused else None)
+
+    def _take(self, data: bytes) -> None:
+        """The connection ends with the site's certificate. The next dial then says why."""
+        if self._is_secure and self._tls:
+            self._site_identity = self._site_identity or self.identity()
+            if self._site_identity.has_expired:
+                self._lose(None)
+        super()._take(data)
 
     def _broke(self, error: OSError) -> None:
         if isinstance(error, ssl.SSLCertVerificationError):

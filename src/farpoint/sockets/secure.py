@@ -8,11 +8,15 @@ from farpoint.sockets.loop import Loop
 from farpoint.trust import tls
 from farpoint.wire.limits import KIB
 from farpoint.wire.network import Handler
+from farpoint.wire.window import WINDOW_BYTES_MAX
 
 _HANDSHAKE_TIMEOUT_S = 20.0
 _RECORD_BYTES_MAX = 16 * KIB
 _SEALED_BYTES = 32 * KIB
 """Short writes are joined up to this size, and encrypted together."""
+_RECORDS_MAX = 1 << 24
+"""RFC 8446, section 5.5, allows an AES-GCM key 2**24.5. Python cannot ask for a new key, so the
+connection ends, and its stream goes on over the next."""
 
 
 class Workspace:
@@ -28,6 +32,8 @@ class Workspace:
 
 class TlsConnection(Endpoint):
     held_bytes_max = _SEALED_BYTES
+    queued_bytes_max = WINDOW_BYTES_MAX * 5 // 4
+    queued_writes_max = 16_384
 
     def __init__(self, loop: Loop, workspace: Workspace, handler: Handler) -> None:
         super().__init__(loop, handler)
@@ -36,6 +42,7 @@ class TlsConnection(Endpoint):
         self._sealed: Buffer = b""
         """Encrypted, and not yet taken by the socket."""
         self._is_secure = self._is_announced = False
+        self._sealed_records = 0
 
     def identity(self) -> tls.Identity:
         assert self._tls
@@ -47,7 +54,7 @@ class TlsConnection(Endpoint):
         self.attach(sock)
         self._tls = context.wrap_bio(incoming, outgoing, host is None, host)
         self._sealed = b""
-        self._loop.later(_HANDSHAKE_TIMEOUT_S, self._end_if_insecure)
+        self._loop.later(_HANDSHAKE_TIMEOUT_S, self.end_if_insecure)
         self._decrypt(b"")
 
     def close(self) -> None:
@@ -56,7 +63,7 @@ class TlsConnection(Endpoint):
         else:
             self.abort()
 
-    def _end_if_insecure(self) -> None:
+    def end_if_insecure(self) -> None:
         if not self._is_secure:
             self._lose(None)
 
@@ -124,6 +131,10 @@ class TlsConnection(Endpoint):
             data = bytearray(data)
             while queue and len(data) + len(queue[0]) <= _SEALED_BYTES:
                 data += queue.popleft()
+        self._queued_bytes -= len(data)
+        self._sealed_records += -(-len(data) // _RECORD_BYTES_MAX)
+        if self._sealed_records > _RECORDS_MAX:
+            raise ConnectionAbortedError
         try:
             self._tls.write(data)
         finally:

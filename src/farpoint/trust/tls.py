@@ -6,7 +6,10 @@ host name and may serve, so OpenSSL itself refuses a researcher who answers for 
 
 import contextlib
 import dataclasses
+import math
 import ssl
+import time
+from typing import Any
 
 from farpoint.config import Credentials, Role, check_name
 from farpoint.errors import AccessDenied, SetupError
@@ -21,9 +24,15 @@ _HOSTNAME_MISMATCH = 62
 class Identity:
     role: Role
     name: str
+    expires_at: float = dataclasses.field(default=math.inf, compare=False, repr=False)
+    """When the certificate that proved it, or its authority's, ends: in seconds since 1970."""
 
     def __post_init__(self) -> None:
         check_name(self.role, self.name)
+
+    @property
+    def has_expired(self) -> bool:
+        return time.time() > self.expires_at
 
 
 def server_hostname(site_name: str) -> str:
@@ -48,12 +57,12 @@ def client_context(credentials: Credentials) -> ssl.SSLContext:
 
 def peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
     """Who is at the other end of a finished handshake."""
-    subject = (ssl_object.getpeercert() or {}).get("subject", ())
-    match subject:
+    certificate: dict[str, Any] = ssl_object.getpeercert() or {}
+    match certificate.get("subject", ()):
         case [[("organizationalUnitName", "site")], [("commonName", str(name))]]:
-            return Identity("site", name)
+            return Identity("site", name, _expiry(certificate, ssl_object.context))
         case [[("organizationalUnitName", "researcher")], [("commonName", str(name))]]:
-            return Identity("researcher", name)
+            return Identity("researcher", name, _expiry(certificate, ssl_object.context))
     raise AccessDenied("the certificate names neither a site nor a researcher")
 
 
@@ -88,6 +97,14 @@ def why_distrusted(error: ssl.SSLCertVerificationError) -> str:
         f"is not certified as a site by your authority ({error.verify_message}): "
         "check the address, and that one consortium issued both certificates",
     )
+
+
+def _expiry(certificate: dict[str, Any], context: ssl.SSLContext) -> float:
+    def end_of(each: dict[str, Any]) -> float:
+        return ssl.cert_time_to_seconds(each["notAfter"])
+
+    issuers = [each for each in context.get_ca_certs() if each["subject"] == certificate["issuer"]]
+    return min(end_of(certificate), max(map(end_of, issuers), default=math.inf))
 
 
 def _why_refused(error: Exception, credentials: Credentials) -> str:

@@ -85,7 +85,7 @@ class Caller:
         self._site = site
         self._owner = owner
         self._threads = threads
-        self.flows = Multiplexer(MESSAGE_BYTES_MAX, network.now)
+        self.flows = Multiplexer(MESSAGE_BYTES_MAX, network.now, site)
         self._flow = self.flows.open(lambda: None)
         self._reader = frames.FrameReader(frames.decode_site_frame, FRAME_BYTES_MAX)
         self._dials: dict[Connection, float] = {}
@@ -93,6 +93,8 @@ class Caller:
         self._is_accepted = False
         self._is_closing = False
         self.is_ended = False
+        self.is_in_a_hurry = False
+        """Whether to dial often even while the lease has time."""
         self._required_incarnation: str | None = None
         self._attempt = 0
         self._hang_ups = 0
@@ -294,7 +296,8 @@ class Caller:
             self._owner.connected()
 
     def _redial(self, now: float) -> None:
-        is_patient = self._dials and now - self._renewed_at < _URGENT_AFTER_S
+        has_time = now - self._renewed_at < _URGENT_AFTER_S and not self.is_in_a_hurry
+        is_patient = self._dials and has_time
         if now - self._dialled_at >= (_PATIENT_REDIAL_S if is_patient else _REDIAL_S):
             self._dialled_at = now
             self._dials[self._network.dial(self._site, self)] = now

@@ -17,16 +17,17 @@ class DelayMeter:
     def __init__(self) -> None:
         self.received_bytes = 0
         """Since the last stamp. The connection's reader adds to it."""
-        self._least_s = math.inf
+        self.least_s = math.inf
+        """The shortest delay, with the clocks' difference in it."""
         self._stamped_at = self._echoed_at = -math.inf
         self._unechoed_bytes = 0
 
     def read(self, stamp: Stamp, now: float) -> tuple[float, int]:
         """The time that the stamp spent in queues, and the bytes that came since the last."""
         delay_s = now - stamp.sent_at
-        self._least_s = min(self._least_s + (now - self._stamped_at) * CLOCK_DRIFT_MAX, delay_s)
+        self.least_s = min(self.least_s + (now - self._stamped_at) * CLOCK_DRIFT_MAX, delay_s)
         size_bytes, self.received_bytes, self._stamped_at = self.received_bytes, 0, now
-        return delay_s - self._least_s, size_bytes
+        return delay_s - self.least_s, size_bytes
 
     def echo(self, queue_s: float, size_bytes: int, now: float) -> Echo | None:
         """What to tell a sender that asked, if enough has come to be worth a frame."""

@@ -251,13 +251,9 @@ class Cancel(msgspec.Struct, array_like=True, tag=1):
     failure: Failure
 
 
-class FreeAhead(msgspec.Struct, array_like=True, tag=2):
-    """Frees that go round a stalled stream. The site has reported each last use as executed."""
-
-    ids: list[int]
-
-
-Command = Batch | Cancel | FreeAhead
+Command = Batch | Cancel
+CANCEL_PREFIX = msgspec.msgpack.encode(Cancel("", None, Failure("", "")))[:2]
+"""The length and the tag, by which a door knows one without decoding every command."""
 
 
 def ids_named(instruction: Instruction) -> Sequence[int]:

@@ -34,12 +34,19 @@ CREDIT_BYTES = 64 * MIB
 """A client waits while more than this is unexecuted; a site, while more is undelivered."""
 BACKLOG_BYTES_MAX = 4 * CREDIT_BYTES
 MESSAGE_BYTES_MAX = VALUE_BYTES_MAX + BACKLOG_BYTES_MAX
+MESSAGE_OVERHEAD_BYTES = 512
+"""What a waiting message is charged beside its bytes, so that tiny ones cannot pile up."""
+DECODED_BYTES = (96 * MIB, 320 * MIB)
+"""A client's message may take its session's quota once decoded, kept between these two."""
 
 DEFINITIONS_MAX = 16_384
+SIGNATURE_BYTES_MAX = 4 * MIB
 PLAN_INSTRUCTIONS_MAX = 200_000
 FIELDS_MAX = 16_384
 """In a dataset. A client sets this many ids aside when it opens one."""
 OBJECTS_MAX = 4_000_000
 NAME_CHARACTERS_MAX = 256
+MESSAGE_CHARACTERS_MAX = 8192
+"""Of an error's message."""
 SHARE_LIFETIME_S_MAX = 3600.0
 GENERATOR_STATE_BYTES = 5056

@@ -45,9 +45,9 @@ class Gauge(Protocol):
     @property
     def wants_echoes(self) -> bool: ...
 
-    def came_in(self, queue_s: float, size_bytes: int) -> None: ...
+    def came_in(self, queue_s: float, size_bytes: int, party: str) -> None: ...
 
-    def went_out(self, queue_s: float, size_bytes: int) -> None: ...
+    def went_out(self, queue_s: float, size_bytes: int, party: str) -> None: ...
 
 
 class Outflow:
@@ -64,6 +64,10 @@ class Outflow:
         self._messages: deque[tuple[bytes, memoryview]] = deque()
         self._first_bytes = 0
         """The whole length of the first message, part of which may have gone."""
+
+    @property
+    def party(self) -> str:
+        return self._owner.party
 
     @property
     def ready_bytes(self) -> int:
@@ -128,9 +132,17 @@ class Outflow:
 
 
 class Multiplexer:
-    def __init__(self, message_bytes_max: int, now: Callable[[], float]) -> None:
+    def __init__(
+        self, message_bytes_max: int, now: Callable[[], float], party: str = "", flows_max: int = 1
+    ) -> None:
+        """`party` is who is at the other end, and may have `flows_max` messages unfinished."""
+        self.party = party
         self.gauge: Gauge | None = None
-        self.channel = Channel(message_bytes_max, self._delivered, self._write_backlog)
+        self.channel = Channel(
+            message_bytes_max, self._delivered, self._write_backlog, flows_max * message_bytes_max
+        )
+        self._clocks = DelayMeter()
+        """Unlike the meter, it outlasts a connection."""
         self.meter = DelayMeter()
         self.queue_s = 0.0
         """The meter's last reading."""
@@ -171,6 +183,8 @@ class Multiplexer:
         for flow in self._flows.values():
             flow.owed_bytes = flow.unannounced_bytes = 0
         self._announce_backlog()
+        if self.gauge and self._undelivered:
+            self._stamp(connection, self._now())
         self.channel.attach(connection, ack, self._now())
         self._write_backlog()
 
@@ -189,10 +203,15 @@ class Multiplexer:
             flow.owed_bytes = max(flow.owed_bytes - grant.size_bytes, 0)
             self._write_flows(deque([flow]))
 
+    def on_our_clock(self, their_time: float) -> float:
+        """It is late by the quickest stamp's journey, and infinite before the first."""
+        return their_time + self._clocks.least_s
+
     def stamped(self, stamp: frames.Stamp, now: float) -> None:
         self.queue_s, _ = reading = self.meter.read(stamp, now)
         if self.gauge:
-            self.gauge.came_in(*reading)
+            self._clocks.read(stamp, now)
+            self.gauge.came_in(*reading, self.party)
         if stamp.wants_echo and self._connection and (echo := self.meter.echo(*reading, now)):
             self._connection.write(frames.framed(echo))
 
@@ -201,7 +220,7 @@ class Multiplexer:
         size_bytes = min(echo.size_bytes, self._unechoed_bytes)
         self._unechoed_bytes -= size_bytes
         if self.gauge:
-            self.gauge.went_out(echo.queue_s, size_bytes)
+            self.gauge.went_out(echo.queue_s, size_bytes, self.party)
 
     def offer(self, flow: Outflow, size_bytes: int) -> None:
         """The flow has a new message."""
@@ -227,9 +246,7 @@ class Multiplexer:
         is_busy = self._unstamped_bytes + size_bytes >= _STAMP_BYTES_MIN
         is_due = now - self._stamped_at >= (_STAMP_S if is_busy else _QUIET_STAMP_S)
         if self._connection and (is_due or self._unstamped_bytes >= CHUNK_BYTES):
-            self._stamped_at, self._unstamped_bytes = now, 0
-            wants_echo = self.gauge is not None and self.gauge.wants_echoes
-            self._connection.write(frames.framed(frames.Stamp(now, wants_echo)))
+            self._stamp(self._connection, now)
         self._unstamped_bytes += size_bytes
         self._unechoed_bytes += size_bytes
         if flow.share:
@@ -240,6 +257,11 @@ class Multiplexer:
         if is_last:
             self._undelivered.append(flow)
         self.channel.send(payload, now, lead, flow.number, is_last=is_last)
+
+    def _stamp(self, connection: Connection, now: float) -> None:
+        self._stamped_at, self._unstamped_bytes = now, 0
+        wants_echo = self.gauge is not None and self.gauge.wants_echoes
+        connection.write(frames.framed(frames.Stamp(now, wants_echo)))
 
     def _announce_backlog(self) -> None:
         if self.allowance_bytes is not None:

@@ -8,7 +8,7 @@ from farpoint.wire.limits import CHUNK_BYTES, FRAME_BYTES_MAX, KIB, MIB
 
 ACKS_A_WINDOW = 4
 _BYTES_MIN = 256 * KIB
-_BYTES_MAX = 32 * MIB
+WINDOW_BYTES_MAX = 32 * MIB
 _THIN_BYTES = 4 * KIB
 """The window and the chunk after a connection that got nothing through."""
 _PERIOD_S = 0.5
@@ -70,7 +70,7 @@ class Window:
         self._resize(max(self.size_bytes, self._floor_bytes + expected_bytes))
 
     def _resize(self, size_bytes: int) -> None:
-        self.size_bytes = min(size_bytes, _BYTES_MAX)
+        self.size_bytes = min(size_bytes, WINDOW_BYTES_MAX)
         # Each chunk costs a fixed time at both ends, so a fast link gets longer ones.
         long_bytes = min(self.size_bytes // ACKS_A_WINDOW, _CHUNK_GROWTH_MAX * CHUNK_BYTES)
         self.chunk_bytes = min(max(long_bytes, CHUNK_BYTES), self._floor_bytes)

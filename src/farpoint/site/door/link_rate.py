@@ -7,10 +7,14 @@ rate creeps up until a long queue confirms it.
 
 A delay does not say whose queue it is. It is the other end's if this link has lately carried far
 more without one, and other traffic's if sending less does not shorten it.
+
+Delays are callers' word. A rate that rests on one caller's word holds back only that caller. If the
+link is really full, the others soon meet its queue too.
 """
 
 import math
 import statistics
+from collections import Counter
 
 from farpoint.wire.limits import KIB
 
@@ -30,7 +34,7 @@ _FALL = 0.6
 _RISE, _RISE_GROWTH, _RISE_MAX = 0.005, 1.4, 0.25
 _PROBE_PERIODS, _PROBE_REST_PERIODS = 100, 100
 _CONFIRMING_GAIN_MAX, _PROBE_GAIN_MAX = 1.25, 4.0
-_SAMPLES_MAX = 16
+_SAMPLES_MAX, _DOUBTED_SAMPLES = 16, 2
 _CHANGE_MIN = 2.0
 """Rates that differ by this factor are not those of one link."""
 _UNLIMITED_MARGIN = 1.4
@@ -46,6 +50,11 @@ _STUBBORN_CUT = 0.01
 """For each period in which the queue is no shorter, in case the capacity was put too high."""
 _STANDING_DOWN_S = 20.0
 """For this long after a queue that would not drain, TCP competes with the other traffic."""
+_WITNESS_BYTES_MIN = 4 * KIB
+_AGREED_S, _AGREED_GAIN_MIN = 1.0, 0.8
+
+_Reading = tuple[float, int, str]
+"""A time in queues, the bytes that it holds for, and who says so."""
 
 
 class _LongQueue:
@@ -108,7 +117,13 @@ class LinkRate:
         """One session alone is left to TCP."""
         self.has_held_back = False
         """In this period. The scheduler sets it."""
-        self._readings: list[tuple[float, int]] = []
+        self._readings: list[_Reading] = []
+        self._witness = ""
+        """Who had most bytes in the last long queue."""
+        self._witnesses: dict[str, float] = {}
+        """All who have lately had many bytes in one, and when."""
+        self._agreed_bytes_s, self._agreed_at = math.inf, -math.inf
+        """The most that the link has carried since two callers last met a long queue, and when."""
         self._period_start = self._needed_at = self._stands_down_until = -math.inf
         self._probe = _Probe()
         self._long: _LongQueue | None = None
@@ -118,15 +133,23 @@ class LinkRate:
         """The most that it has lately carried with no long queue."""
         self._rise = _RISE
 
-    def observe(self, queue_s: float, size_bytes: int, now: float) -> None:
+    def binds(self, party: str) -> bool:
+        """Whether the rate holds for the bytes of this researcher's client, or of this site."""
+        return (
+            self.bytes_s >= _AGREED_GAIN_MIN * self._agreed_bytes_s
+            or self._period_start - self._agreed_at < _AGREED_S
+            or party == self._witness
+        )
+
+    def observe(self, queue_s: float, size_bytes: int, now: float, party: str = "") -> None:
         """So many bytes have crossed the link, and waited this long."""
         self.advance(now)
-        self._readings.append((queue_s, size_bytes))
+        self._readings.append((queue_s, size_bytes, party))
 
     def advance(self, now: float) -> None:
         if (elapsed_s := now - self._period_start) < _PERIOD_S:
             return
-        carried_bytes = sum(size_bytes for _, size_bytes in self._readings)
+        carried_bytes = sum(size_bytes for _, size_bytes, _ in self._readings)
         queue_s, bytes_s = _queue_s(self._readings, carried_bytes), carried_bytes / elapsed_s
         is_long = queue_s >= _LONG_QUEUE_S
         is_sparse = len(self._readings) < _QUEUED_READINGS_MIN and elapsed_s < _QUEUED_PERIOD_S_MAX
@@ -134,23 +157,39 @@ class LinkRate:
             return
         self.load_bytes_s += (bytes_s - self.load_bytes_s) * min(elapsed_s / _LOAD_S, 1)
         self._note_what_is_proven(elapsed_s)
+        self._agreed_bytes_s = max(self._agreed_bytes_s, self.load_bytes_s)
         if self.has_held_back:
             self._needed_at = now
             if not self._long:
                 self._probe.advance()
         is_elsewhere = not self._long and _CHANGE_MIN * bytes_s < self._proven_bytes_s
         if is_long and not is_elsewhere and now >= self._stands_down_until:
+            self._hear_witnesses(now)
             self._drain(queue_s, bytes_s, elapsed_s, now)
         else:
             self._cruise(queue_s, now)
         self._readings, self._period_start, self.has_held_back = [], now, False
 
     def _note_what_is_proven(self, elapsed_s: float) -> None:
-        prompt_bytes = sum(size for queue_s, size in self._readings if queue_s < _LONG_QUEUE_S)
+        prompt_bytes = sum(size for queue_s, size, _ in self._readings if queue_s < _LONG_QUEUE_S)
         self._proven_bytes_s = max(
             self._proven_bytes_s * math.exp(-elapsed_s / _PROOF_S),
             (prompt_bytes - _BURST_BYTES) / elapsed_s,
         )
+
+    def _hear_witnesses(self, now: float) -> None:
+        delayed_bytes: Counter[str] = Counter()
+        for queue_s, size_bytes, party in self._readings:
+            delayed_bytes[party] += size_bytes * (queue_s >= _LONG_QUEUE_S)
+        self._witnesses = {
+            party: at for party, at in self._witnesses.items() if now - at < _AGREED_S
+        }
+        self._witness = delayed_bytes.most_common(1)[0][0]
+        for party, size_bytes in delayed_bytes.items():
+            if size_bytes >= _WITNESS_BYTES_MIN:
+                self._witnesses[party] = now
+        if len(self._witnesses) > 1:
+            self._agreed_bytes_s, self._agreed_at = self.load_bytes_s, now
 
     def _drain(self, queue_s: float, bytes_s: float, elapsed_s: float, now: float) -> None:
         long = self._long = self._long or _LongQueue()
@@ -172,7 +211,9 @@ class LinkRate:
         """The capacity, and the number of samples behind it."""
         mean, known = max(statistics.fmean(samples), _BYTES_S_MIN), self._settled_bytes_s
         is_alike = known / _CHANGE_MIN < mean < known * _CHANGE_MIN
-        count = len(samples) + self._settled_samples * is_alike
+        # Echoes come in bunches behind a queue of their own, so an estimate errs upwards.
+        known_count = min(self._settled_samples, _SAMPLES_MAX if mean > known else _DOUBTED_SAMPLES)
+        count = len(samples) + known_count * is_alike
         return known + (mean - known) * len(samples) / count, min(count, _SAMPLES_MAX)
 
     def _cruise(self, queue_s: float, now: float) -> None:
@@ -204,9 +245,9 @@ class LinkRate:
             self.bytes_s = least + _FALL * max(self.bytes_s - least, 0)
 
 
-def _queue_s(readings: list[tuple[float, int]], carried_bytes: int) -> float:
+def _queue_s(readings: list[_Reading], carried_bytes: int) -> float:
     undelayed_bytes = _UNDELAYED_PART * carried_bytes
-    for queue_s, size_bytes in sorted(readings):
+    for queue_s, size_bytes, _ in sorted(readings):
         undelayed_bytes -= size_bytes
         if undelayed_bytes < 0:
             return queue_s

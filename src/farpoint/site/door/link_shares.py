@@ -25,12 +25,18 @@ _HEAD_START_S = 0.1
 _TINY_BYTES = 2 * KIB
 _OVERDRAFT_S = 0.5
 """A tiny message needs no turn until its researcher is this far past their share."""
+_TURNS_AT_ONCE_MAX = 256
+"""Then the door sees to its other work."""
 
 
 class Claim(Protocol):
     """Bytes that wait to be sent, or to be granted."""
 
     waiting_bytes: int
+
+    @property
+    def party(self) -> str:
+        """Who is at the other end."""
 
     @property
     def ready_bytes(self) -> int:
@@ -82,10 +88,13 @@ class LinkShares:
     def bytes_s(self) -> float:
         return self.rate.bytes_s if self.rate.is_applied else math.inf
 
+    def limits(self, party: str) -> bool:
+        return self.bytes_s < math.inf and self.rate.binds(party)
+
     def defers(self, share: ResearcherShare, claim: Claim) -> bool:
         if claim in self._queued:
             return True
-        if self.bytes_s == math.inf:
+        if not self.limits(claim.party):
             return False
         now, size_bytes = self._network.now(), claim.ready_bytes
         if size_bytes <= _TINY_BYTES and share.paid_until < now + _OVERDRAFT_S:
@@ -115,7 +124,9 @@ class LinkShares:
 
     def _serve_all(self) -> None:
         now, waiting = self._network.now(), self._waiting
-        while waiting and self._free_at <= now:
+        for _ in range(_TURNS_AT_ONCE_MAX):
+            if not waiting or self._free_at > now:
+                break
             share = min(waiting, key=lambda each: each.paid_until)
             if share.paid_until > now:
                 share = min(waiting, key=lambda each: (each.speed_class, each.surplus_bytes))
@@ -124,14 +135,16 @@ class LinkShares:
             self.rate.has_held_back = True
             if not self._is_timer_set:
                 self._is_timer_set = True
-                self._network.later(self._free_at - now, self._ring)
+                self._network.later(max(self._free_at - now, 0), self._ring)
 
     def _serve(self, share: ResearcherShare, now: float) -> None:
         claim = heapq.heappop(share.claims)[-1]
         turn_bytes, ready_bytes = self._turn_bytes(), claim.ready_bytes
+        is_limited = self.limits(claim.party)
         # A short rest goes in this turn, which saves a frame.
-        size_bytes = claim.take(ready_bytes if 2 * ready_bytes < 3 * turn_bytes else turn_bytes)
-        self._charge(share, size_bytes, now, is_owed=share.paid_until <= now)
+        is_whole = not is_limited or 2 * ready_bytes < 3 * turn_bytes
+        size_bytes = claim.take(ready_bytes if is_whole else turn_bytes)
+        self._charge(share, size_bytes * is_limited, now, is_owed=share.paid_until <= now)
         share.waited(share.waiting_since)
         if size_bytes and claim.ready_bytes > 0:
             self._line_up(share, claim, now)

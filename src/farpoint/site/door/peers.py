@@ -10,17 +10,20 @@ import bisect
 import math
 from collections import deque
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 
 import msgspec
 
 from farpoint import errors
+from farpoint.site.door import envelopes
 from farpoint.site.door.bursts import Bursts
 from farpoint.site.door.pacer import PERIOD_S, Pacer
+from farpoint.site.door.silences import GRACE_S, Silence
 from farpoint.site.door.site_link import SiteLink
 from farpoint.site.orders import Destination, Transfer
 from farpoint.wire import frames
 from farpoint.wire.caller import Caller
-from farpoint.wire.limits import KIB, TICK_S
+from farpoint.wire.limits import KIB, LEASE_S, MESSAGE_OVERHEAD_BYTES, TICK_S
 from farpoint.wire.multiplexer import Share
 from farpoint.wire.network import Network, Throttle
 from farpoint.wire.replies import Failure
@@ -35,6 +38,7 @@ _SESSIONS_A_LINK = (256, 16, 4)
 _LINKS_A_CLASS_MAX = 16
 _SAMPLES_SMOOTHED = 8
 _LIGHT_TICKS_MAX = 8
+_LOSSES_REMEMBERED = 256
 
 
 class Delivery(msgspec.Struct, gc=False):
@@ -47,21 +51,33 @@ class Delivery(msgspec.Struct, gc=False):
     data: memoryview
     """With its lead, the encoded parcel. All destinations share the bytes."""
     counted_bytes: int
-    """What it counts for against its session's credit."""
+    """What it counts for against its session's credit. A recall counts for nothing."""
     is_first: bool
     """Of its value's parcels."""
+    queued_at: float
 
 
 Outcome = Callable[[Delivery, Failure | str], None]
 """Takes why a parcel was not delivered, or else the incarnation of the site that has it."""
 
 
+@dataclass
+class _Sender:
+    """What is known of one session's destinations."""
+
+    researcher: str
+    latest: dict[str, tuple[str, float]] = field(default_factory=dict)
+    """By site: the stream that its last parcel was for, and when that was taken."""
+    lost: dict[str, Failure] = field(default_factory=dict)
+    """By stream: those that its client has given up."""
+
+
 class _SessionFlow:
     """One session's parcels on one link."""
 
-    def __init__(self, link: "_Link", share: Share, size_class: int) -> None:
+    def __init__(self, link: "_Link", share: Share) -> None:
         self.link = link
-        self.size_class = size_class
+        self.size_class = 0
         self.undelivered: deque[Delivery] = deque()
         self.used_at = link.used_at
         self.outflow = link.caller.flows.open(self._delivered, share)
@@ -72,7 +88,7 @@ class _SessionFlow:
 
     def _delivered(self) -> None:
         assert self.link.caller.incarnation
-        self.link.peers.settle(self.undelivered.popleft(), self.link.caller.incarnation)
+        self.link.peers.delivered(self.undelivered.popleft(), self.link.caller.incarnation)
 
 
 class _Link:
@@ -81,7 +97,7 @@ class _Link:
         self.peers = peers
         self.flows: dict[str, _SessionFlow] = {}
         """By session. An idle one is kept a while, since it holds what the session owes."""
-        self.used_at = network.now()
+        self.used_at = self.began_at = network.now()
         self.caller = Caller(network, site, self, name=peers.site_name)
         self.is_paced = False
         self.throttle: Throttle | None = None
@@ -90,7 +106,9 @@ class _Link:
 
     @property
     def undelivered(self) -> int:
-        return sum(len(flow.undelivered) for flow in self.flows.values())
+        """Parcels, and not recalls."""
+        flows = self.flows.values()
+        return sum(bool(each.counted_bytes) for flow in flows for each in flow.undelivered)
 
     @property
     def is_scarce(self) -> bool:
@@ -116,6 +134,7 @@ class _Link:
 
     def connected(self) -> None:
         self.throttle = self.caller.pace() if self.is_paced else None
+        self.peers.hear_from(self.site)
 
     def message(self, data: bytes | memoryview) -> None:
         raise errors.ProtocolError("a peer sent a message against the flow of its link")
@@ -148,7 +167,7 @@ class Peers:
         self, network: Network, site_name: str, site_link: SiteLink, settle: Outcome
     ) -> None:
         """`settle` is called once for each delivery, when it is made or cannot be."""
-        self.settle = settle
+        self._settle = settle
         self._network = network
         self.site_link = site_link
         self.site_name = site_name
@@ -156,6 +175,8 @@ class Peers:
         """By session and site: the flow that took the last parcel."""
         self._links: dict[str, list[_Link]] = {}
         self._blocked: Mapping[str, Failure] = {}
+        self._senders: dict[str, _Sender] = {}
+        self._silences: dict[str, Silence[Delivery]] = {}
         self._bursts = Bursts()
         self._pacer = Pacer()
         self._is_pacing = False
@@ -163,30 +184,72 @@ class Peers:
 
     @property
     def undelivered(self) -> int:
-        return sum(link.undelivered for link in self._every_link())
+        held = sum(len(silence.held) for silence in self._silences.values())
+        return held + sum(link.undelivered for link in self._every_link())
 
-    def send(self, transfer: Transfer, researcher: str) -> None:
-        source, counted_bytes = transfer.stream, len(transfer.parcel)
-        size_bytes = counted_bytes * len(transfer.destinations)
-        is_bulk = self._bursts.add(source, size_bytes, self._network.now())
+    def send(self, transfer: Transfer, researcher: str, expires_at: float = 0) -> None:
+        """`expires_at` is the end of the sending session's lease."""
+        source, now = transfer.stream, self._network.now()
+        counted_bytes = len(transfer.parcel) + MESSAGE_OVERHEAD_BYTES
+        self._sender(source, researcher)
+        is_bulk = self._bursts.add(source, len(transfer.parcel) * len(transfer.destinations), now)
         is_paced = is_bulk and not self.site_link.is_contended
         parcel = frames.decode_parcel(transfer.parcel)
         data, parcel.data, is_first = parcel.data, frames.NO_BYTES, not parcel.start
         for to in transfer.destinations:
             parcel.stream, parcel.ticket = to.stream, to.ticket
-            lead = frames.lead(parcel, len(data))
-            delivery = Delivery(source, researcher, to, lead, data, counted_bytes, is_first)
+            lead = envelopes.lead(parcel, len(data), expires_at)
+            lead = lead if expires_at else frames.lead(parcel, len(data))
+            delivery = Delivery(source, researcher, to, lead, data, counted_bytes, is_first, now)
             self._deliver(delivery, is_paced)
 
     def sources_on_scarce_links(self) -> set[str]:
         """The sessions that have lately sent over a scarce link, this site's or a peer's."""
         return {source for (source, _), flow in self._flows.items() if flow.link.is_scarce}
 
-    def drop(self, source: str) -> None:
+    def drop(self, source: str, expires_at: float = 0) -> None:
         """The session has ended, so its client has cancelled what it was still to receive."""
+        if (sender := self._senders.pop(source, None)) is None:
+            return
         for link in self._every_link():
             if flow := link.flows.get(source):
-                flow.take_back()
+                for delivery in flow.take_back():
+                    if not delivery.counted_bytes:
+                        self._queue(flow, delivery)
+        for silence in self._silences.values():
+            silence.held = [delivery for delivery in silence.held if delivery.source != source]
+        # After its lease, its parcels go by themselves.
+        if self._network.now() < expires_at:
+            self._recall(source, sender, None)
+
+    def forsake(self, source: str, researcher: str, stream: str, failure: Failure) -> None:
+        """The session's client has lost that other stream, so nothing more need go there."""
+        sender = self._sender(source, researcher)
+        if stream in sender.lost:
+            return
+        sender.lost[stream] = failure
+        if len(sender.lost) > _LOSSES_REMEMBERED:
+            del sender.lost[next(iter(sender.lost))]
+        for link in self._every_link():
+            flow = link.flows.get(source)
+            if flow and any(each.destination.stream == stream for each in flow.undelivered):
+                for delivery in flow.take_back():
+                    self._deliver(delivery, link.is_paced)
+        self._recall(source, sender, stream)
+
+    def delivered(self, delivery: Delivery, incarnation: str) -> None:
+        if delivery.counted_bytes:
+            if sender := self._senders.get(delivery.source):
+                to = delivery.destination
+                sender.latest[to.site] = to.stream, self._network.now()
+            self._settle(delivery, incarnation)
+
+    def hear_from(self, site: str) -> None:
+        if silence := self._silences.pop(site, None):
+            for link in self._links.get(site, ()):
+                link.caller.is_in_a_hurry = False
+            for delivery in silence.held:
+                self._deliver(delivery, is_paced=False)
 
     def block(self, refusals: Mapping[str, Failure]) -> None:
         """These sites get no parcel that has not begun to leave."""
@@ -212,11 +275,16 @@ class Peers:
                 link.caller.end(Failure.of(errors.SiteUnreachable, "the link is idle"))
             else:
                 link.tick(now)
+        for site, silence in list(self._silences.items()):
+            self._tend(site, silence, now)
 
     def lose(self, link: _Link, failure: Failure) -> None:
         self._links[link.site].remove(link)
         if not self._links[link.site]:
             del self._links[link.site]
+        has_waited = errors.LeaseExpired.__name__ in (failure.kind, *failure.other_kinds) or (
+            link.caller.incarnation is None and self._network.now() - link.began_at >= LEASE_S
+        )
         # A peer that has restarted is up, and may hold new sessions. A repeated parcel is dropped.
         is_retried = failure.kind == errors.ObjectLost.__name__ and link.caller.incarnation
         message = f"{self.site_name} cannot send a tensor to {link.site}: {failure.message}"
@@ -227,26 +295,85 @@ class Peers:
             flow.undelivered.clear()
             if self._flows.get((source, link.site)) is flow:
                 del self._flows[source, link.site]
+        failure = Failure.of(errors.SiteUnreachable, message).also(errors.ObjectLost)
+        streams = {delivery.destination.stream for delivery in lost if delivery.counted_bytes}
+        if has_waited and streams and not is_retried:
+            self._silences.setdefault(link.site, Silence(failure)).streams |= streams
         for delivery in lost:
             if is_retried:
                 self._deliver(delivery, link.is_paced)
             else:
-                self._fail(
-                    delivery, Failure.of(errors.SiteUnreachable, message).also(errors.ObjectLost)
-                )
+                self._fail(delivery, failure)
+        if not has_waited:
+            self.hear_from(link.site)
+
+    def _sender(self, source: str, researcher: str) -> _Sender:
+        if (sender := self._senders.get(source)) is None:
+            sender = self._senders[source] = _Sender(researcher)
+        return sender
+
+    def _recall(self, source: str, sender: _Sender, only_stream: str | None) -> None:
+        """A recall follows the session's parcels on each link that may still have one."""
+        now = self._network.now()
+        recent = {
+            site: stream for site, (stream, at) in sender.latest.items() if now - at < LEASE_S
+        }
+        for site, links in list(self._links.items()):
+            flows = [flow for link in links if (flow := link.flows.get(source))]
+            wanted = {
+                (flow, delivery.destination.stream): None
+                for flow in flows
+                for delivery in flow.undelivered
+                if delivery.counted_bytes
+            }
+            if site in recent and only_stream in (None, recent[site]):
+                flow = flows[0] if flows else self._flow_on(links[0], source, sender.researcher)
+                wanted[flow, recent[site]] = None
+            for flow, stream in wanted:
+                if only_stream in (None, stream):
+                    lead = frames.encode(envelopes.Recall(sender.researcher, stream, source))
+                    to, data = Destination(site, stream, 0), frames.NO_BYTES
+                    recall = Delivery(source, sender.researcher, to, lead, data, 0, True, now)
+                    self._queue(flow, recall)
+
+    def _tend(self, site: str, silence: Silence[Delivery], now: float) -> None:
+        """Keeps a link dialling, so that the silence ends as soon as the site answers."""
+        if silence.held and now - silence.held[0].queued_at > GRACE_S:
+            held, silence.held = silence.held, []
+            for delivery in held:
+                self._fail(delivery, silence.failure)
+        if silence.is_stale(now) or site in self._blocked:
+            self.hear_from(site)
+            return
+        for link in self._links.get(site) or [self._open_link(site)]:
+            link.caller.is_in_a_hurry = True
 
     def _every_link(self) -> list[_Link]:
         return [link for links in self._links.values() for link in links]
 
     def _fail(self, delivery: Delivery, failure: Failure) -> None:
+        if not delivery.counted_bytes:
+            return
+        if silence := self._silences.get(delivery.destination.site):
+            silence.note_failure(delivery.counted_bytes, self._network.now())
         origin = f"{delivery.source}/ticket {delivery.destination.ticket}"
-        self.settle(delivery, msgspec.structs.replace(failure, origin=origin))
+        self._settle(delivery, msgspec.structs.replace(failure, origin=origin))
 
     def _deliver(self, delivery: Delivery, is_paced: bool) -> None:
-        if refusal := self._blocked.get(delivery.destination.site):
+        to, sender = delivery.destination, self._senders.get(delivery.source)
+        silence = self._silences.get(to.site)
+        if refusal := self._blocked.get(to.site):
             self._fail(delivery, Failure.of(errors.AccessDenied, refusal.message))
-            return
-        flow = self._flow_for(delivery)
+        elif delivery.counted_bytes and sender and to.stream in sender.lost:
+            self._fail(delivery, sender.lost[to.stream])
+        elif silence is None or to.stream not in silence.streams:
+            self._queue(self._flow_for(delivery), delivery, is_paced)
+        elif silence.is_failing_a_backlog(self._network.now()):
+            self._fail(delivery, silence.failure)
+        else:
+            silence.held.append(delivery)
+
+    def _queue(self, flow: _SessionFlow, delivery: Delivery, is_paced: bool = False) -> None:
         flow.used_at = flow.link.used_at = self._network.now()
         flow.undelivered.append(delivery)
         if is_paced:
@@ -258,7 +385,7 @@ class Peers:
     def _share_line(self) -> None:
         paced = [link for link in self._every_link() if link.is_paced]
         throttles = [link.throttle for link in paced if link.throttle]
-        self._is_pacing = any(link.undelivered for link in paced)
+        self._is_pacing = any(flow.undelivered for link in paced for flow in link.flows.values())
         if self._is_pacing:
             self._network.later(PERIOD_S, self._share_line)
             bytes_s = self._pacer.limit([each.flow() for each in throttles], self._network.now())
@@ -279,17 +406,18 @@ class Peers:
             size_class <= flow.size_class or not delivery.is_first or flow.outflow.waiting_bytes
         ):
             return flow
-        link = self._link_for(source, site, size_class)
-        if (flow := link.flows.get(source)) is None:
-            share = self.site_link.user(delivery.researcher).outgoing
-            flow = link.flows[source] = _SessionFlow(link, share, size_class)
+        flow = self._flow_on(self._link_for(source, site, size_class), source, delivery.researcher)
         flow.size_class, self._flows[key] = size_class, flow
         return flow
 
+    def _flow_on(self, link: _Link, source: str, researcher: str) -> _SessionFlow:
+        if (flow := link.flows.get(source)) is None:
+            flow = link.flows[source] = _SessionFlow(link, self.site_link.user(researcher).outgoing)
+        return flow
+
     def _link_for(self, source: str, site: str, size_class: int) -> _Link:
-        links = self._links.setdefault(site, [])
         alike, unused = [], []
-        for link in links:
+        for link in self._links.get(site, ()):
             classes = {flow.size_class for other, flow in link.flows.items() if other != source}
             if classes == {size_class}:
                 alike.append(link)
@@ -302,7 +430,10 @@ class Peers:
             return min(alike, key=lambda link: len(link.flows))
         if unused:
             return max(unused, key=lambda link: source in link.flows)
-        links.append(link := _Link(self._network, site, self))
+        return self._open_link(site)
+
+    def _open_link(self, site: str) -> _Link:
+        self._links.setdefault(site, []).append(link := _Link(self._network, site, self))
         link.caller.flows.gauge = self.site_link
         link.caller.tick()
         return link

@@ -13,7 +13,7 @@ from farpoint.errors import ProtocolError
 from farpoint.site.door.accounts import Account, Accounts
 from farpoint.site.door.link_shares import LinkShares, ResearcherShare
 from farpoint.wire import frames
-from farpoint.wire.limits import KIB, VALUE_PIECE_BYTES
+from farpoint.wire.limits import BACKLOG_BYTES_MAX, KIB, VALUE_PIECE_BYTES
 from farpoint.wire.network import Network
 
 _ACTIVE_S = 5.0
@@ -31,7 +31,6 @@ _FULL_LOAD = 0.7
 _COMPRESSED_BYTES_S_MAX = 2 * _GIGABIT_BYTES_S
 """Compressing and expanding this much takes about half a core."""
 _JITTER_S = 0.003
-_INFLOWS_MAX = 16_384
 _STRANGERS = ""
 """Stands for all researchers who have no session here yet."""
 
@@ -101,8 +100,9 @@ class LinkUser:
 class _Inflow:
     """What one flow of a caller has asked for, and not yet been granted."""
 
-    def __init__(self, number: int, grant: Callable[[frames.Grant], None]) -> None:
+    def __init__(self, number: int, party: str, grant: Callable[[frames.Grant], None]) -> None:
         self.waiting_bytes = 0
+        self.party = party
         self._number = number
         self._grant = grant
 
@@ -111,41 +111,47 @@ class _Inflow:
         return self.waiting_bytes
 
     def take(self, bytes_max: int) -> int:
-        if size_bytes := min(self.waiting_bytes, bytes_max):
-            self.waiting_bytes -= size_bytes
-            self._grant(frames.Grant(self._number, size_bytes))
+        size_bytes = min(self.waiting_bytes, bytes_max)
+        self.waiting_bytes -= size_bytes
+        self._grant(frames.Grant(self._number, size_bytes))
         return size_bytes
 
 
 class Inflows:
-    """One connection's requests for grants."""
+    """One stream's requests for grants. A withdrawn one counts until its turn has come."""
 
-    def __init__(self, write: Callable[[frames.Grant], None]) -> None:
+    def __init__(
+        self, write: Callable[[frames.Grant], None], party: str = "", flows_max: int = 4096
+    ) -> None:
+        self._party = party
+        self._flows_max = flows_max
         self._write = write
         self._flows: dict[int, _Inflow] = {}
 
     def want(self, want: frames.Want, user: LinkUser) -> None:
         if (flow := self._flows.get(want.flow)) is None:
-            if len(self._flows) >= _INFLOWS_MAX:
-                raise ProtocolError(f"over {_INFLOWS_MAX} flows wait for grants")
-            flow = _Inflow(want.flow, self._grant)
+            if len(self._flows) >= self._flows_max:
+                raise ProtocolError(f"over {self._flows_max} flows wait for grants")
+            flow = _Inflow(want.flow, self._party, self._grant)
         if not want.size_bytes:
             flow.waiting_bytes = 0
-            self._flows.pop(want.flow, None)
             return
+        if flow.waiting_bytes + want.size_bytes > BACKLOG_BYTES_MAX:
+            raise ProtocolError("a flow wants more than its credit")
         self._flows[want.flow] = flow
         flow.waiting_bytes += want.size_bytes
         if not user.incoming.defers(flow):
             flow.take(flow.waiting_bytes)
 
     def clear(self) -> None:
-        while self._flows:
-            self._flows.popitem()[1].waiting_bytes = 0
+        for flow in self._flows.values():
+            flow.waiting_bytes = 0
 
     def _grant(self, grant: frames.Grant) -> None:
         if not self._flows[grant.flow].waiting_bytes:
             del self._flows[grant.flow]
-        self._write(grant)
+        if grant.size_bytes:
+            self._write(grant)
 
 
 class SiteLink:
@@ -187,11 +193,14 @@ class SiteLink:
     def user(self, researcher: str) -> LinkUser:
         return self._users.get(researcher, self._strangers)
 
-    def came_in(self, queue_s: float, size_bytes: int) -> None:
-        self.incoming.rate.observe(queue_s, size_bytes, self.now())
+    def allowance_for(self, party: str) -> int | None:
+        return self.allowance_bytes if self.incoming.limits(party) else None
 
-    def went_out(self, queue_s: float, size_bytes: int) -> None:
-        self.outgoing.rate.observe(queue_s, size_bytes, self.now())
+    def came_in(self, queue_s: float, size_bytes: int, party: str) -> None:
+        self.incoming.rate.observe(queue_s, size_bytes, self.now(), party)
+
+    def went_out(self, queue_s: float, size_bytes: int, party: str) -> None:
+        self.outgoing.rate.observe(queue_s, size_bytes, self.now(), party)
 
     def tick(self, sessions: int) -> None:
         now = self.now()
