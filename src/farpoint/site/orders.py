@@ -26,8 +26,10 @@ class _Message(msgspec.Struct, array_like=True, gc=False):
 class Fork(_Message, tag=40):
     """To the fork server, with the new executor's end of its pipe. The answer is its process id."""
 
-    slot: int
-    is_first: bool
+    slot: int | None
+    """None asks for the keeper."""
+    recovers: bool = False
+    """For the site's first keeper."""
 
 
 class ForkSum(_Message, tag=41):

@@ -22,6 +22,7 @@ from farpoint.wire.network import Connection, Handler
 from farpoint.wire.replies import Failure
 
 _PIPE_BUFFER_BYTES = 4 * MIB
+_KEEPER_REPLACED_AFTER_S = 5.0
 _COMPUTING_PERCENT_MIN = 10
 """Timers alone take far less of a core."""
 
@@ -62,7 +63,7 @@ class ExecutorPipe:
     ) -> None:
         self.pid: int | None = None
         self._process: psutil.Process | None = None
-        self._report = report
+        self.loop, self.report = loop, report
         self._exited = exited
         self._reader = frames.FrameReader(orders.decode_report, orders.PIPE_FRAME_BYTES_MAX)
         ours, self.far_end = socket.socketpair()
@@ -102,7 +103,7 @@ class ExecutorPipe:
 
     def received(self, connection: Connection, data: bytes) -> None:
         for report in self._reader.feed(data):
-            self._report(report)
+            self.report(report)
 
     def closed(self, connection: Connection, failure: Failure | None) -> None:
         self._exited()
@@ -120,8 +121,22 @@ class ForkServer:
         threading.Thread(target=self._relay, args=[asked], name="sums", daemon=True).start()
 
     def fork(self, pipe: ExecutorPipe, slot: int, is_first: bool) -> None:
+        """A site's first executor waits for the keeper to recover the disks, or has its refusal."""
+
+        def start_executor(refusal: str | None = None) -> None:
+            if refusal:
+                pipe.report(orders.Ready(refusal))
+            else:
+                self.start(pipe, orders.Fork(slot))
+
+        if is_first:
+            _Keeper(pipe.loop, self, start_executor).start()
+        else:
+            start_executor()
+
+    def start(self, pipe: ExecutorPipe, request: orders.Fork) -> None:
         """It returns at once. If the fork fails, the pipe closes."""
-        self._thread.submit(self._fork, pipe.far_end, orders.Fork(slot, is_first), pipe.started)
+        self._thread.submit(self._fork, pipe.far_end, request, pipe.started)
 
     def _relay(self, asked: socket.socket) -> None:
         """An executor asks for a sum's process by sending one end of a pipe."""
@@ -171,3 +186,35 @@ class ForkServer:
             ours.send(pickle.dumps(self._config))
             ours.settimeout(children.LOOK_S)
         return self._running
+
+
+class _Keeper:
+    """The door's end of the process that recovers and scrubs the disks. A dead one is replaced."""
+
+    def __init__(
+        self, loop: Loop, fork_server: ForkServer, recovered: Callable[[str | None], None]
+    ) -> None:
+        """`recovered` is called once, with the reason if the site cannot serve."""
+        self._loop, self._fork_server = loop, fork_server
+        self._recovered: Callable[[str | None], None] | None = recovered
+
+    def start(self) -> None:
+        try:
+            pipe = ExecutorPipe(self._loop, self._report, self._exited)
+        except OSError:
+            _log.exception("the keeper could not be started")
+            self._exited()
+        else:
+            self._fork_server.start(pipe, orders.Fork(None, recovers=self._recovered is not None))
+
+    def _report(self, report: orders.Report) -> None:
+        assert isinstance(report, orders.Ready)
+        recovered, self._recovered = self._recovered, None
+        if recovered:
+            recovered(report.refusal)
+        elif report.refusal:
+            _log.error("%s", report.refusal)
+
+    def _exited(self) -> None:
+        self._report(orders.Ready("the process that checks the disks failed: see the log above"))
+        self._loop.later(_KEEPER_REPLACED_AFTER_S, self.start)

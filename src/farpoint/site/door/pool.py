@@ -114,7 +114,7 @@ class Pool:
         """
         stopped = []
         for worker in self.workers:
-            # The site's first executor may spend long on the disks before its first pulse.
+            # The site's first executor may wait long for the disks to be recovered.
             if worker.has_served or worker.has_pulsed:
                 was_silent_s, worker.silent_s = worker.silent_s, worker.silent_s + elapsed_s
                 if worker.silent_s >= _SUSPECT_S - PULSE_S and worker.pipe.is_computing():

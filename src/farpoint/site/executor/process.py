@@ -24,6 +24,7 @@ from farpoint.site import compiler, orders
 from farpoint.site.catalogue import Embedded
 from farpoint.site.cores.queue import CoreQueue
 from farpoint.site.cores.table import CoreTable
+from farpoint.site.executor import keeper
 from farpoint.site.executor.doorbell import Doorbell
 from farpoint.site.executor.executor import Executor
 from farpoint.site.executor.host import Host
@@ -33,12 +34,9 @@ from farpoint.site.memory.ledger import Ledger
 from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.memory.share_folder import ShareFolder
 from farpoint.site.memory.shares import Shares
-from farpoint.site.policy import withdrawals
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.grants import Grants
-from farpoint.site.policy.recovery import recover_policy
-from farpoint.site.store import Scrubber, Store
 from farpoint.wire import frames
 from farpoint.wire.limits import KIB, MIB, TICK_S
 
@@ -101,13 +99,7 @@ class _Process:
             grants=Grants(catalogue),
             budgets=Budgets(catalogue),
             audit=Audit(config.state, catalogue),
-            store=Store(
-                config.stores,
-                config.run_dir,
-                catalogue,
-                config.researcher_disk_bytes,
-                config.cache_bytes,
-            ),
+            store=keeper.open_store(config, catalogue),
             shares=Shares(ShareFolder(config.run_dir, ledger, config.session_memory_bytes)),
         )
         self._clock = ProcessorClock()
@@ -118,12 +110,8 @@ class _Process:
         self._executor = Executor(self.host, self._clock, self._queue)
 
     def run(self) -> NoReturn:
-        scrubber = Scrubber(self.host.store, self.host.config.run_dir)
         for duty in (self._stand_in, self._flush_audit):
             threading.Thread(target=duty, daemon=True).start()
-        scrubbing = threading.Thread(target=scrubber.run, daemon=True)
-        scrubbing.start()
-        self._clock.leave_out(scrubbing)
         readable = select.poll()
         readable.register(self._pipe, select.POLLIN)
         readable.register(self._wake, select.POLLIN)
@@ -287,11 +275,10 @@ def _refuse_to_start(pipe: socket.socket, error: SetupError) -> NoReturn:
 
 def main(config: SiteConfig, fork: orders.Fork, pipe: socket.socket, core_table: int) -> None:
     pipe.setblocking(True)
+    if fork.slot is None:
+        keeper.main(config, pipe, recovers=fork.recovers)
     try:
         process = _Process(config, fork.slot, pipe, CoreTable.mapped(core_table))
-        if fork.is_first:
-            recover_policy(config.state, process.host.catalogue, process.host.audit)
-            withdrawals.recover(process.host.store)
     except SetupError as error:
         _refuse_to_start(pipe, error)
     process.report(orders.Ready())
