@@ -144,6 +144,8 @@ class Stream:
         self.failure: Failure | None = None
         self.room = WORK_MIN
         self.room_bytes = limits.CREDIT_BYTES
+        self.spare_bytes = 0
+        """Of the session's quota, as the site last said. Plans send further ahead with more."""
         self.live: dict[int, Callable[[], object]] = {}
         """For each id that is still to be freed, what gives None once its holder has died."""
         self.defined: dict[int, Definition] = {}
@@ -248,6 +250,7 @@ class Stream:
         for reply in _decode_replies(data):
             match reply:
                 case Done():
+                    self.spare_bytes = reply.spare_bytes
                     self._executed(reply.position)
                 case Answer():
                     reply.data[:0] = self._pieces.pop(reply.request, ())
