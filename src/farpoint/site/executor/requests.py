@@ -59,7 +59,7 @@ class Requests:
         self._heap = heap
         self._interpreter = interpreter
         self.revocations = Revocations(gate, heap)
-        sum_gate = SumGate(gate, host.catalogue, host.audit, begin.researcher, host.config.state)
+        sum_gate = SumGate(gate, host.catalogue, host.audit, begin.researcher)
         self.sums = Sums(
             host, sum_gate, heap, interpreter, self.revocations, begin.threads, self._on_disk
         )
@@ -101,7 +101,6 @@ class Requests:
 
     def end(self) -> None:
         """Put the session's exact sums in the audit log, in place of its allowances."""
-        self.sums.record_overrun()
         if self.revocations.has_watched or self.sums.has_opened:
             self._host.offload(functools.partial(self._host.audit.end_stream, self._stream))
 
