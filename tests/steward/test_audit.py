@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from farpoint.errors import OperationFailed
+from farpoint.site.catalogue import Embedded
 from farpoint.site.policy import audit as audit_module
 from tests.steward.helpers import FOLDERS, audit_in, back_up, released, restore
 from tests.store.helpers import exit_code, start_process
@@ -98,6 +99,26 @@ def test_a_log_that_comes_back_old_fails_until_accepted_and_shows_all_that_left(
     assert (log.verify().problem, log.verify().accepted_losses) == (None, 1)
     edit(tmp_path, "UPDATE entries SET entry = replace(entry, 'bob', 'ada')")
     assert "was changed" in log.verify().problem
+
+
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
+@pytest.mark.parametrize("first", [1, 5])
+def test_an_accepted_loss_covers_no_other_entries(log, tmp_path, first, is_of_an_earlier_release):
+    back_up([tmp_path / "state"], "old")
+    log.record("open", "bob", [])
+    restore([tmp_path / "state"], ["old"])
+    (log := audit_in(tmp_path)).record("open", "ada", [])
+    log.accept_losses()
+    if is_of_an_earlier_release:
+        catalogue = Embedded(tmp_path / name for name in FOLDERS)
+        unbound = dict.fromkeys(catalogue.scan("audit/accepted/"), b"true")
+        catalogue.update(lambda transaction: transaction.changes.update(unbound))
+        log.recover()
+    assert log.verify().problem is None
+    edit(tmp_path, f"DELETE FROM entries WHERE number BETWEEN {first} AND 5")
+    for _ in range(2):
+        assert "were removed" in log.verify().problem
+        log.accept_losses()
 
 
 @pytest.mark.parametrize("seed", range(5))

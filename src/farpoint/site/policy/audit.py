@@ -213,6 +213,7 @@ class Audit:
         forfeited = self._open_allowances()
         with self._chain.appending(list(forfeited.values())) as changes:
             changes.update(dict.fromkeys(forfeited))
+        self._chain.bind_acceptances()
 
     def entries(self) -> Iterator[Entry]:
         """Oldest first, and then the open allowances, as releases with the number 0."""

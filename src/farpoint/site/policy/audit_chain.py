@@ -31,6 +31,9 @@ _PAGE_ENTRIES = 1_000
 _HEAD = "audit/head"
 _TOTALS = "audit/total/"
 _ACCEPTED = "audit/accepted/"
+"""Before a loss's digest, the key for the hash of the entry that stood before the gap."""
+_UNBOUND = b"true"
+"""What earlier releases kept there."""
 _OLD_ANCHOR = re.compile(rb"([0-9]{20}) ([0-9a-f]{64})\n")
 _SCHEMA = (
     "CREATE TABLE entries (number INTEGER PRIMARY KEY, entry TEXT NOT NULL, hash TEXT NOT NULL)"
@@ -155,7 +158,9 @@ class Chain:
         seen_earlier = earlier_head in (None, head)
         for number, text, stored in self._rows():
             computed = _chain(head, text)
-            if accepted and _acceptance(text, stored) in accepted:
+            if accepted and (before := accepted.get(_acceptance(text, stored))):
+                if before not in (head.encode(), _UNBOUND):
+                    return Verdict(last, head, f"entries before {number} were removed or changed")
                 computed, losses = stored.decode(), losses + 1
             elif number != last + 1:
                 return Verdict(last, head, f"entries {last + 1} to {number - 1} were removed")
@@ -171,13 +176,30 @@ class Chain:
 
     def accept_losses(self) -> None:
         """Let verification pass over the losses that the log records so far, and nothing else."""
-        keys = [
-            _acceptance(text, stored)
-            for number, text, stored in self._rows()
-            if any(entry.event == _LOSS for entry in _decoded([(number, text, stored)]))
-        ]
-        changes = dict.fromkeys(keys, b"true")
-        self._catalogue.update(lambda transaction: transaction.changes.update(changes))
+        self._accept(self._losses())
+
+    def bind_acceptances(self) -> None:
+        """Those of earlier releases did not say what stood before the gap."""
+        accepted = self._catalogue.scan(_ACCEPTED)
+        if unbound := [key for key, before in accepted.items() if before == _UNBOUND]:
+            losses = self._losses()
+            self._accept({key: losses.get(key, b"gone") for key in unbound})
+
+    def _accept(self, losses: dict[str, bytes]) -> None:
+        def change(transaction: Transaction) -> None:
+            for key, before in losses.items():
+                if transaction.get(key) in (None, _UNBOUND):
+                    transaction.put(key, before)
+
+        self._catalogue.update(change)
+
+    def _losses(self) -> dict[str, bytes]:
+        losses, before = {}, _Head().hash.encode()
+        for number, text, stored in self._rows():
+            if any(entry.event == _LOSS for entry in _decoded([(number, text, stored)])):
+                losses[_acceptance(text, stored)] = before
+            before = stored
+        return losses
 
     def _known_head(self) -> tuple[_Head, int]:
         """The newest entry known to have been written, and the last that the totals count."""
