@@ -175,7 +175,8 @@ def load_profile(path: str | os.PathLike[str]) -> Profile:
 
 
 def load_site_config(path: str | os.PathLike[str]) -> SiteConfig:
-    return _load(Path(path), SiteConfig)
+    """Through a link too, its relative paths start from where the file itself is."""
+    return _load(Path(os.path.realpath(path) if os.path.islink(path) else path), SiteConfig)
 
 
 def write_profile(profile: Profile, path: str | os.PathLike[str]) -> None:

@@ -76,7 +76,7 @@ def test_copies_that_were_changed_apart_are_refused_with_the_cure(folders, later
         put(catalogue, "other", b"")
     restore(folders[1:2], ["current"])
     for reader in (catalogue, catalogue, Embedded(folders)):
-        with pytest.raises(SetupError, match=r"changed apart.*move the `catalogue` folder"):
+        with pytest.raises(SetupError, match=r"changed apart.*move away each folder"):
             reader.get("stopped")
     for folder in (folders[0], folders[2]):
         shutil.rmtree(folder / "catalogue")

@@ -5,16 +5,24 @@ import sys
 
 from farpoint.config import Address, Credentials, SiteConfig
 from farpoint.site.catalogue import Embedded
+from farpoint.site.folders import Folders
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.steward import Steward
 
 FOLDERS = ("state", "disk-a", "disk-b")
 
 
-def steward_in(folder):
+def config_in(folder):
     unused = Credentials(folder, folder, folder)
     state, *stores = (folder / name for name in FOLDERS)
-    return Steward(SiteConfig("north", Address("127.0.0.1", 1), unused, stores, state))
+    return SiteConfig("north", Address("127.0.0.1", 1), unused, stores, state)
+
+
+def steward_in(folder):
+    config = config_in(folder)
+    if not any(each.exists() for each in (config.state, *config.stores)):
+        Folders(config).create()
+    return Steward(config)
 
 
 def audit_in(folder):

@@ -7,6 +7,7 @@ import torch
 
 import farpoint as fp
 from farpoint.accounting import cost_of
+from farpoint.site.folders import Folders
 from farpoint.site.policy.steward import Steward
 from tests.steward.helpers import back_up, released, restore
 
@@ -28,6 +29,7 @@ class OldFolders:
 
     def prepare(self):
         """With the site down."""
+        Folders(self._config).create()
         steward = Steward(self._config)
         for dataset in map(self.name, ("kept", "replaced", "deleted")):
             steward.add_dataset(dataset, {"x": torch.ones(16)})

@@ -57,7 +57,7 @@ def test_a_crash_at_any_point_loses_nothing(tmp_path):
         code = exit_code(start_process(migrate, folder, fatal_call))
         check_whole(steward := steward_in(folder))
         steward.audit.recover()
-        assert not list(folder.glob("state/grants.*"))
+        assert not any(path.is_file() for path in folder.glob("state/grants.*"))
         restore([folder / "state"], ["empty"])
         assert released(steward_in(folder).audit) == (1, 16)
         shutil.rmtree(folder)

@@ -29,6 +29,7 @@ def init(
 ) -> None:
     """Write a site's settings, its key and its signing request."""
     from farpoint.site.durable import make_directory
+    from farpoint.site.folders import Folders
 
     path, keys = folder / SITE_FILE, folder / "credentials"
     if path.exists():
@@ -41,11 +42,29 @@ def init(
         state=folder / "state",
         peers=site_addresses("--peer", peer),
     )
-    for each in (folder, config.state, *config.stores):
-        make_directory(each)
+    Folders(config).create()
+    make_directory(folder)
     credentials.request(keys)
     write_site_config(config, path)
     typer.echo(f"Then start the site with: farpoint site serve --config {path}")
+
+
+@commands.command()
+def claim(
+    folders: Annotated[list[Path], typer.Argument(help="`state`, or folders in `stores`.")],
+    config: ConfigPath = SITE_FILE,
+) -> None:
+    """Vouch for folders that the site refuses: a new disk, or one whose catalogue is damaged."""
+    from farpoint.site.catalogue import Embedded
+
+    settings = load_site_config(config)
+    for folder in folders:
+        if Embedded.claim(settings, folder):
+            typer.echo(
+                f"Set aside the damaged catalogue in {folder}. It may have been the newest: "
+                "check the datasets, grants, budgets and stop switch."
+            )
+        typer.echo(f"{folder} is {settings.name}'s.")
 
 
 @commands.command()

@@ -10,6 +10,8 @@ from farpoint import config
 from farpoint.cluster.processes import close_unshared, keep_from_forks
 from farpoint.config import Address, Credentials, SiteConfig
 from farpoint.errors import SetupError
+from farpoint.site.durable import make_directory
+from farpoint.site.folders import Folders
 from farpoint.trust.authority import Authority, make_request
 from farpoint.trust.tls import Identity
 
@@ -60,10 +62,12 @@ class Folder:
     ) -> SiteConfig:
         home = self.root / name
         stores = [home / f"store-{index}" for index in range(STORES_PER_SITE)]
-        for store in stores:
-            store.mkdir(parents=True, exist_ok=True)
+        for folder in (home / "state", *stores):
+            make_directory(folder)
         credentials = self.credentials(Identity("site", name))
         site = SiteConfig(name, listen, credentials, stores, home / "state", peers, **settings)
+        if not any(any(folder.iterdir()) for folder in (site.state, *stores)):
+            Folders(site).create()
         config.write_site_config(site, self.config_path(name))
         # Reading it back checks the caller's settings just as the site will.
         return config.load_site_config(self.config_path(name))

@@ -6,6 +6,7 @@
 `kernels/`   checked calls of PyTorch's kernels, and `compiler/` for runs of them
 `policy/`    what may leave the site
 `catalogue/` the one record of what the site holds and allows, mirrored to every folder
+`folders`    whether `state` and the stores are this site's
 `memory/`    quotas, allocation and shared objects
 `store/`     datasets and saves on disk; `durable` has the file operations
 """

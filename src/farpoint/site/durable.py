@@ -16,6 +16,12 @@ def opened(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
         os.close(descriptor)
 
 
+def inode_of(descriptor: int) -> tuple[int, int]:
+    """The same for all the names of a file."""
+    status = os.fstat(descriptor)
+    return status.st_dev, status.st_ino
+
+
 def sync_directory(path: Path) -> None:
     with opened(path) as descriptor:
         os.fsync(descriptor)
@@ -26,4 +32,12 @@ def make_directory(path: Path) -> None:
     if not path.is_dir():
         make_directory(path.parent)
         path.mkdir(0o700, exist_ok=True)
+        sync_directory(path.parent)
+
+
+def touch_durably(path: Path) -> None:
+    """An empty file needs no free block."""
+    if not path.exists():
+        make_directory(path.parent)
+        path.touch(0o600)
         sync_directory(path.parent)

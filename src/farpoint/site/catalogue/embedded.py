@@ -23,6 +23,8 @@ from farpoint.site.catalogue import stalls
 from farpoint.site.catalogue.interface import Changes, Transaction
 from farpoint.site.catalogue.mirror import Mirror, encode
 from farpoint.site.catalogue.state import Commit, State, epoch_key
+from farpoint.site.durable import inode_of
+from farpoint.site.folders import DISKS, Folders, Refused, file_system_of
 
 T = TypeVar("T")
 _WRITTEN = "catalogue/written"
@@ -34,7 +36,9 @@ _log = logging.getLogger(__name__)
 class Embedded:
     """See `Catalogue` for its promises."""
 
-    def __init__(self, folders: Iterable[Path]) -> None:
+    def __init__(self, folders: Iterable[Path], site: Folders | None = None) -> None:
+        """Without a `site` to vouch for them, all folders are believed, and missing ones made."""
+        self._site = site
         # Sorted, so that every process takes the locks in one order.
         self._mirrors = [Mirror(path) for path in sorted({each.resolve() for each in folders})]
         self._state = State()
@@ -43,13 +47,32 @@ class Embedded:
         self._unsynced: set[Mirror] = set()
         """After a failed sync, a file can read back what its disk does not hold."""
         self._reported: set[Mirror] = set()
+        self._doubted: set[Mirror] = set()
         self._memory = threading.Lock()
         self._locked: list[int] = []
         """The directories of the writer whose turn it is."""
 
     @classmethod
     def of(cls, config: SiteConfig) -> "Embedded":
-        return cls([config.state, *config.stores])
+        """It refuses a site that is not there."""
+        site = Folders(config)
+        catalogue = cls(site.paths, site)
+        site.check_site(catalogue.get)
+        return catalogue
+
+    @staticmethod
+    def claim(config: SiteConfig, folder: Path) -> bool:
+        """Take a folder for the site's own. It says whether a damaged copy was set aside."""
+        Folders(config).claim(folder.resolve())
+        mirror = Mirror(folder)
+        mirror.read()
+        if is_damaged := bool(mirror.lost_generation or mirror.doubt):
+            mirror.set_aside()
+        return is_damaged
+
+    def admit(self, folder: Path) -> None:
+        if self._site:
+            self._site.admit(folder, self.get)
 
     @property
     def generation(self) -> int:
@@ -84,7 +107,21 @@ class Embedded:
     def settle(self) -> None:
         # A commit of its own, so that a copy which is away now cannot later pass for an ancestor.
         with self._writers_turn() as failures:
-            self._commit({}, failures, any_copy=False, urgent=True)
+            with self._current():
+                if doubted := [mirror for mirror in self._mirrors if mirror.doubt]:
+                    raise _damaged(doubted[0], "may be newer than the others")
+            if refused := [each for each in failures.values() if isinstance(each, Refused)]:
+                raise SetupError(refused[0].strerror)
+            disks: Changes = {}
+            for mirror in self._working(failures) if self._site else ():
+                with _noting(failures, mirror):
+                    disks[DISKS + str(mirror.folder)] = file_system_of(mirror.folder)
+            self._commit(disks, failures, any_copy=False, urgent=True, starts_epoch=True)
+        # Only now is a folder from before there were stamps known to share the site's history.
+        if self._site:
+            for folder in self._site.paths:
+                with contextlib.suppress(OSError):
+                    self._site.stamp(folder)
 
     @contextlib.contextmanager
     def _current(self) -> Iterator[State]:
@@ -105,6 +142,8 @@ class Embedded:
         if mirror.id == self._state.id:
             return
         if not commits[0].parent:
+            if self._site:
+                self._site.refuse_strangers(mirror.folder)
             self._compare(mirror, State(commits))
             return
         for commit in commits:
@@ -123,20 +162,18 @@ class Embedded:
             raise SetupError(
                 f"the catalogues in {self._source.folder} (generation {self._state.generation}) "
                 f"and {mirror.folder} (generation {found.generation}) were changed apart, or are "
-                "different sites'. The steward must stop the site, move the `catalogue` folder "
-                "out of each folder that is not to be believed, and then check the datasets, "
-                "grants, budgets and stop switch"
+                "different sites'. The steward must stop the site, move away each folder that is "
+                "not to be believed, whole, and put an empty one in its place, and then check "
+                "the datasets, grants, budgets and stop switch"
             )
 
     def _check_for_damage(self) -> None:
         for mirror in self._mirrors:
             if mirror.lost_generation > self._state.generation:
-                raise SetupError(
-                    f"the catalogue in {mirror.folder} is damaged or unreadable, and no other "
-                    "folder's is as new. The steward must restore a current copy of any one "
-                    "folder, or else remove this one's `catalogue` folder and then check the "
-                    "datasets, grants, budgets and stop switch"
-                )
+                raise _damaged(mirror, "no other folder's is as new")
+            if mirror.doubt and mirror not in self._doubted:
+                self._doubted.add(mirror)
+                _log.error("%s", str(_damaged(mirror, "is passed over though it may be newer")))
 
     @contextlib.contextmanager
     def _writers_turn(self, overtakes: bool = False) -> Iterator[_Failures]:
@@ -146,13 +183,18 @@ class Embedded:
             directories = {}
             for mirror in self._mirrors:
                 with _noting(failures, mirror):
+                    self.admit(mirror.folder)
                     directories[mirror] = mirror.open_directory()
                     stack.callback(os.close, directories[mirror])
                     if overtakes:
                         stack.enter_context(stalls.marking(mirror.directory, stalls.OVERTAKING))
+            held = set()
             for mirror, directory in directories.items():
                 with _noting(failures, mirror):
-                    fcntl.flock(directory, fcntl.LOCK_EX)
+                    # One folder may have two names, and a second lock would wait for the first.
+                    if (inode := inode_of(directory)) not in held:
+                        fcntl.flock(directory, fcntl.LOCK_EX)
+                        held.add(inode)
                     # Closing would not do: a child forked meanwhile shares the open file.
                     stack.callback(fcntl.flock, directory, fcntl.LOCK_UN)
                     if stalls.is_marked(directory, stalls.STALLED):
@@ -171,7 +213,14 @@ class Embedded:
 
         stalls.call(mirror.directory, work, must_go_on)
 
-    def _commit(self, changes: Changes, failures: _Failures, any_copy: bool, urgent: bool) -> None:
+    def _commit(
+        self,
+        changes: Changes,
+        failures: _Failures,
+        any_copy: bool,
+        urgent: bool,
+        starts_epoch: bool = False,
+    ) -> None:
         has_caught_up = self._catch_up(failures)
         undo = {key: self._state.get(key) for key in changes}
         size_bytes = len(msgspec.msgpack.encode(changes))
@@ -179,7 +228,7 @@ class Embedded:
             with _noting({} if urgent else failures, mirror):
                 self._on_disk(mirror, failures, partial(mirror.reserve, size_bytes))
         self._require(failures, any_copy)
-        self._append(changes, failures, has_caught_up or not changes)
+        self._append(changes, failures, has_caught_up or starts_epoch)
         if failures and not any_copy:
             self._append(undo, failures, starts_epoch=True)
         self._require(failures, any_copy)
@@ -194,6 +243,7 @@ class Embedded:
     def _catch_up(self, failures: _Failures) -> bool:
         """Rewrite the mirrors that are old, empty or damaged, and say if there were any."""
         with self._current() as state:
+            self._note_doubts(failures)
             behind = [
                 mirror
                 for mirror in self._working(failures)
@@ -209,9 +259,10 @@ class Embedded:
             return bool(behind)
 
     def _append(self, changes: Changes, failures: _Failures, starts_epoch: bool) -> None:
-        mirrors = self._working(failures)
-        written = bytes(mirror in mirrors for mirror in self._mirrors)
         with self._current() as state:
+            self._note_doubts(failures)
+            mirrors = self._working(failures)
+            written = bytes(mirror in mirrors for mirror in self._mirrors)
             generation, parent = state.generation + 1, state.id
             ends = [mirror.end for mirror in mirrors]
             if starts_epoch or state.get(_WRITTEN) != written:
@@ -235,6 +286,11 @@ class Embedded:
             with contextlib.suppress(OSError):
                 self._on_disk(mirror, failures, partial(mirror.replace, state.snapshot()))
 
+    def _note_doubts(self, failures: _Failures) -> None:
+        for mirror in self._mirrors:
+            if mirror.doubt:
+                failures.setdefault(mirror, mirror.doubt)
+
     def _working(self, failures: _Failures) -> list[Mirror]:
         return [mirror for mirror in self._mirrors if mirror not in failures]
 
@@ -246,6 +302,14 @@ class Embedded:
                 f"({error.strerror}): the steward must free space, mend that disk, or "
                 "correct `stores`"
             ) from error
+
+
+def _damaged(mirror: Mirror, age: str) -> SetupError:
+    return SetupError(
+        f"the catalogue in {mirror.folder} is damaged or unreadable, and {age}. The steward must "
+        "mend that disk or restore a current copy of the folder, or else name it to `farpoint "
+        "site claim` and then check the datasets, grants, budgets and stop switch"
+    )
 
 
 @contextlib.contextmanager

@@ -1,6 +1,7 @@
 """What every catalogue offers. It asks no more than a consensus store such as etcd can give."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Protocol, TypeVar
 
 T = TypeVar("T")
@@ -74,4 +75,10 @@ class Catalogue(View, Protocol):
         """
 
     def settle(self) -> None:
-        """Return once every copy has on disk all that has been read so far."""
+        """Return once every copy has on disk all that has been read so far.
+
+        It refuses if a copy cannot tell its age, since that one may be the newest.
+        """
+
+    def admit(self, folder: Path) -> None:
+        """Raise `OSError` unless the site may keep its data in that one of its folders."""

@@ -6,12 +6,15 @@
 
 Every record has a checksum and names its parent, and reading ends at the first that does not fit.
 That is right for a write that a crash cut short. The watermark is written after the sync, so a
-file that ends before it has been damaged instead.
+file that ends before it has been damaged instead. Without a watermark, only a file that is
+whole to its end tells its age.
 """
 
 import contextlib
+import errno
 import os
 import struct
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -20,6 +23,7 @@ import xxhash
 from farpoint.errors import SetupError
 from farpoint.site.catalogue.state import Commit
 from farpoint.site.durable import make_directory, opened, sync_directory
+from farpoint.site.folders import CATALOGUE
 
 FILE_NAME = "format-1.log"
 RESERVE_BYTES = 128 * 1024
@@ -42,7 +46,7 @@ class Mirror:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.directory = folder / "catalogue"
+        self.directory = folder / CATALOGUE
         self.path = self.directory / FILE_NAME
         self.rewind()
 
@@ -51,6 +55,8 @@ class Mirror:
         """Of the last commit read."""
         self.lost_generation = 0
         """If the file is damaged, a generation that it once had."""
+        self.doubt: OSError | None = None
+        """Why its age is unknown. It may then be the newest, and is never written."""
         self._header = b""
         self._is_name_synced = False
         self._header_at = self.end = self._snapshot_end = _START
@@ -69,12 +75,14 @@ class Mirror:
                 self.rewind()
                 mark = _commit_at(file, 0)
                 commits = list(self._follow(file))
+                if not mark and not (commits and _is_blank_from(file, self.end)):
+                    self.doubt, self._header = OSError(errno.EBADMSG, "its start is damaged"), b""
         except OSError as error:
             self.rewind()
             if isinstance(error, FileNotFoundError | NotADirectoryError):
                 self._refuse_other_formats()
             else:
-                self.lost_generation = 1
+                self.lost_generation, self.doubt = 1, OSError(error.errno, error.strerror)
             return []
         had_generation = mark[0].generation if mark else 1
         if (commits[-1].generation if commits else 0) < had_generation:
@@ -116,6 +124,10 @@ class Mirror:
             raise
         sync_directory(self.directory)
 
+    def set_aside(self) -> None:
+        self.path.rename(self.directory / f"damaged-{time.time_ns()}")
+        sync_directory(self.directory)
+
     def open_directory(self) -> int:
         """A descriptor to lock. It can be had on a disk that has become read-only."""
         make_directory(self.directory)
@@ -148,6 +160,11 @@ def _commit_at(file: int, offset: int) -> tuple[Commit, bytes, int] | None:
         return None
     commit = Commit(generation, commit_id, parent, changes)
     return commit, header, _HEADER_BYTES + size_bytes
+
+
+def _is_blank_from(file: int, offset: int) -> bool:
+    rest = os.pread(file, max(os.fstat(file).st_size - offset, 0), offset)
+    return len(rest) >= _HEADER_BYTES and not rest.strip(b"\0")
 
 
 def _watermark(generation: int) -> bytes:

@@ -2,6 +2,9 @@
 
 One transaction takes them in and notes that it has. The file is removed afterwards, and ignored if
 a crash leaves it or an old backup brings it back. The audit log's file needs no change.
+
+A folder then takes the name of that release's lock. Its commands fail on that, where they would
+write a new file that no site reads.
 """
 
 import contextlib
@@ -16,12 +19,17 @@ from farpoint.site.catalogue import Catalogue, Transaction
 from farpoint.site.policy.grants import Grant, grant_on_record, put_grant, put_switch
 
 _DONE = "migrated/grants.sqlite"
+_LOCK = "grants.lock"
 
 
 def migrate_grants(state: Path, catalogue: Catalogue) -> None:
-    path = state / "grants.sqlite"
-    if not path.exists():
-        return
+    if (path := state / "grants.sqlite").exists():
+        _take_in(path, catalogue)
+    with contextlib.suppress(OSError):
+        (state / _LOCK).mkdir(0o700)
+
+
+def _take_in(path: Path, catalogue: Catalogue) -> None:
     if catalogue.get(_DONE) is None:
         try:
             grants, stopped = _read(path)
@@ -46,9 +54,9 @@ def migrate_grants(state: Path, catalogue: Catalogue) -> None:
         catalogue.update(change, any_copy=True)
     # Written again, since the process that wrote it may have died before it reached the disk.
     catalogue.update(lambda transaction: transaction.put(_DONE, b"true"), urgent=True)
-    for name in ("grants.lock", "grants.sqlite-shm", "grants.sqlite-wal", path.name):
+    for name in (_LOCK, "grants.sqlite-shm", "grants.sqlite-wal", path.name):
         with contextlib.suppress(OSError):
-            (state / name).unlink()
+            path.with_name(name).unlink()
 
 
 def _read(path: Path) -> tuple[list[Grant], bool]:

@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
 from farpoint.site.catalogue import Catalogue
-from farpoint.site.durable import sync_directory
+from farpoint.site.durable import sync_directory, touch_durably
 from farpoint.site.store import _migration
 from farpoint.site.store._chunks import raise_unless_damage
 from farpoint.site.store._entries import Entry, all_entries, read_entry, write_entry
@@ -46,7 +46,6 @@ from farpoint.site.store._folder import (
     names_in,
     pending_name,
     segment_name,
-    touch_durably,
 )
 from farpoint.site.store._manifest import Description, Extent, Manifest, decode, encode
 from farpoint.site.store._records import Records
@@ -101,9 +100,10 @@ class Copies:
     @contextlib.contextmanager
     def _lock(self, kind: int) -> Iterator[None]:
         # In every folder, because any one of them may be swapped for an empty disk.
-        with contextlib.ExitStack() as held:
+        held: set[tuple[int, int]] = set()
+        with contextlib.ExitStack() as stack:
             for folder in self.folders:
-                held.enter_context(folder.lock(int(self.key[:15], 16) * 4 + kind))
+                stack.enter_context(folder.lock(int(self.key[:15], 16) * 4 + kind, held))
             yield
 
     def entry(self) -> Entry | None:

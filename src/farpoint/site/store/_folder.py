@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from farpoint.errors import SetupError
-from farpoint.site.durable import make_directory, opened, sync_directory
+from farpoint.site.durable import inode_of, make_directory, opened
 from farpoint.site.store._chunks import Chunk, bypass_cache, write_all
 
 FORMAT = "format-2"
@@ -66,7 +66,9 @@ class Incoming:
 
 
 class Folder:
-    def __init__(self, path: Path) -> None:
+    """`admit` raises unless the site may use the folder. A disk can be swapped at any time."""
+
+    def __init__(self, path: Path, admit: Callable[[Path], None]) -> None:
         for other in path.glob("format-*"):
             if other.name not in (FORMAT, _EARLIER_FORMAT):
                 raise SetupError(
@@ -76,14 +78,26 @@ class Folder:
         self.root = path / FORMAT
         self.datasets = self.root / "datasets"
         self.earlier = path / _EARLIER_FORMAT
+        self._admit = admit
         self._incoming = self.root / "incoming"
         self._lock_path = self.root / "lock"
 
     @contextlib.contextmanager
-    def lock(self, number: int) -> Iterator[None]:
-        """Exclude other threads and processes. A holder's death releases the lock."""
+    def lock(self, number: int, held: set[tuple[int, int]] | None = None) -> Iterator[None]:
+        """Exclude other threads and processes. A holder's death releases the lock.
+
+        `held` gathers the files in which the caller has that lock, so it never waits for itself.
+        """
+        self._admit(self.root.parent)
         make_directory(self.root)
         with opened(self._lock_path, os.O_RDWR | os.O_CREAT) as descriptor:
+            if held is not None:
+                if (inode := inode_of(descriptor)) in held:
+                    raise SetupError(
+                        f"the store {self.root.parent} shares its files with another, so it is no "
+                        "copy: take it out of `stores`, or put an empty folder in its place"
+                    )
+                held.add(inode)
             # Linux's struct flock: type, whence, start, length, pid.
             request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, number, 1, 0)
             fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, request)
@@ -127,6 +141,9 @@ class Folder:
             file.finish(len(content))
             yield file
 
+    def has_incoming(self) -> bool:
+        return any(map(_INCOMING_FILE.fullmatch, names_in(self._incoming)))
+
     def sweep_incoming(self) -> None:
         """Remove what dead writers left. An import may be running while the site starts."""
         with self.lock(_INCOMING_LOCK):
@@ -158,11 +175,3 @@ def segment_name(segment: str) -> str:
 
 def pending_name(segment: str) -> str:
     return f"{segment}.pending"
-
-
-def touch_durably(path: Path) -> None:
-    """An empty file needs no free block."""
-    if not path.exists():
-        make_directory(path.parent)
-        path.touch(0o600)
-        sync_directory(path.parent)

@@ -23,7 +23,7 @@ import msgspec
 import xxhash
 
 from farpoint.errors import ObjectLost
-from farpoint.site.durable import make_directory, opened, sync_directory
+from farpoint.site.durable import make_directory, opened, sync_directory, touch_durably
 from farpoint.site.store._blocks import Checksummer, Run, place_fields
 from farpoint.site.store._chunks import raise_unless_damage, read_chunks, write_all
 from farpoint.site.store._entries import Entry
@@ -35,7 +35,6 @@ from farpoint.site.store._folder import (
     manifest_name,
     names_in,
     segment_name,
-    touch_durably,
 )
 from farpoint.site.store._manifest import (
     Description,

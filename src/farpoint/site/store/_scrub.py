@@ -1,7 +1,7 @@
 """Reads every copy of every dataset again and again, slowly, to find what has rotted.
 
-Executors come and go, so each runs a scrubber. One at a time has the turn, and writes down how far
-it got for the next.
+One scrubber at a time has the turn. It writes down how far it got, for the one that takes over if
+its process dies.
 """
 
 import fcntl
@@ -22,6 +22,7 @@ REST_S = 3600.0
 """Before the first pass of a run, and between passes."""
 _REST_PER_WORK = 9
 _RETRY_S = 60.0
+_SWEEP_S = 2.0
 
 _log = logging.getLogger(__name__)
 
@@ -43,10 +44,17 @@ class Scrubber:
                 with opened(self._path.with_suffix(".lock"), os.O_RDWR | os.O_CREAT) as turn:
                     fcntl.flock(turn, fcntl.LOCK_EX)
                     for rest_s in self.steps():
-                        time.sleep(rest_s)
+                        self.rest(rest_s)
             except (OSError, FarpointError):
                 _log.exception("the store could not be scrubbed")
                 time.sleep(_RETRY_S)
+
+    def rest(self, rest_s: float) -> None:
+        """An executor that dies in a save leaves records behind, so it sweeps meanwhile."""
+        ends_at = time.monotonic() + rest_s
+        while (left_s := ends_at - time.monotonic()) > 0:
+            self._store.sweep()
+            time.sleep(min(left_s, _SWEEP_S))
 
     def steps(self) -> Iterator[float]:
         """Finish one pass. Each item is a time to rest."""

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from farpoint.errors import AccessDenied, FarpointError, ObjectLost, OperationFailed, SetupError
 from farpoint.site.catalogue import Catalogue
+from farpoint.site.folders import Refused
 from farpoint.site.store import _migration, _repair
 from farpoint.site.store._blocks import place_fields
 from farpoint.site.store._cache import Cache
@@ -56,7 +57,7 @@ class Store:
         paths = sorted({folder.resolve() for folder in folders})
         if not paths or len(paths) != len(folders):
             raise SetupError("a store needs at least one folder, and each folder only once")
-        self._disks = Disks([Folder(path) for path in paths], catalogue)
+        self._disks = Disks([Folder(path, catalogue.admit) for path in paths], catalogue)
         self._index = Index(run_dir)
         self._quota = Quota(self._disks, self._index, researcher_disk_bytes)
         self._order = WriteOrder(run_dir)
@@ -280,6 +281,9 @@ class Store:
                     f"cannot use the store {folder.root.parent} ({error.strerror}): mend its disk "
                     "and permissions, or correct `stores`"
                 ) from error
+        # It refuses stores that are one folder under two names, even while they are empty.
+        with self._copies("").manifest_lock():
+            pass
         found = self._describe_all(self._disks.every_dataset(), is_thorough=True)
         for folder in self._disks.folders:
             _migration.remove_remains(folder)
@@ -290,6 +294,14 @@ class Store:
                     self._index.add(description)
             self._index.mark_complete()
         return found
+
+    def sweep(self) -> None:
+        """Remove what dead writers left. While nothing is being written, it takes no lock."""
+        for folder in self._disks.folders:
+            # A disk that fails is reported to those who need it.
+            with contextlib.suppress(OSError):
+                if folder.has_incoming():
+                    folder.sweep_incoming()
 
     def restore(self) -> None:
         """Copy to each folder every segment that it lacks."""
@@ -452,6 +464,8 @@ def _logging_errors(
 def _disk_errors(action: str, name: str) -> Iterator[None]:
     try:
         yield
+    except Refused as error:
+        raise OperationFailed(f"could not {action} {name!r}: {error.strerror}") from error
     except OSError as error:
         # The path goes to the site's log, and the cause to the researcher.
         _log.error("could not %s %r: %s", action, name, str(error))
