@@ -1,6 +1,6 @@
 """What a site sends back on a stream."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -8,26 +8,33 @@ from farpoint import accounting, errors
 from farpoint.wire.builds import Build
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
+from farpoint.wire.limits import MESSAGE_CHARACTERS_MAX, NAME_CHARACTERS_MAX
 
 _ERRORS: dict[str, type[errors.FarpointError]] = {
     name: value
     for name, value in vars(errors).items()
     if isinstance(value, type) and issubclass(value, errors.FarpointError)
 }
+_Kind = Annotated[str, msgspec.Meta(max_length=64)]
 
 
 class Failure(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An error as a value. It poisons results, and keeps its identity as it spreads."""
 
-    kind: str
+    kind: _Kind
     """The name of a class in `farpoint.errors`."""
     message: str
-    origin: str = ""
+    origin: Annotated[str, msgspec.Meta(max_length=NAME_CHARACTERS_MAX)] = ""
     """Unique to the first failure, so that the client knows when somebody has seen it."""
     definition: int | None = None
     """The signature of the call that failed, from which the client knows the user's line."""
-    other_kinds: tuple[str, ...] = ()
+    other_kinds: Annotated[tuple[_Kind, ...], msgspec.Meta(max_length=len(_ERRORS))] = ()
     """Classes that the error belongs to as well."""
+
+    def __post_init__(self) -> None:
+        """A longer message is cut, whether it was made here or decoded."""
+        if len(self.message) > MESSAGE_CHARACTERS_MAX:
+            msgspec.structs.force_setattr(self, "message", self.message[:MESSAGE_CHARACTERS_MAX])
 
     @classmethod
     def of(cls, kind: type[errors.FarpointError], message: str, origin: str = "") -> "Failure":
