@@ -3,14 +3,17 @@
     python -m tests.plans.fuzzer 0 3000       # these seeds
     python -m tests.plans.fuzzer 17 --show    # one program's source
     python -m tests.plans.fuzzer 0 3000 --hazards    # with failures and overlapping writes
+    python -m tests.plans.fuzzer 0 300 --tight       # under the least quota that op by op fits
 
 A program calls its step in several phases, and changes some state between them. It reports every
 result, error, printed line and piece of state, and the two runs must agree in every bit.
 """
 
 import argparse
+import bisect
 import contextlib
 import contextvars
+import gc
 import itertools
 import random
 import re
@@ -33,6 +36,7 @@ from farpoint.cluster import LocalCluster
 from tests.plans import ingredients
 
 PHASES = 4
+QUOTA_BYTES, _ROOM_BYTES_MAX, _ROOM_STEP_BYTES = 16 << 20, 1 << 16, 256
 _CLOSED_SHARE, _CUT_SHARE, _NEIGHBOUR_SHARE = 0.6, 0.25, 0.2
 _PRELUDE = """
 import copy, io, itertools, math, random, threading, weakref
@@ -277,13 +281,37 @@ def check(seed, devices, has_hazards=False):
             if neighbour:
                 neighbour.finish()
         actual = _bits(seen)
-    for position, (one, other) in enumerate(zip(actual, expected, strict=False)):
-        assert one == other, f"seed {seed}, value {position}: {one!s:.200} for {other!s:.200}"
+    _assert_same(seed, actual, expected)
     failures = {each[-1] for each in actual if type(each) is tuple and type(each[-1]) is str}
     counts["overlap refused"] = any("single memory location" in each for each in failures)
     counts["failed otherwise"] = any("single memory location" not in each for each in failures)
     counts["skipped and changed"] = counts["changes while skipping"] > 0
     return counts + Counter(programs=1)
+
+
+def check_near_the_quota(seed, devices):
+    """The first site, whose quota must be `QUOTA_BYTES`, has just the room that op by op needs."""
+    program = program_of(seed)
+
+    def bits_with(room_bytes, plan=lambda step: step):
+        gc.collect()
+        ballast = torch.empty(QUOTA_BYTES - room_bytes, dtype=torch.uint8, device=devices[0])
+        seen, counts = contextvars.Context().run(_run, program, devices, plan)
+        bits = _bits(seen)
+        del ballast
+        return bits, counts
+
+    with warnings.catch_warnings(action="ignore"):
+        expected, rooms = bits_with(_ROOM_BYTES_MAX)[0], range(0, _ROOM_BYTES_MAX, _ROOM_STEP_BYTES)
+        least = bisect.bisect(rooms, False, key=lambda room: bits_with(room)[0] == expected)
+        actual, counts = bits_with(rooms[least + 1], fp.plan)
+    _assert_same(seed, actual, expected)
+    return counts
+
+
+def _assert_same(seed, actual, expected):
+    for position, (one, other) in enumerate(zip(actual, expected, strict=False)):
+        assert one == other, f"seed {seed}, value {position}: {one!s:.200} for {other!s:.200}"
 
 
 def main():
@@ -292,19 +320,23 @@ def main():
     parser.add_argument("end", type=int, nargs="?")
     parser.add_argument("--show", action="store_true")
     parser.add_argument("--hazards", action="store_true")
+    parser.add_argument("--tight", action="store_true")
     arguments = parser.parse_args()
     if arguments.show:
         return print(program_of(arguments.first, arguments.hazards))
     torch.set_num_threads(1)
     totals = Counter()
     with (
-        LocalCluster(sites=3, rtt_ms=0) as cluster,
+        LocalCluster(sites=3, rtt_ms=0, session_memory_bytes=QUOTA_BYTES) as cluster,
         contextlib.closing(cluster.connect()) as session,
     ):
         devices = [site.device for site in session.sites.values()]
         for seed in range(arguments.first, arguments.end or arguments.first + 1):
             try:
-                totals += check(seed, devices, arguments.hazards)
+                if arguments.tight:
+                    totals += check_near_the_quota(seed, devices)
+                else:
+                    totals += check(seed, devices, arguments.hazards)
             except Exception as error:
                 totals["failures"] += 1
                 print(f"{seed}: {error!r}", flush=True)

@@ -362,8 +362,9 @@ def gradient_of_a_gradient(plan, x, patch):
 @case
 def attribute_of_an_instances_plan(plan, x, patch):
     owner = type("Owner", (), {"inner": fp.plan(lambda self: None)})()
-    owner.inner.gain = 1.0
-    return across(plan(lambda: x * owner.inner.gain), lambda: setattr(owner.inner, "gain", 2.0))
+    inner = type(owner).inner
+    inner.gain = 1.0
+    return across(plan(lambda: x * owner.inner.gain), lambda: setattr(inner, "gain", 2.0))
 
 
 @case

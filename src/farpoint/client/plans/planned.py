@@ -6,6 +6,7 @@ import inspect
 import operator
 import threading
 import warnings
+import weakref
 from collections import deque
 from collections.abc import Callable
 from types import MethodType
@@ -21,7 +22,6 @@ P = ParamSpec("P")
 R = TypeVar("R")
 
 _is_settled = operator.attrgetter("is_settled")
-_OWN_ATTRIBUTE = "_farpoint_plans"
 _MISSES_TO_EXPLAIN, _MISSES_TO_WARN = 3, 256
 _NO_REPEATS = "its calls do not issue the same operations, on the same shapes, as earlier ones"
 
@@ -35,6 +35,8 @@ class _Tally:
 
     def __init__(self) -> None:
         self.replays = self.recordings = self.misses_in_a_row = 0
+        self.is_busy = False
+        """Whether a thread is using the skipper."""
         self.pending: deque[list[CallHold]] = deque()
         self._counting = threading.RLock()
 
@@ -70,19 +72,22 @@ class Plan(Generic[P, R]):
     # The dictionary is left to the attributes that users set, which the guards cover.
     __slots__ = (
         *("__dict__", "__weakref__", "_function", "_matchers", "_skipper", "_tally"),
-        *("_turns", "_earlier_skips", "_is_busy", "_has_warned"),
+        *("_turns", "_earlier_skips", "_has_warned", "_is_method", "_of_instances"),
     )
 
-    def __init__(self, function: Callable[P, R]) -> None:
+    __wrapped__: Callable[..., Any]
+
+    def __init__(self, function: Callable[P, R], *, is_method: bool = False) -> None:
         if not callable(function):
             raise TypeError(f"fp.plan takes a function, not a {type(function).__name__}")
         functools.update_wrapper(self, function, updated=())
-        self._function = function
+        self._function, self._is_method = function, is_method
+        self._of_instances: dict[int, tuple[weakref.ref[object], Plan[..., Any]]] = {}
         self._matchers = Matchers()
-        self._skipper = Skipper(function, self._matchers)
+        self._skipper = Skipper(function, self._matchers, is_method)
         self._tally, self._turns = _Tally(), TurnTaker()
         self._earlier_skips = 0
-        self._is_busy = self._has_warned = False
+        self._has_warned = False
 
     @property
     def replays(self) -> int:
@@ -116,28 +121,42 @@ class Plan(Generic[P, R]):
             return self._function(*args, **kwargs)
         result: R
         # Python changes threads only at calls and loops, so the test and the store are atomic.
-        if self._is_busy:
+        if self._tally.is_busy:
             result = self._run(CallCapture(self._matchers), args, kwargs)
             return result
         try:
-            self._is_busy = True
+            self._tally.is_busy = True
             result = self._skipper.call(args, kwargs, self._run)
             return result
         finally:
-            self._is_busy = False
+            self._tally.is_busy = False
 
     def __get__(self, instance: object, owner: type | None = None) -> Any:
-        """Each instance gets a plan of its own, which goes when the instance does."""
-        if instance is None or not inspect.isfunction(self._function):
+        """Each instance gets a plan of its own, which neither holds it nor shows in it."""
+        function = self._function
+        if instance is None or isinstance(function, staticmethod | MethodType):
             return self
-        if not hasattr(instance, "__dict__") or isinstance(instance, type):
-            return MethodType(self, instance)
-        plans = vars(instance).get(_OWN_ATTRIBUTE)
-        if plans is None or plans.owner != id(instance):
-            plans = vars(instance)[_OWN_ATTRIBUTE] = _InstancePlans(id(instance))
-        if self not in plans:
-            plans[self] = Plan(self._function.__get__(instance, owner))
-        return plans[self]
+        if not inspect.isfunction(function):
+            bind = getattr(type(function), "__get__", None)
+            if bind is None or bind(function, instance, owner) is function:
+                return self
+        key = id(instance) if type(instance).__weakrefoffset__ else 0
+        if key not in self._of_instances:
+            self._add_plan_for(key, instance if key else type(instance))
+        return MethodType(self._of_instances[key][1], instance)
+
+    def __getattr__(self, name: str) -> Any:
+        """The function's own, such as those that another decorator keeps on it."""
+        if name in Plan.__slots__ or name.startswith("__"):
+            raise AttributeError(f"'Plan' object has no attribute {name!r}")
+        return getattr(self.__wrapped__, name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        is_own = hasattr(Plan, name) or name.startswith("__")
+        if not is_own and hasattr(self.__wrapped__, name):
+            setattr(self.__wrapped__, name, value)
+        else:
+            object.__setattr__(self, name, value)
 
     def __reduce__(self) -> str | tuple[Any, ...]:
         """A plan of a function is copied by name, as a function is. Others start afresh."""
@@ -149,7 +168,15 @@ class Plan(Generic[P, R]):
         """Forget every recording, so that the sites free them."""
         self._tally.settled()
         self._earlier_skips, self._matchers = self.skips, Matchers()
-        self._skipper = Skipper(self._function, self._matchers)
+        self._skipper = Skipper(self._function, self._matchers, self._is_method)
+
+    def _add_plan_for(self, key: int, holder: object) -> None:
+        """Instances that take no weak reference share one."""
+        plans, function = self._of_instances, self.__wrapped__
+        function = function if inspect.isfunction(function) else _calling_bound(function)
+        own: Plan[..., Any] = Plan(function, is_method=True)
+        own.__dict__ = self.__dict__
+        plans.setdefault(key, (weakref.ref(holder, functools.partial(plans.pop, key)), own))
 
     def _run(self, capture: CallCapture, args: Any, kwargs: Any) -> Any:
         tally = self._tally
@@ -166,13 +193,11 @@ class Plan(Generic[P, R]):
             tally.pending.append(capture.holds)
 
 
-class _InstancePlans(dict[Plan[..., Any], Plan[..., Any]]):
-    def __init__(self, owner: int = 0) -> None:
-        self.owner = owner
+def _calling_bound(descriptor: Any) -> Callable[..., Any]:
+    def call(instance: object, /, *args: Any, **kwargs: Any) -> Any:
+        return descriptor.__get__(instance, type(instance))(*args, **kwargs)
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        """A copy of the instance makes its own."""
-        return _InstancePlans, ()
+    return call
 
 
 def plan(function: Callable[P, R]) -> Plan[P, R]:

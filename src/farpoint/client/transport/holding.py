@@ -22,7 +22,9 @@ CALLS_MAX = 65_536
 _CARRIED_BYTES_MAX = limits.CREDIT_BYTES // 4
 """Of uploads and transfers for one stream. What is held takes no credit until it is sent."""
 _EXCHANGED_BYTES_MAX = limits.VALUE_BYTES_MAX // 3
-"""Each way. This much is left out of that count, since sites that exchange values keep in step."""
+"""Each way. Up to this much is left out of that count, if the site has room for it."""
+_REPLAYS_AHEAD = 4
+"""Credit lets three replays of an exchange be under way, and one packs copies of what it sends."""
 _STALLED_S = limits.HOLD_S / 2
 _HOLDABLE = frozenset(get_args(ins.PlanInstruction)) - {ins.Seed}
 
@@ -57,12 +59,26 @@ class Carried:
             self.other_bytes += size_bytes
 
     @property
+    def total_bytes(self) -> int:
+        return self.sent_bytes + self.received_bytes + self.other_bytes
+
+    @property
     def exchanged_bytes(self) -> int:
         return min(self.sent_bytes, self.received_bytes, _EXCHANGED_BYTES_MAX)
 
-    @property
-    def one_way_bytes(self) -> int:
-        return self.sent_bytes + self.received_bytes + self.other_bytes - 2 * self.exchanged_bytes
+    def is_full_for(self, stream: Stream) -> bool:
+        uncounted_bytes = 2 * min(self.exchanged_bytes, _early_bytes_max(stream))
+        return self.total_bytes - uncounted_bytes >= _CARRIED_BYTES_MAX
+
+
+def has_room_for(stream: Stream, received_bytes: int) -> bool:
+    """Whether one replay may bring a site this much. All of it may come before it is needed."""
+    return received_bytes <= _CARRIED_BYTES_MAX + _early_bytes_max(stream)
+
+
+def _early_bytes_max(stream: Stream) -> int:
+    """A power of two, so that segments end at the same call while the site's use wavers."""
+    return 1 << (stream.spare_bytes // _REPLAYS_AHEAD).bit_length() >> 1
 
 
 class Hold:
@@ -184,8 +200,7 @@ class Holds(dict[Stream, Hold]):
             self._cut(hold)
             self.clear_way(stream)
             return stream.add(held.instruction, held.note)
-        carried_bytes = hold.carried[stream].one_way_bytes
-        is_full = hold.calls >= hold.calls_max or carried_bytes >= _CARRIED_BYTES_MAX
+        is_full = hold.calls >= hold.calls_max or hold.carried[stream].is_full_for(stream)
         # A receive follows its send, and both must be replayed or neither.
         if is_full and kind is not ins.Receive:
             self._cut(hold)

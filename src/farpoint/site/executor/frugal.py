@@ -7,18 +7,26 @@ and arrivals at its start. Near the session's quota, that could fail where the o
 from collections import deque
 from collections.abc import Iterator
 
+import torch
+
 from farpoint.site.executor.heap import Frame, Heap
 from farpoint.site.executor.plans import Plan
 from farpoint.site.executor.program import Intake, Item, reads_and_results
 from farpoint.wire import instructions as ins
 
-_QUOTA_SHARE_MAX = 0.9
-"""The rest is for the kernels' workspace."""
+_SLACK_SHARE = 0.1
+"""Of the quota, for what a plan does not foresee, such as rows that are read ahead."""
 
 
 def is_needed(plan: Plan, heap: Heap) -> bool:
-    used_bytes = heap.size_bytes + heap.other_bytes + heap.shared_bytes
-    return used_bytes + plan.peak_bytes > _QUOTA_SHARE_MAX * heap.quota_bytes
+    """Also if a kernel's workspace is not known yet, since that could be all that is left."""
+    workspace_bytes = 0
+    for workspace in plan.workspaces:
+        if torch.get_num_threads() not in workspace.known_threads:
+            return True
+        workspace_bytes = max(workspace_bytes, workspace.size_bytes)
+    slack_bytes = _SLACK_SHARE * heap.quota_bytes
+    return plan.peak_bytes + workspace_bytes + slack_bytes > heap.quota_left_bytes
 
 
 def program(plan: Plan, replay: ins.Replay, frame: Frame, heap: Heap) -> Iterator[Item]:

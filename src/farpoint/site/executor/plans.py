@@ -10,6 +10,7 @@ from farpoint.site.executor.definitions import Defined, Runnable
 from farpoint.site.executor.fusing import fuse_runs
 from farpoint.site.executor.heap import NOTHING, Frame, Heap
 from farpoint.site.executor.program import Fused, Intake, Item, reads_and_results, with_transfers
+from farpoint.site.executor.workspace import Workspace
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import KIB, PLAN_INSTRUCTIONS_MAX
@@ -42,6 +43,7 @@ class Plan:
     """The index in that of the first item that the program may have in a block."""
     peak_bytes: int
     """The most that a replay of that adds to the heap."""
+    workspaces: list[Workspace]
     length: int
     values_min: int
     value_indices: list[int]
@@ -146,6 +148,7 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
     ]
     uploaded_bytes += sum(landing.tensor.nbytes for landing in uploads)
     kinds = _value_kinds(body, definitions)
+    runnables = (each for each in definitions.values() if isinstance(each, Runnable))
     return Plan(
         held_count=register.held,
         passed_count=register.passed,
@@ -155,6 +158,7 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         call_by_call=call_by_call,
         fused_from=len(call_by_call),
         peak_bytes=_peak_bytes(call_by_call, definitions, uploads),
+        workspaces=[it.workspace for it in runnables if it.workspace],
         length=len(body),
         values_min=max(kinds, default=-1) + 1,
         outputs=outputs,

@@ -13,6 +13,8 @@ from farpoint.wire.replies import Answer, Done, Failure, Piece, Reply
 
 _PROGRESS_S = 0.05
 """How often a busy session with nothing else to say reports its position."""
+_PEAK_S = 15.0
+"""The most that a session has held counts against its spare room for one to two such periods."""
 _decode_layout: frames.Decoder[Layout] = frames.Decoder(Layout)
 
 
@@ -26,7 +28,8 @@ class Replies:
         self._pending: list[msgspec.Raw] = []
         self._pending_bytes = 0
         self._books = (0, 0, 0, 0)
-        self._reported_at = 0.0
+        self._reported_at = self._period_began_at = 0.0
+        self._peaks_bytes = [0, 0]
 
     def add(self, reply: Reply) -> None:
         """Encodes it now, so that a fetched value is that of its place in the order."""
@@ -84,17 +87,25 @@ class Replies:
         self, consumed_bytes: int, position: int, objects: int, size_bytes: int, *, force: bool
     ) -> None:
         books, now = (consumed_bytes, position, objects, size_bytes), self._host.now()
+        spare_bytes = self._spare_bytes(size_bytes, now)
         is_due = force or now - self._reported_at >= _PROGRESS_S
         if not self._pending and not (is_due and books != self._books):
             return
         if position != self._books[1]:
             # First, so that a client that has its answer also has its credit.
-            self._pending.insert(0, frames.raw(Done(position)))
+            self._pending.insert(0, frames.raw(Done(position, spare_bytes)))
         replies = memoryview(frames.encode(self._pending)) if self._pending else None
         self._pending, self._pending_bytes = [], 0
         self._books, self._reported_at = books, now
         self.undrained_bytes += len(replies or b"")
         self._host.report(orders.Output(self._stream, replies, *books))
+
+    def _spare_bytes(self, size_bytes: int, now: float) -> int:
+        peaks = self._peaks_bytes
+        if now - self._period_began_at >= _PEAK_S:
+            peaks[:], self._period_began_at = (peaks[1], 0), now
+        peaks[1] = max(peaks[1], size_bytes)
+        return max(self._host.config.session_memory_bytes - max(peaks), 0)
 
     def _has_room(self) -> bool:
         return self.undrained_bytes + self._pending_bytes <= CREDIT_BYTES

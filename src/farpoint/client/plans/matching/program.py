@@ -122,7 +122,9 @@ class Program:
         carried_bytes = carried.sent_bytes + carried.received_bytes
         if size_bytes > _COMMAND_BYTES_MAX or carried_bytes > limits.VALUE_BYTES_MAX:
             raise TooLarge
-        size_bytes += carried.one_way_bytes + min(2 * carried.exchanged_bytes, _EXCHANGE_BYTES_MAX)
+        self.received_bytes = carried.received_bytes
+        size_bytes += carried.total_bytes - 2 * carried.exchanged_bytes
+        size_bytes += min(2 * carried.exchanged_bytes, _EXCHANGE_BYTES_MAX)
         return Note(work=min(len(outline.rows), _WORK_MAX), size_bytes=size_bytes)
 
 

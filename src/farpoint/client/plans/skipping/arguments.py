@@ -31,14 +31,15 @@ _LASTING = (torch.nn.Module, torch.optim.Optimizer, types.FunctionType, type, en
 
 
 class Arguments:
-    def __init__(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
-        """Raises `NotClosed`."""
+    def __init__(self, args: tuple[Any, ...], kwargs: dict[str, Any], is_method: bool) -> None:
+        """Raises `NotClosed`. A method's first argument is guarded, whatever its class."""
+        self.is_method = is_method
         self.key: list[Hashable] = []
         self.pointers: list[Pointer] = []
         self.local_tensors: list[torch.Tensor] = []
         """Those that may be passed on. PyTorch reads a single number unseen, so that is a key."""
         self.local_layouts: list[Layout] = []
-        self.roots: list[Any] = []
+        self.roots: list[Any] = list(args[:is_method])
         """Objects that are guarded as if the function had captured them."""
         self.mutables: list[Any] = []
         self.storages: list[Storage] = []
@@ -46,7 +47,7 @@ class Arguments:
         self.storage_numbers: dict[StorageKey, int] = {}
         self.offsets: list[int] = []
         """Of the pointers that are parts of a storage, such as a batch sliced from a dataset."""
-        for value in args:
+        for value in args[is_method:]:
             self._add(value, 0)
         for name, value in kwargs.items():
             self.key.append(name)

@@ -22,6 +22,7 @@ from farpoint.client.plans.skipping.snapshot import Snapshot
 from farpoint.client.pointer import Pointer
 from farpoint.client.pytorch import increment_versions
 from farpoint.client.transport.courier import Courier, Entry
+from farpoint.client.transport.holding import has_room_for
 from farpoint.client.transport.storage import Storage
 from farpoint.wire import instructions as ins
 from farpoint.wire.replies import Failure
@@ -50,7 +51,7 @@ class Scope:
     snapshot: Snapshot
     roots: list[Any]
     """Its key has their ids."""
-    forget: Callable[[], None]
+    let_go: Callable[[], None]
     """Has its skipper drop it."""
     gradients: Gradients | None = None
     """Kept only after a replay that uses them, since it holds them."""
@@ -59,7 +60,7 @@ class Scope:
 
     def break_off(self, failure: Failure) -> None:
         """Its session has ended, and with it the timer that would have dropped it."""
-        self.forget()
+        self.let_go()
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,6 +83,7 @@ class Case:
     ) -> None:
         self.effects, self.courier = effects, courier
         self._token, self._rule, self._programs = object(), rule, programs
+        self._receivers = [each for each in programs if each.received_bytes]
         ends = pairwise(accumulate((each.pattern.input_count for each in programs), initial=0))
         self._shares = [
             _Share(
@@ -111,6 +113,10 @@ class Case:
 
     def is_lost(self) -> bool:
         return any(map(_failure_of, self._programs))
+
+    def has_room(self) -> bool:
+        """Matching sends a call in parts, each of which waits for credit."""
+        return all(has_room_for(each.stream, each.received_bytes) for each in self._receivers)
 
     def replay(self, scope: Scope, gradients: Gradients, arguments: Arguments) -> Any:
         """The function's result, or `MISS` with nothing done if a condition fails."""

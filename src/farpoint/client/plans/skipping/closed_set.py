@@ -67,7 +67,9 @@ _CLIENT_ENTRIES = (
     *("farpoint.client.pointer", "farpoint.client.pytorch", "farpoint.client.engine"),
     *("farpoint.client.dispatch.", "farpoint.client.device.", "farpoint.client.plans.skipping."),
 )
-_CLIENT_FUNCTIONS = _words("Plan.__call__ Plan.__get__ consult Site.device __getattr__")
+_CLIENT_FUNCTIONS = _words(
+    "Plan.__call__ Plan.__get__ Plan.__getattr__ consult Site.device __getattr__"
+)
 
 
 def author_of(module: object, qualified_name: str) -> Author:

@@ -130,6 +130,27 @@ def _is_immutable(value: Any) -> bool:
     return type(value) in PLAIN or (type(value) is tuple and all(map(_is_immutable, value)))
 
 
+class Holdings:
+    """What an observation keeps alive while its call runs. Any thread may look, or take it away."""
+
+    def __init__(self, snapshot: Snapshot, arguments: Arguments) -> None:
+        self.kept: tuple[Snapshot, Arguments] | None = snapshot, arguments
+        containers = (each for each in arguments.mutables if type(each) in (list, dict))
+        self._contents = [(each, _ids_in(each)) for each in containers]
+
+    def is_all_reachable(self) -> bool:
+        kept = self.kept
+        are_same = all(_ids_in(container) == ids for container, ids in self._contents)
+        return kept is not None and are_same and kept[0].guards.is_all_reachable()
+
+    def let_go(self) -> None:
+        self.kept, self._contents = None, []
+
+
+def _ids_in(container: Any) -> list[int]:
+    return list(map(id, container.values() if type(container) is dict else container))
+
+
 class Observation(Tracing):
     def __init__(
         self,
@@ -140,7 +161,8 @@ class Observation(Tracing):
         arguments: Arguments,
     ) -> None:
         super().__init__(matchers, known, keeps_log=True)
-        self._snapshot, self._arguments = snapshot, arguments
+        self.holdings = Holdings(snapshot, arguments)
+        self._optimizer_ids = list(map(id, snapshot.optimizers))
         self._passing = Passing(arguments.local_tensors, self.tracer.refuse)
         self._sources = sources_of(arguments)
         self._steps: list[OptimizerStep] = []
@@ -177,6 +199,9 @@ class Observation(Tracing):
 
     def sample(self, result: Any, args: Any, kwargs: Any) -> Sample:
         """Raises `NotClosed`."""
+        if (kept := self.holdings.kept) is None:
+            raise NotClosed("it changes Python's state")
+        self._snapshot, self._arguments = kept
         if pytorch.ambient() != self._ambient or pytorch.is_intercepted():
             raise NotClosed("it leaves a setting or a cache of PyTorch changed")
         with pytorch.plain_access():
@@ -184,7 +209,7 @@ class Observation(Tracing):
 
     def _sample(self, result: Any, args: Any, kwargs: Any) -> Sample:
         self._check_code()
-        self._check_unchanged(Arguments(args, kwargs))
+        self._check_unchanged(Arguments(args, kwargs, self._arguments.is_method))
         describer = Describer(self._snapshot, self._arguments)
         returned = describer.describe(result)
         result_count = len(describer.new)
@@ -206,7 +231,7 @@ class Observation(Tracing):
 
     def _begin_step(self, frame: FrameType) -> None:
         optimizer, self._step = frame.f_locals["self"], None
-        if id(optimizer) not in map(id, self._snapshot.optimizers):
+        if id(optimizer) not in self._optimizer_ids:
             return
         own_code = inspect.unwrap(type(optimizer).step).__code__
         if frame.f_code is not own_code or frame.f_locals["closure"] is not None:
@@ -223,7 +248,7 @@ class Observation(Tracing):
         members = optimizers.members_of(optimizers.cohorts_of(optimizer))
         outcome = shadow.run()
         if outcome and shadow.agrees() and members == optimizers.members_of(cohorts):
-            number = list(map(id, self._snapshot.optimizers)).index(id(optimizer))
+            number = self._optimizer_ids.index(id(optimizer))
             self._steps.append(OptimizerStep(number, cohorts, tuple(outcome[0])))
             self._sources += outcome[1]
         else:

@@ -13,10 +13,11 @@ from farpoint.client.plans.skipping.arguments import Arguments
 from farpoint.client.plans.skipping.case import MISS, Case, Scope, case_from
 from farpoint.client.plans.skipping.exact import Fingerprints, NotClosed
 from farpoint.client.plans.skipping.gradients import Gradients
-from farpoint.client.plans.skipping.observation import Observation, Sample, Tracing
+from farpoint.client.plans.skipping.observation import Holdings, Observation, Sample, Tracing
 from farpoint.client.plans.skipping.snapshot import Snapshot
 from farpoint.client.plans.skipping.tracer import Code
 from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.storage import add_cache
 from farpoint.wire.limits import HOLD_S
 
 T = TypeVar("T")
@@ -73,7 +74,8 @@ class _Backoff:
 class Skipper:
     """One thread uses it at a time. A session's loop drops its idle snapshots."""
 
-    def __init__(self, function: Callable[..., Any], matchers: Matchers) -> None:
+    def __init__(self, function: Callable[..., Any], matchers: Matchers, is_method: bool) -> None:
+        self._is_method = is_method
         self.skips = 0
         self.obstacle: str | None = None
         self._function, self._matchers = function, matchers
@@ -114,7 +116,7 @@ class Skipper:
         """The result, or else how to run the call. By then nothing here holds a gradient."""
         try:
             with pytorch.plain_access():
-                arguments = Arguments(args, kwargs)
+                arguments = Arguments(args, kwargs, self._is_method)
                 if (scope := self._scope(arguments.roots)) is None:
                     return None, CallCapture(self._matchers), None
                 gradients, scope.gradients = scope.gradients, None
@@ -128,10 +130,12 @@ class Skipper:
             return None, CallCapture(self._matchers), None
         key = scope.snapshot.fingerprint, gradients.fingerprint, pytorch.ambient(), *arguments.key
         for case in self._cases.get(key, ()):
-            if (
-                not case.is_lost()
-                and (result := case.replay(scope, gradients, arguments)) is not MISS
-            ):
+            if case.is_lost():
+                continue
+            if not case.has_room():
+                self.obstacle = "a site has too little spare memory for all that it receives"
+                return None, CallCapture(self._matchers), None
+            if (result := case.replay(scope, gradients, arguments)) is not MISS:
                 self.skips += 1
                 self._credit += _SAVED
                 self.obstacle = None
@@ -139,11 +143,10 @@ class Skipper:
                 return result, None, None
         if not self._is_worth_observing(key):
             return None, CallCapture(self._matchers), None
-        return (
-            None,
-            Observation(self._matchers, self._ran, scope.snapshot, gradients, arguments),
-            key,
-        )
+        observation = Observation(self._matchers, self._ran, scope.snapshot, gradients, arguments)
+        add_cache(observation.holdings)
+        _later(self._matchers.last_used[0], _watch, observation.holdings)
+        return None, observation, key
 
     def _is_worth_observing(self, key: Hashable) -> bool:
         """A call that comes round seldom, as one of many shapes, waits until time is saved."""
@@ -174,10 +177,10 @@ class Skipper:
             forget = functools.partial(_forget, weakref.ref(self), key)
             scope = Scope(self._snapshot(roots, courier), roots, forget)
             _remember(self._scopes, key, scope, _SCOPES_MAX)
+            add_cache(scope)
             if ending := courier.guard(scope):
                 scope.break_off(ending)
-            expire = functools.partial(_expire, weakref.ref(scope), courier)
-            courier.loop.post(functools.partial(courier.loop.later, HOLD_S, expire))
+            _later(courier, _expire, scope)
         scope.used_at = courier.loop.now()
         return scope
 
@@ -245,6 +248,20 @@ class Skipper:
         self._observations.fail()
 
 
+def _later(courier: Courier, check: Callable[[weakref.ref[T], Courier], None], target: T) -> None:
+    action = functools.partial(check, weakref.ref(target), courier)
+    courier.loop.post(functools.partial(courier.loop.later, HOLD_S, action))
+
+
+def _watch(target: weakref.ref[Holdings], courier: Courier) -> None:
+    """A long call that has dropped something will not be skipped, so it need not be observed."""
+    if holdings := target():
+        if holdings.is_all_reachable():
+            _later(courier, _watch, holdings)
+        else:
+            holdings.let_go()
+
+
 def _forget(own: weakref.ref[Skipper], key: Hashable) -> None:
     if skipper := own():
         skipper._scopes.pop(key, None)
@@ -262,7 +279,7 @@ def _expire(target: weakref.ref[Scope], courier: Courier) -> None:
             isinstance(it, type) and issubclass(it, tuple) for it in scope.roots
         )
         if holds_arguments or idle_s > _IDLE_S_MAX or not scope.snapshot.guards.is_all_reachable():
-            return scope.forget()
+            return scope.let_go()
         # New gradients would have the sites bind afresh, and hide the old ones from the collector.
         if (gradients := scope.gradients) and not gradients.is_all_reachable():
             scope.gradients = None

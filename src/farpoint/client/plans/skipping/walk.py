@@ -59,7 +59,6 @@ _CLIENT_PARTS = {
     "Plan": ("_function",),
     "Site": (),
     "Session": (),
-    "_InstancePlans": (),
     "_Sites": (),
 }
 """The client's objects that may be reached, with the private attributes that are followed."""

@@ -1,0 +1,10 @@
+# A replay needed more of the quota than op by op
+
+`replay_passes_quota_that_op_by_op_fits` and `replay_passes_quota_with_a_dropped_result`: a replay kept its last outputs if a flat
+tenth of the quota was left for workspace. It now counts the largest workspace of its kernels as well, and goes call by call while
+one is unknown.
+
+`recording_pushes_a_session_over_its_quota`: recordings were charged to the quota. They now have an allowance of a quarter of it, so
+a session can take that much more of its site's memory. Recordings beyond the allowance still count against the quota.
+
+`tests/plans/test_quotas.py` shows both.
