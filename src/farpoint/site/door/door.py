@@ -11,8 +11,10 @@ from dataclasses import dataclass, field
 from farpoint import errors
 from farpoint.config import SiteConfig
 from farpoint.site import orders
+from farpoint.site.door import envelopes
 from farpoint.site.door.accounts import Accounts
 from farpoint.site.door.compressing import Compressing
+from farpoint.site.door.inbound import Inbound
 from farpoint.site.door.lease import Lease, refuse
 from farpoint.site.door.parking import Parking
 from farpoint.site.door.peers import Delivery, Peers
@@ -21,18 +23,21 @@ from farpoint.site.door.site_link import SiteLink
 from farpoint.site.memory.ledger import Ledger
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames, limits
-from farpoint.wire.multiplexer import Outflow
+from farpoint.wire.instructions import CANCEL_PREFIX, Cancel
+from farpoint.wire.multiplexer import Multiplexer, Outflow
 from farpoint.wire.network import Connection, Network
 from farpoint.wire.replies import Failure, Reached, Undelivered, Usage
 
 _HELLO_TIMEOUT_S = 20.0
 _ENDINGS_REMEMBERED = 65_536
-_PEER_LINKS_MAX = 16_384
+_UNGREETED_MAX = 256
+"""One caller's connections that have not said hello."""
 _STALL_S = 1.0
 _NEW_S = 8.0
 """About how long a session takes to its first mean."""
 
 _log = logging.getLogger(__name__)
+_decode_cancel: frames.Decoder[Cancel] = frames.Decoder(Cancel)
 
 
 @dataclass(eq=False)
@@ -99,6 +104,7 @@ class Door:
         self.sessions: dict[str, Tenancy] = {}
         self.parking = Parking(config, ledger)
         self._links: dict[str, Tenancy] = {}
+        self._inbound = Inbound(config)
         self._config = config
         self._name = config.name
         self._now = network.now
@@ -119,6 +125,9 @@ class Door:
         except errors.FarpointError as error:
             refuse(connection, Failure.of(errors.AccessDenied, f"{self._name}: {error}"))
             return
+        ungreeted = [c for c, v in self._visits.items() if not v.tenancy and v.identity == identity]
+        if len(ungreeted) >= _UNGREETED_MAX:
+            self._hang_up(ungreeted[0])
         reader = frames.FrameReader(frames.decode_caller_frame, limits.FRAME_BYTES_MAX)
         self._visits[connection] = _Visit(identity, self._now(), reader)
 
@@ -170,7 +179,7 @@ class Door:
             lambda: self.link.tick(len(sessions)),
             lambda: self.peers.tick(sum(now - each.lease.began_at < _NEW_S for each in sessions)),
             lambda: self._order_compression(now),
-            lambda: self.parking.tick(now),
+            lambda: self._tend_parking(now),
         )
         for duty in duties:
             with _isolated():
@@ -190,12 +199,12 @@ class Door:
             return
         match report:
             case orders.Transfer() if session.ending is None:
-                self.peers.send(report, session.identity.name)
+                self.peers.send(report, session.identity.name, session.lease.expires_at)
             case orders.Output():
                 replies, report.replies = report.replies, None
                 session.usage = report
                 if replies is not None and session.ending is None:
-                    self._reply(session, replies, len(replies))
+                    self._reply(session, replies, len(replies) + limits.MESSAGE_OVERHEAD_BYTES)
             case orders.Ended():
                 self._end(session, report.failure or self._closed())
                 self._forget(session)
@@ -238,8 +247,16 @@ class Door:
         if tenancy.ending is None and self._has_expired(tenancy.lease, now):
             message = f"{self._name} heard nothing for {limits.LEASE_S:.0f} s: the lease is over"
             self._end(tenancy, Failure.of(errors.LeaseExpired, message))
+        elif tenancy.ending is None and tenancy.identity.has_expired:
+            self._end(tenancy, self._uncertified(tenancy.identity))
         else:
             tenancy.lease.tick(now, self.peers.sharers.count)
+
+    def _tend_parking(self, now: float) -> None:
+        for stream in self.parking.tick(now):
+            if stream not in self.sessions and stream not in self._links:
+                message = f"the session reached {self._name} over a lease after its first tensor"
+                self._remember_ending(stream, Failure.of(errors.LeaseExpired, message))
 
     def _lose_stopped(self, worker: Worker) -> None:
         """Its clients hear at once, since a process that is stuck on a disk is slow to die."""
@@ -276,6 +293,9 @@ class Door:
         if failure := self._blocked.get(visit.identity.name):
             self._turn_away(connection, failure)
             return
+        if visit.identity.has_expired:
+            self._turn_away(connection, self._uncertified(visit.identity))
+            return
         opening = frames.decode_opening(hello.request)
         tenancy = self.sessions.get(opening.stream) or self._links.get(opening.stream)
         if opening.incarnation not in (None, self._incarnation):
@@ -299,17 +319,10 @@ class Door:
         if self._shutdown:
             raise errors.SiteUnreachable("the site is shutting down")
         if identity.role == "site":
-            if identity.name not in config.peers:
-                raise errors.AccessDenied(
-                    f"{identity.name} is not among its peers: ask {config.name}'s steward to add "
-                    "it under [peers]"
-                )
-            if len(self._links) >= _PEER_LINKS_MAX:
-                raise errors.QuotaExceeded(
-                    f"the site has its limit of {_PEER_LINKS_MAX} peer links"
-                )
+            lease = Lease(self._incarnation, self.link, identity)
+            self._inbound.admit(lease.flows)
             link = self._links[stream] = Tenancy(stream, identity, None)
-            link.lease = Lease(self._incarnation, self.link, limits.MESSAGE_BYTES_MAX)
+            link.lease = lease
             return link
         replaced = self.sessions.get(opening.predecessor or "")
         if replaced and replaced.identity == identity:
@@ -320,7 +333,7 @@ class Door:
         served = [each.identity.name for each in self.sessions.values() if each.ending is None]
         worker = self.pool.place(stream, identity.name, served)
         session = self.sessions[stream] = Tenancy(stream, identity, worker)
-        session.lease = Lease(self._incarnation, self.link, limits.COMMAND_BYTES_MAX)
+        session.lease = Lease(self._incarnation, self.link, identity)
         share = self.link.admit(identity.name).outgoing
         session.replies = session.lease.flows.open(lambda: self._reply_delivered(stream), share)
         session.lease.activity = self.accounts.of(identity.name).activity
@@ -338,7 +351,9 @@ class Door:
                 if message is not None and tenancy.worker:
                     self._forward(tenancy, message)
                 elif message is not None:
-                    self._route_parcel(message, flows.queue_s, now)
+                    self._open_envelope(envelopes.decode(message), flows, now)
+                elif not tenancy.worker:
+                    self._inbound.check(tenancy.identity.name)
             case frames.Stamp():
                 flows.stamped(frame, now)
             case frames.Renew():
@@ -362,21 +377,28 @@ class Door:
         assert session.worker
         self._count(session, len(command))
         session.worker.pipe.send(orders.Deliver(session.stream, memoryview(command), self._now()))
+        if command[:2] == CANCEL_PREFIX and (lost := _decode_cancel(command)).ticket is None:
+            self.peers.forsake(session.stream, session.identity.name, lost.source, lost.failure)
 
     def _count(self, session: Tenancy, size_bytes: int) -> None:
         self.link.user(session.identity.name).received(size_bytes, session.lease.flows.queue_s)
-        session.forwarded_bytes += size_bytes
+        session.forwarded_bytes += size_bytes + limits.MESSAGE_OVERHEAD_BYTES
         if session.backlog_bytes > limits.BACKLOG_BYTES_MAX:
             raise errors.ProtocolError("the client sent more than its credit")
 
-    def _route_parcel(self, encoded: bytes | memoryview, queue_s: float, now: float) -> None:
-        parcel = frames.decode_parcel(encoded)
-        self.link.user(parcel.researcher).received(len(encoded), queue_s)
+    def _open_envelope(
+        self, envelope: envelopes.Posted | envelopes.Recall, flows: Multiplexer, now: float
+    ) -> None:
+        if isinstance(envelope, envelopes.Recall):
+            self.parking.recall(envelope)
+            return
+        parcel, encoded = envelopes.unpack(envelope), envelope.parcel
+        self.link.user(parcel.researcher).received(len(encoded), flows.queue_s)
         session = self.sessions.get(parcel.stream)
         if parcel.stream in self._endings:
             return
         if session is None:
-            self.parking.park(parcel, encoded, now)
+            self.parking.park(parcel, encoded, now, flows.on_our_clock(envelope.expires_at))
         elif session.worker and session.identity.name == parcel.researcher:
             session.worker.pipe.send(orders.Arrive(parcel.stream, memoryview(encoded)))
 
@@ -392,12 +414,16 @@ class Door:
         session = self.sessions.get(delivery.source)
         if session is None or session.ending:
             return
-        self._drain(session, delivery.counted_bytes)
-        to = delivery.destination
+        to, counted_bytes = delivery.destination, delivery.counted_bytes
         if isinstance(outcome, Failure):
-            report = Undelivered(to.stream, to.ticket, outcome)
-            self._reply(session, frames.encode([report]), 0)
-        elif (reached := Reached(to.stream, outcome)) != session.reached.get(to.site):
+            # Part of the credit waits for the report, or unread reports would have no bound.
+            report = frames.encode([Undelivered(to.stream, to.ticket, outcome)])
+            held_bytes = min(len(report) + limits.MESSAGE_OVERHEAD_BYTES, counted_bytes)
+            self._reply(session, report, held_bytes)
+            self._drain(session, counted_bytes - held_bytes)
+            return
+        self._drain(session, counted_bytes)
+        if (reached := Reached(to.stream, outcome)) != session.reached.get(to.site):
             session.reached[to.site] = reached
             self._reply(session, frames.encode([reached]), 0)
 
@@ -411,9 +437,8 @@ class Door:
         """The one way out for a stream, whatever the cause. A second call changes nothing."""
         if tenancy.ending:
             return
-        tenancy.ending = self._endings[tenancy.stream] = failure
-        if len(self._endings) > _ENDINGS_REMEMBERED:
-            del self._endings[next(iter(self._endings))]
+        tenancy.ending = failure
+        self._remember_ending(tenancy.stream, failure)
         if tenancy.worker:
             self.pool.end(tenancy.worker, tenancy.stream, tenancy.lease.expires_at, self._now())
         tenancy.lease.flows.end()
@@ -422,8 +447,9 @@ class Door:
             self._turn_away(tenancy.lease.connection, failure)
         if tenancy.worker is None:
             del self._links[tenancy.stream]
+            self._inbound.forget(tenancy.lease.flows)
             return
-        self.peers.drop(tenancy.stream)
+        self.peers.drop(tenancy.stream, tenancy.lease.expires_at)
         details = {"researcher": tenancy.identity.name, "session": tenancy.stream[:8]}
         _log.info("session ended", extra={**details, "cause": failure.message})
 
@@ -433,6 +459,15 @@ class Door:
         session.worker.streams.discard(session.stream)
         if session.lease.connection:
             self._turn_away(session.lease.connection, session.ending)
+
+    def _remember_ending(self, stream: str, failure: Failure) -> None:
+        self._endings.setdefault(stream, failure)
+        if len(self._endings) > _ENDINGS_REMEMBERED:
+            del self._endings[next(iter(self._endings))]
+
+    def _uncertified(self, caller: Identity) -> Failure:
+        message = f"{caller.name}'s certificate has expired: ask the consortium for a new one"
+        return Failure.of(errors.AccessDenied, f"{self._name}: {message}")
 
     def _closed(self) -> Failure:
         return Failure.of(errors.ObjectLost, f"the session at {self._name} is closed")

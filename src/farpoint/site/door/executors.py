@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import pickle
 import socket
 import subprocess
@@ -14,10 +15,11 @@ import psutil
 
 from farpoint.config import SiteConfig
 from farpoint.site import children, orders
+from farpoint.site.door import envelopes
 from farpoint.sockets.endpoint import Buffer, Endpoint
 from farpoint.sockets.loop import Loop
 from farpoint.wire import frames
-from farpoint.wire.limits import MIB
+from farpoint.wire.limits import BACKLOG_BYTES_MAX, CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES, MIB
 from farpoint.wire.network import Connection, Handler
 from farpoint.wire.replies import Failure
 
@@ -31,16 +33,22 @@ _Request = orders.Fork | orders.ForkSum
 _log = logging.getLogger(__name__)
 
 
+def _weight(parts: Sequence[Buffer]) -> int:
+    return sum(map(len, parts)) + MESSAGE_OVERHEAD_BYTES
+
+
 class _TwoLanes(Endpoint):
     """While the socket is full, bulk waits apart, so that what is written next passes it."""
 
     def __init__(self, loop: Loop, handler: Handler) -> None:
         super().__init__(loop, handler)
         self._bulk: deque[Sequence[Buffer]] = deque()
+        self.bulk_bytes = 0
 
     def write_bulk(self, *parts: Buffer) -> None:
         if self._is_blocked:
             self._bulk.append(parts)
+            self.bulk_bytes += _weight(parts)
         else:
             for part in parts:
                 self.write(part)
@@ -48,11 +56,13 @@ class _TwoLanes(Endpoint):
     def _drain(self, sock: socket.socket) -> None:
         super()._drain(sock)
         while self._bulk:
-            self._queue.extend(self._bulk.popleft())
+            self._queue.extend(parts := self._bulk.popleft())
+            self.bulk_bytes -= _weight(parts)
             super()._drain(sock)
 
     def _detach(self) -> None:
         self._bulk.clear()
+        self.bulk_bytes = 0
         self._is_blocked = False
         super()._detach()
 
@@ -62,6 +72,8 @@ class ExecutorPipe:
         self, loop: Loop, report: Callable[[orders.Report], None], exited: Callable[[], None]
     ) -> None:
         self.pid: int | None = None
+        self.quota_bytes = math.inf
+        """Its session's. Parcels that wait for a slow executor may take that and their credit."""
         self._process: psutil.Process | None = None
         self.loop, self.report = loop, report
         self._exited = exited
@@ -92,6 +104,14 @@ class ExecutorPipe:
     def send(self, order: orders.Order) -> None:
         if type(order) is orders.Arrive:
             parcel, order.parcel = order.parcel, frames.NO_BYTES
+            excess_bytes = self._endpoint.bulk_bytes - self.quota_bytes - 2 * CREDIT_BYTES
+            if excess_bytes > BACKLOG_BYTES_MAX:
+                # Not even the refusals fit, and a parcel that vanished would be awaited for ever.
+                self.kill()
+                return
+            if excess_bytes > 0:
+                message = "tensors came faster than their session took them, and passed its quota"
+                parcel = memoryview(envelopes.refused(frames.decode_parcel(parcel), message))
             self._endpoint.write_bulk(frames.framed_lead(order, len(parcel)), parcel)
         elif type(order) is orders.Deliver:
             self._endpoint.write_bulk(frames.framed(order))

@@ -7,22 +7,28 @@ a renewal that sat in a buffer extends nothing. A broken connection is not expir
 from collections.abc import Callable
 
 from farpoint.errors import ProtocolError
+from farpoint.site.door import envelopes
 from farpoint.site.door.site_link import Inflows, SiteLink
+from farpoint.trust.tls import Identity
 from farpoint.wire import frames
 from farpoint.wire.activity import Activity
-from farpoint.wire.limits import BEAT_S, LEASE_S, TICK_S
+from farpoint.wire.limits import BEAT_S, COMMAND_BYTES_MAX, LEASE_S, TICK_S
 from farpoint.wire.multiplexer import Multiplexer
 from farpoint.wire.network import Connection
 from farpoint.wire.replies import Failure
 
+_LIMITS = {"researcher": (COMMAND_BYTES_MAX, 1), "site": (envelopes.BYTES_MAX, 4096)}
+"""By the caller's role: the bytes of a message, and the flows."""
+
 
 class Lease:
-    def __init__(self, incarnation: str, link: SiteLink, message_bytes_max: int) -> None:
+    def __init__(self, incarnation: str, link: SiteLink, caller: Identity) -> None:
+        message_bytes_max, flows_max = _LIMITS[caller.role]
         now = self.began_at = link.now()
         self.expires_at = now + LEASE_S
-        self.flows = Multiplexer(message_bytes_max, link.now)
+        self.flows = Multiplexer(message_bytes_max, link.now, caller.name, flows_max)
         self.flows.gauge = self._link = link
-        self.inflows = Inflows(self._write)
+        self.inflows = Inflows(self._write, caller.name, flows_max)
         self.connection: Connection | None = None
         self.attempt = 0
         self.activity: Callable[[], Activity | None] = lambda: None
@@ -56,7 +62,8 @@ class Lease:
             self._beaten_at = now
             ack, left_s = self.flows.channel.received, self.expires_at - now
             beat = frames.Beat(now, ack, left_s, self._incarnation, self._link_sharers)
-            beat.activity, beat.allowance_bytes = self.activity(), self._link.allowance_bytes
+            beat.activity = self.activity()
+            beat.allowance_bytes = self._link.allowance_for(self.flows.party)
             beat.is_link_scarce = self._link.is_scarce
             self._write(beat)
 

@@ -18,7 +18,7 @@ from farpoint.site.executor import frugal
 from farpoint.site.executor.arrivals import Arrivals
 from farpoint.site.executor.build import site_build
 from farpoint.site.executor.compile_budget import CompileBudget
-from farpoint.site.executor.definitions import Defined, define, try_ahead
+from farpoint.site.executor.definitions import Defined, Signatures, try_ahead
 from farpoint.site.executor.heap import Cell, Frame, Heap
 from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Awaited, Interpreter, SessionEnded
@@ -39,6 +39,7 @@ from farpoint.wire import frames, limits, tensors
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import Answer, Failed, Failure, Welcome
+from farpoint.wire.weight import check_weight
 
 _decode_command: frames.Decoder[ins.Command] = frames.Decoder(ins.Command)
 _decode_instructions: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
@@ -92,6 +93,7 @@ class Session:
         gate = Gate(config.name, begin.researcher, begin.stream, *policy, host.store)
         self.requests = Requests(host, begin, gate, self.heap, self._interpreter)
         self._scope = _Scope(self.heap.cells, {})
+        self._signatures = Signatures(self.heap)
         self._replay_frame: Frame = {}
         self._plans: dict[int, Plan] = {}
         self._compile_budget = CompileBudget()
@@ -133,17 +135,19 @@ class Session:
         return len(self.heap.cells) + len(self._plans)
 
     def deliver(self, encoded: memoryview, received_at: float) -> None:
-        command = _decode_command(encoded)
+        least_bytes, most_bytes = limits.DECODED_BYTES
+        check_weight(encoded, min(max(self.heap.quota_bytes, least_bytes), most_bytes))
+        command, size_bytes = _decode_command(encoded), len(encoded) + limits.MESSAGE_OVERHEAD_BYTES
         if isinstance(command, ins.Batch):
-            self._batches.append((command.instructions.copy(), len(encoded), received_at))
+            self._batches.append((command.instructions.copy(), size_bytes, received_at))
             self._ahead.add(self._batches[-1][0], self.position)
             return
-        self._consumed_bytes += len(encoded)
+        self._consumed_bytes += size_bytes
         if isinstance(command, ins.Cancel):
             self.arrivals.cancel(command)
 
     def free_ahead(self, encoded: memoryview) -> None:
-        self._consumed_bytes += len(encoded)
+        self._consumed_bytes += len(encoded) + limits.MESSAGE_OVERHEAD_BYTES
         self._free(self._urgent_frees.add(encoded, self.position))
 
     def run(self, slice_end: float) -> None:
@@ -266,6 +270,7 @@ class Session:
                 self._drop(dropped, scope)
             if now() > self._slice_end:
                 yield at_once
+                yield from self.replies.room()
             while True:
                 try:
                     if type(item) is ins.Call:
@@ -342,7 +347,7 @@ class Session:
             case ins.Define():
                 if len(scope.definitions) >= 2 * limits.DEFINITIONS_MAX:
                     raise errors.ProtocolError("too many signatures are defined")
-                defined = scope.definitions[item.number] = define(item.signature)
+                defined = scope.definitions[item.number] = self._signatures.define(item.signature)
                 yield from try_ahead(defined, self.threads, self._host)
             case ins.Forget():
                 scope.definitions.clear()
