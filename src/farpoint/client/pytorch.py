@@ -5,6 +5,7 @@ import functools
 import importlib
 import logging
 import threading
+import types
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
@@ -34,6 +35,7 @@ increment_versions: Callable[[Any], None] = torch._C._increment_version
 count_dispatch_modes: Callable[[], int] = torch._C._len_torch_dispatch_stack
 no_dispatch_modes: Any = torch._C._DisableTorchDispatch
 no_function_modes: Any = torch._C.DisableTorchFunction
+no_function_overrides: Any = torch._C.DisableTorchFunctionSubclass
 inference_mode: Any = torch._C._InferenceMode
 """Like every guard here it is entered and left in C. Ctrl-C can leave one in Python open, and when
 that is finalized the thread gets the state that it had inside an operation, with autograd off."""
@@ -58,6 +60,10 @@ _AUTOCASTS = _keys("AutocastCPU", AUTOCAST_KEY)
 _ALWAYS_INCLUDED = _keys("BackendSelect", "ADInplaceOrView")
 _VIEW_TRACKING = _keys("ADInplaceOrView")
 _SIGNS = _keys("Conjugate", "Negative")
+_ENTRY = _keys("PythonTLSSnapshot")
+
+as_on_entry: Any = _C._RestorePythonTLSSnapshot
+"""Inside a call on pointers: the keys that its caller had. Further calls count as new entries."""
 
 is_known_zero: Callable[[torch.Tensor], bool] = vars(_C.TensorBase)["_is_zerotensor"]
 DEVICE_NUMBER = int(_C._autograd.DeviceType.PrivateUse1)
@@ -123,6 +129,12 @@ def restride(tensor: torch.Tensor, layout: Layout, offset_bytes: int) -> None:
         TENSOR_DATA.__set__(tensor, model)
 
 
+def suggested_format(tensor: torch.Tensor) -> torch.memory_format:
+    if not looks_channels_last(tensor):
+        return torch.contiguous_format
+    return torch.channels_last if tensor.dim() == 4 else torch.channels_last_3d
+
+
 def looks_channels_last(tensor: torch.Tensor) -> bool:
     """As the CPU's kernels judge it."""
     if tensor.dim() not in (4, 5):
@@ -142,13 +154,32 @@ def stop_replaying_view(view: torch.Tensor) -> None:
 
 
 def swap_contents(old: torch.Tensor, new: torch.Tensor) -> None:
-    """Exchange all but the Python attributes. `old` keeps its hooks."""
-    if old.requires_grad and _C.TensorBase._use_count(old) > 1:
-        torch.autograd.graph.get_gradient_edge(old).node.register_prehook(_refuse_backward)
+    """Exchange all but the Python attributes. `old` keeps its hooks and its `grad_dtype`."""
+    if node := _accumulator_in_use(old):
+        node.register_prehook(_refuse_backward)
     _C._swap_tensor_impl(old, new)
     for name in TENSOR_HOOKS:
         if (hooks := getattr(old, name)) is not None:
             setattr(old, name, hooks)
+    if (grad_dtype := getattr(new, "grad_dtype", new.dtype)) is not new.dtype:
+        old.grad_dtype = grad_dtype
+
+
+def has_accumulator_hooks(leaf: torch.Tensor) -> bool:
+    """A node lists its hooks only through the handle of one more."""
+    if node := _accumulator_in_use(leaf):
+        for register in (node.register_hook, node.register_prehook):
+            with register(_refuse_backward) as handle:
+                if len(handle.hooks_dict_ref()) > 1:
+                    return True
+    return False
+
+
+def _accumulator_in_use(leaf: torch.Tensor) -> Any:
+    if leaf.requires_grad and not leaf.is_inference() and _C.TensorBase._use_count(leaf) > 1:
+        with inference_mode(False):
+            return torch.autograd.graph.get_gradient_edge(leaf).node
+    return None
 
 
 def _refuse_backward(gradients: Any) -> None:
@@ -158,6 +189,18 @@ def _refuse_backward(gradients: Any) -> None:
 def tensor_tables(module: torch.nn.Module) -> tuple[dict[str, Any], dict[str, Any]]:
     """A module's own parameters and buffers, by name."""
     return module._parameters, module._buffers
+
+
+def wrap_module_conversions(convert: Callable[..., Any]) -> None:
+    """`to`, `cpu`, `type` and the rest then call `convert`, with the method that they share."""
+    kind: Any = torch.nn.Module
+    original = kind._apply
+
+    @functools.wraps(original)
+    def apply(module: torch.nn.Module, fn: Any, recurse: bool = True) -> Any:
+        return convert(original, module, fn, recurse)
+
+    kind._apply = apply
 
 
 def overload_named(name: str) -> Any:
@@ -176,8 +219,7 @@ def overloads_cast_on_the_cpu() -> list[Any]:
 
 def is_composite(overload: Any) -> bool:
     """Whether on the CPU it is nothing but calls of other operations."""
-    has_kernel = functools.partial(_C._dispatch_has_kernel_for_dispatch_key, overload.name())
-    return has_kernel(_COMPOSITE_KEY) and not has_kernel("CPU")
+    return has_kernel(overload, _COMPOSITE_KEY) and not has_kernel(overload, "CPU")
 
 
 def run_composite(overload: Any, *args: Any, **kwargs: Any) -> Any:
@@ -191,22 +233,59 @@ def run_with_own_derivative(overload: Any, *args: Any, **kwargs: Any) -> Any:
 
 
 def as_called(overload: Any) -> contextlib.AbstractContextManager[None]:
-    """For a composite's body in inference mode: track views and sign bits as its caller did."""
-    if not torch.is_inference_mode_enabled():
-        return contextlib.nullcontext()
+    """For a body that runs inside a handler: cast, and track views and signs, as its caller did."""
     included, excluded = _C._dispatch_tls_local_include_set(), _C._dispatch_tls_local_exclude_set()
-    excluded -= _SIGNS
-    if not _C._dispatch_has_kernel_for_dispatch_key(overload.name(), "ADInplaceOrView"):
-        excluded -= _VIEW_TRACKING
+    with as_on_entry():
+        uncast = _C._dispatch_tls_local_exclude_set() & _AUTOCASTS
+    excluded = (excluded - _AUTOCASTS - _ENTRY) | uncast
+    if torch.is_inference_mode_enabled():
+        excluded -= _SIGNS
+        if not has_kernel(overload, "ADInplaceOrView"):
+            excluded -= _VIEW_TRACKING
     guard: contextlib.AbstractContextManager[None] = _C._ForceDispatchKeyGuard(included, excluded)
     return guard
 
 
+def has_kernel(overload: Any, key: str) -> bool:
+    return bool(_C._dispatch_has_kernel_for_dispatch_key(overload.name(), key))
+
+
+def _custom_definition(overload: Any) -> Any:
+    return importlib.import_module("torch._library.custom_ops")._maybe_get_opdef(overload)
+
+
 def python_body(overload: Any) -> Callable[..., Any] | None:
-    """The function that `torch.library.custom_op` was given for every device, if any."""
-    definition = importlib.import_module("torch._library.custom_ops")._maybe_get_opdef(overload)
-    body: Callable[..., Any] | None = definition and definition._backend_fns.get(None)
-    return body
+    """What the CPU runs for a `torch.library.custom_op` that has a body for every device."""
+    definition = _custom_definition(overload)
+    bodies: dict[str | None, Callable[..., Any]] = definition._backend_fns if definition else {}
+    if None not in bodies:
+        return None
+    return bodies.get("cpu" if has_kernel(overload, "CPU") else None)
+
+
+def count_kernels() -> int:
+    """Those that were registered from Python."""
+    return len(torch.library._impls)
+
+
+def cover_custom_autocast_rules(kernel: Callable[..., Any]) -> None:
+    """Register `kernel` for each custom operation that has an autocast rule for the CPU alone."""
+    for name in _C._dispatch_get_registrations_for_dispatch_key("AutocastCPU"):
+        definition = None if name.startswith("aten::") else _custom_definition(name)
+        if definition and not has_kernel(overload := definition._opoverload, AUTOCAST_KEY):
+            # In the definition's own library, so that it goes if the operation is defined again.
+            definition._lib.impl(overload, functools.partial(kernel, overload), AUTOCAST_KEY)
+
+
+def run_autocast_rule(overload: Any, *args: Any, **kwargs: Any) -> Any:
+    """The CPU's."""
+    return overload._op_dk(_C.DispatchKey.AutocastCPU, *args, **kwargs)
+
+
+def input_casts() -> list[Any]:
+    """The functions with which `custom_fwd` and autocast rules cast one device type's tensors."""
+    names = "torch.amp.autocast_mode", "torch._library.custom_ops"
+    return [importlib.import_module(name)._cast for name in names]
 
 
 def call_by_name(function: Any, overload: Any, arguments: dict[str, Any]) -> Any:
@@ -220,7 +299,7 @@ def call_by_name(function: Any, overload: Any, arguments: dict[str, Any]) -> Any
 def call_native_meta(overload: Any, tensor: torch.Tensor, arguments: dict[str, Any]) -> Any:
     """A view operation on a meta tensor, past any Python kernel that shadows the CPU's own."""
     for key in ("CompositeExplicitAutograd", _COMPOSITE_KEY):
-        if _C._dispatch_has_kernel_for_dispatch_key(overload.name(), key):
+        if has_kernel(overload, key):
             return overload._op_dk(_C._dispatch_key_parse(key), tensor, **arguments)
     return overload(tensor, **arguments)
 
@@ -235,6 +314,13 @@ def plain_dispatch() -> contextlib.AbstractContextManager[None]:
 
 def no_autocast() -> contextlib.AbstractContextManager[None]:
     guard: contextlib.AbstractContextManager[None] = _C._ExcludeDispatchKeyGuard(_AUTOCASTS)
+    return guard
+
+
+def same_keys() -> contextlib.AbstractContextManager[None]:
+    """Inside, this thread has the keys that it has now."""
+    included, excluded = _C._dispatch_tls_local_include_set(), _C._dispatch_tls_local_exclude_set()
+    guard: contextlib.AbstractContextManager[None] = _C._ForceDispatchKeyGuard(included, excluded)
     return guard
 
 
@@ -328,9 +414,27 @@ def replace_builtin(name: str, replacement: Callable[..., Any]) -> None:
     torch.jit._builtins._register_builtin(replacement, f"aten::{name}")
 
 
+def redefine(function: Any, replacement: Callable[..., Any]) -> None:
+    """Make a Python function call `replacement`, with its former self as the first argument.
+
+    It stays the same object, so this also holds under names that were imported earlier.
+    """
+    former = types.FunctionType(
+        function.__code__, function.__globals__, None, function.__defaults__, function.__closure__
+    )
+    former.__kwdefaults__ = function.__kwdefaults__
+
+    def redefined(*args: Any, _replacement: Any, **kwargs: Any) -> Any:
+        return _replacement(*args, **kwargs)
+
+    function.__kwdefaults__ = {"_replacement": functools.partial(replacement, former)}
+    function.__code__ = redefined.__code__
+
+
 def register_backend(name: str, module: object) -> None:
     """Make `name` a device type."""
     _keep_the_default_device_module()
+    _start_autograd_without_threads()
     # In the class itself: a lookup that goes on to a base class clears a pending exception.
     methods = {"type_": engine.giving(_C._autograd.DeviceType.PrivateUse1)}
     guard = type("Guard", (_C._acc.DeviceGuard,), methods)()
@@ -342,6 +446,7 @@ def register_backend(name: str, module: object) -> None:
     _tune_linear_cross_entropy_as_on_the_cpu(name)
     _interpolate_as_on_the_cpu(name)
     _refuse_storages(name)
+    _refuse_script_files(name)
 
 
 def import_what_dispatch_needs() -> None:
@@ -351,6 +456,26 @@ def import_what_dispatch_needs() -> None:
     """
     if torch.distributed.is_available():
         importlib.import_module("torch.distributed.tensor")
+
+
+def _start_autograd_without_threads() -> None:
+    """The first backward pass starts one for each device, after which no forked child has any."""
+    with plain_dispatch(), no_function_modes(), inference_mode(False), torch.enable_grad():
+        torch.ones((), device="cpu", requires_grad=True).backward()
+
+
+def _refuse_script_files(name: str) -> None:
+    """`torch.jit.load` would make empty tensors, and leave their values behind."""
+
+    def validate(original: Any, map_location: Any = None) -> Any:
+        device = original(map_location)
+        if device is not None and device.type == name:
+            raise errors.OperationFailed(
+                "a TorchScript file cannot be loaded at a site: load it on the CPU, and move it"
+            )
+        return device
+
+    redefine(importlib.import_module("torch.jit._serialization").validate_map_location, validate)
 
 
 def _refuse_storages(name: str) -> None:

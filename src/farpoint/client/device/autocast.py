@@ -12,7 +12,10 @@ import torch
 from farpoint import errors
 from farpoint.client import pytorch
 from farpoint.client.devices import DEVICE_TYPE
+from farpoint.client.pointer import Pointer
+from farpoint.wire import tensors
 
+_ONE_MACHINE = ("cpu", DEVICE_TYPE)
 _LOWERED = frozenset(
     """
     _addmm_activation _convolution _native_multi_head_attention addbmm addmm baddbmm bmm conv1d
@@ -61,11 +64,20 @@ def _cast(value: Any, dtype: torch.dtype) -> Any:
     if not _is_eligible(value) or value.dtype is dtype:
         return value
     is_weight = value.dtype is torch.float32 and value.requires_grad and value.is_leaf
-    if not is_weight or pytorch.is_view(value) or not torch.is_autocast_cache_enabled():
+    is_cached = torch.is_autocast_cache_enabled() and not torch.is_inference_mode_enabled()
+    if not (is_weight and is_cached) or pytorch.is_view(value):
         return value.to(dtype)
     if id(value) not in _casts.by_id:
-        _casts.by_id[id(value)] = (value, value.to(dtype))
+        # A later use may need the gradient, even if this one does not.
+        with torch.enable_grad():
+            _casts.by_id[id(value)] = (value, value.to(dtype))
     return _casts.by_id[id(value)][1]
+
+
+def _cast_inputs(original: Any, value: Any, device_type: str, dtype: torch.dtype) -> Any:
+    own_type = value.device.type if isinstance(value, torch.Tensor) else None
+    is_either = own_type in _ONE_MACHINE and device_type in _ONE_MACHINE
+    return original(value, own_type if is_either else device_type, dtype)
 
 
 def _dtype_for(packet: str, args: tuple[Any, ...]) -> torch.dtype:
@@ -77,12 +89,28 @@ def _dtype_for(packet: str, args: tuple[Any, ...]) -> torch.dtype:
     return lower if dtypes <= {lower} else torch.float32
 
 
+def _uncast(function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Autocast is off in the call, and in any body that a handler runs for it."""
+    with pytorch.no_autocast():
+        if not any(type(leaf) is Pointer for leaf in tensors.flatten(args)):
+            return function(*args, **kwargs)
+        keys = pytorch.same_keys()
+        with pytorch.as_on_entry(), keys:
+            return function(*args, **kwargs)
+
+
 def _run_cast(overload: Any, *args: Any, **kwargs: Any) -> Any:
     dtype = _dtype_for(overload.overloadpacket.__name__, args)
-    with pytorch.no_autocast(), pytorch.no_function_modes():
+    with pytorch.no_function_modes():
         # Last first, as the CPU's wrapper does: the order of the graph's nodes orders later sums.
         options = {name: _cast(kwargs[name], dtype) for name in reversed(kwargs)}
         return overload(*[_cast(value, dtype) for value in reversed(args)][::-1], **options)
+
+
+@functools.lru_cache(maxsize=1)
+def _cover_custom_rules(kernel_count: int) -> None:
+    """It looks again only when kernels have been registered since."""
+    pytorch.cover_custom_autocast_rules(functools.partial(_uncast, pytorch.run_autocast_rule))
 
 
 def _refuse(overload: Any, *args: Any, **kwargs: Any) -> Any:
@@ -97,11 +125,13 @@ def _refuse(overload: Any, *args: Any, **kwargs: Any) -> Any:
 
 
 def _link_switches() -> None:
-    """`torch.autocast` works through these four functions."""
+    """`torch.autocast` works through these functions."""
     set_enabled, clear_cache = torch.set_autocast_enabled, torch.clear_autocast_cache
 
     def set_both(*args: Any) -> None:
-        if len(args) == 2 and args[0] in ("cpu", DEVICE_TYPE):
+        if len(args) == 2 and args[0] in _ONE_MACHINE:
+            if args[1]:
+                _cover_custom_rules(pytorch.count_kernels())
             set_enabled("cpu", args[1])
             set_enabled(DEVICE_TYPE, args[1])
         else:
@@ -118,6 +148,7 @@ def _link_switches() -> None:
 
     for name, replacement in {
         "set_autocast_enabled": set_both,
+        "set_autocast_cpu_enabled": lambda enabled: set_both("cpu", enabled),
         "clear_autocast_cache": clear_both,
         "get_autocast_dtype": on_the_cpu(torch.get_autocast_dtype),
         "set_autocast_dtype": on_the_cpu(torch.set_autocast_dtype),
@@ -129,10 +160,12 @@ def _link_switches() -> None:
 def register_kernels() -> None:
     pytorch.register_fallthrough(pytorch.AUTOCAST_KEY)
     for overload in pytorch.overloads_cast_on_the_cpu():
-        kernel = functools.partial(_run_cast, overload)
+        kernel = functools.partial(_uncast, _run_cast, overload)
         pytorch.register_kernel(pytorch.AUTOCAST_KEY, overload, kernel)
     for overload in map(pytorch.overload_named, _CAST_INSIDE):
         pytorch.register_kernel(
             pytorch.AUTOCAST_KEY, overload, functools.partial(_refuse, overload)
         )
+    for function in pytorch.input_casts():
+        pytorch.redefine(function, _cast_inputs)
     _link_switches()

@@ -22,7 +22,6 @@ _ON_FACADES = (
 )
 _NOT_READING_THE_RESULT = (aten.masked_fill.Tensor, aten.native_group_norm.default)
 _SHARED_EVENLY = ("max", "min", "median", "nanmedian")
-_CHANNELS_LAST = {4: torch.channels_last, 5: torch.channels_last_3d}
 
 
 class _OwnFormula(torch.autograd.Function):
@@ -38,15 +37,18 @@ class _OwnFormula(torch.autograd.Function):
         # Saving a result that the formula never reads would forbid writing to it.
         kept = None if call.func in _NOT_READING_THE_RESULT else first
         ctx.save_for_backward(*[args[at] for at in ctx.positions], kept, *rest)
-        ctx.mark_non_differentiable(*rest)
+        # A second derivative passes through a group's mean and deviation.
+        if call.func is not aten.native_group_norm.default:
+            ctx.mark_non_differentiable(*rest)
         ctx.set_materialize_grads(False)
         return results
 
     @staticmethod
-    def backward(ctx: Any, gradient: torch.Tensor | None, *unused: Any) -> Any:
+    def backward(ctx: Any, *gradients: torch.Tensor | None) -> Any:
         args, saved = list(ctx.args), ctx.saved_tensors
         found: list[Any] = [None] * len(args)
-        if gradient is None:
+        given = {at: gradient for at, gradient in enumerate(gradients) if gradient is not None}
+        if not given:
             return None, *found
         if torch.is_grad_enabled() and pytorch.count_dispatch_modes():
             # The node would get its saved result through the mode's `detach`, with no graph.
@@ -67,12 +69,13 @@ class _OwnFormula(torch.autograd.Function):
         wanted = [at for at in ctx.positions if args[at].requires_grad]
         differentiate = functools.partial(
             torch.autograd.grad,
-            results[0],
+            [results[at] for at in given],
             [args[at] for at in wanted],
             create_graph=torch.is_grad_enabled(),
             allow_unused=True,
         )
-        for at, value in zip(wanted, facades.run(differentiate, gradient), strict=True):
+        values = facades.run(differentiate, list(given.values()))
+        for at, value in zip(wanted, values, strict=True):
             found[at] = value
         return None, *found
 
@@ -100,14 +103,15 @@ class _GroupNorm(_OwnFormula):
     """Only the CPU's formula keeps channels last. Its usual case needs no facades."""
 
     @staticmethod
-    def backward(ctx: Any, gradient: torch.Tensor | None, *unused: Any) -> Any:
-        if gradient is None or torch.is_grad_enabled():
-            return _OwnFormula.backward(ctx, gradient)
+    def backward(ctx: Any, *given: torch.Tensor | None) -> Any:
+        gradient, *rest = given
+        if gradient is None or torch.is_grad_enabled() or any(it is not None for it in rest):
+            return _OwnFormula.backward(ctx, *given)
         values, *saved, _, mean, inverse_deviation = ctx.saved_tensors
         weight = saved[0] if 1 in ctx.positions else None
         gradients = aten.native_group_norm_backward.default(
-            gradient.contiguous(memory_format=_CHANNELS_LAST[values.dim()]),
-            values.contiguous(memory_format=_CHANNELS_LAST[values.dim()]),
+            gradient.contiguous(memory_format=pytorch.suggested_format(values)),
+            values.contiguous(memory_format=pytorch.suggested_format(values)),
             *(mean, inverse_deviation, weight),
             *ctx.args[3:7],
             list(ctx.needs_input_grad[1:4]),

@@ -2,9 +2,13 @@
 
 MONAI's AUROC loops over the scores in NumPy, for example, although all it returns is one number.
 Each replacement acts only on pointers, and only once the researcher has imported its library.
+It takes only the inputs that are tested against the library. For others the library's own code
+runs, which gives its own result or is refused at the gate.
 """
 
 import functools
+import importlib
+import math
 from collections.abc import Callable
 from types import ModuleType
 from typing import Any
@@ -12,11 +16,13 @@ from typing import Any
 import torch
 import wrapt
 
+from farpoint import errors
 from farpoint.client.pointer import Pointer
 
 Function = Callable[..., Any]
 
 _MONAI_QUANTILE_MAX = 1_000_000
+_RANKED_DTYPES = (torch.float32, torch.float64, torch.uint8, torch.int16, torch.int32, torch.int64)
 
 
 def _roc_auc(scores: torch.Tensor, labels: torch.Tensor) -> float:
@@ -40,6 +46,10 @@ def _scoring(measure: Function, original: Function, scores: Any, labels: Any) ->
     if isinstance(scores, Pointer) and scores.dim() == 1 and scores.shape == labels.shape:
         labels = labels.to(scores.device)
         if labels.unique().tolist() == [0, 1]:
+            if scores.isnan().sum():
+                raise errors.OperationFailed(
+                    "some scores are NaN, and have no rank: leave them out, or use `nan_to_num`"
+                )
             return measure(scores.detach().contiguous(), labels)
     return original(scores, labels)
 
@@ -56,7 +66,9 @@ def _normalize(
 ) -> Any:
     """`NormalizeIntensity` reads a scan's mean and deviation, unless it is given them."""
     if isinstance(image, Pointer):
-        voxels = (image[image != 0] if transform.nonzero else image).float()
+        # To MONAI they are numbers, so no gradient passes through them.
+        voxels = image.detach().float()
+        voxels = voxels[voxels != 0] if transform.nonzero else voxels
         if sub is None and voxels.numel():
             sub = voxels.mean().expand(image.shape)
         if div is None and voxels.numel():
@@ -67,12 +79,17 @@ def _normalize(
 def _percentile(original: Function, image: Any, q: Any, *args: Any, **kwargs: Any) -> Any:
     """MONAI hands a large scan to NumPy, since `torch.quantile` has a limit on size."""
     is_plain = isinstance(q, int | float) and 0 <= q <= 100 and not args and not kwargs
-    if not (isinstance(image, Pointer) and is_plain and image.numel() > _MONAI_QUANTILE_MAX):
+    is_large = isinstance(image, Pointer) and image.numel() > _MONAI_QUANTILE_MAX
+    if not (is_plain and is_large and image.dtype in _RANKED_DTYPES):
         return original(image, q, *args, **kwargs)
-    below, share = divmod((image.numel() - 1) * q / 100, 1)
-    ranks = (int(below) + 1, min(int(below) + 2, image.numel()))
-    low, high = (image.flatten().kthvalue(rank).values.double() for rank in ranks)
-    return low.lerp(high, share).to(image.dtype)
+    voxels = image.detach().flatten()
+    below, share = divmod((len(voxels) - 1) * (q / 100), 1)
+    ranks = (int(below) + 1, min(int(below) + 2, len(voxels)))
+    low, high = (voxels.kthvalue(rank).values for rank in ranks)
+    # NumPy's formula, which subtracts in the scan's own type.
+    gap = (high - low).double()
+    result = low.double() + gap * share if share < 0.5 else high.double() - gap * (1 - share)
+    return result.masked_fill(voxels.isnan().any(), math.nan).to(image.dtype)
 
 
 def _adjust_contrast(original: Function, transform: Any, img: Any, gamma: Any = None) -> Any:
@@ -80,21 +97,32 @@ def _adjust_contrast(original: Function, transform: Any, img: Any, gamma: Any = 
     if not isinstance(img, Pointer):
         return original(transform, img, gamma)
     given = -img if transform.invert_image else img
-    low, high = given.aminmax()
-    unit = (given - low) / (high - low + 1e-7)
-    result = unit ** (transform.gamma if gamma is None else gamma) * (high - low) + low
-    if transform.retain_stats:
+    statistics = (given.mean(), given.std()) if transform.retain_stats else None
+    low = given.min()
+    span = given.max() - low
+    unit = (given - low) / (span.detach() + 1e-7)
+    result = unit ** (transform.gamma if gamma is None else gamma) * span + low
+    if statistics:
         result = result - result.mean()
-        result = given.std() * (result / (result.std() + 1e-8)) + given.mean()
+        result = statistics[1] * (result / (result.std() + 1e-8)) + statistics[0]
     return -result if transform.invert_image else result
 
 
 def _bias_field(original: Function, transform: Any, img: Any, *args: Any, **kwargs: Any) -> Any:
-    """MONAI multiplies by the field in NumPy, so it is given ones in place of the scan."""
+    """MONAI multiplies by the field in NumPy, in float64, so it is given ones for the scan."""
     if not isinstance(img, Pointer):
         return original(transform, img, *args, **kwargs)
-    field = original(transform, torch.ones(img.shape, dtype=img.dtype), *args, **kwargs)
-    return img * field.to(img.device)
+    ones = torch.ones(img.shape, dtype=torch.float64, device="cpu")
+    dtype, transform.dtype = transform.dtype, None
+    try:
+        field = original(transform, ones, *args, **kwargs)
+    finally:
+        transform.dtype = dtype
+    if not transform._do_transform:
+        return img
+    product = img.detach().contiguous().double() * field.to(img.device)
+    convert = importlib.import_module("monai.utils").convert_to_dst_type
+    return convert(product, img, dtype=dtype or img.dtype)[0]
 
 
 def _resample(

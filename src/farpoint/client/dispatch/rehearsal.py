@@ -127,8 +127,10 @@ def _run_on_constants(
     operation: Operation, given: dict[str, Any], operands: tuple[Layout, ...]
 ) -> Outcome:
     """Zero is always a valid index, and one a valid divisor, pivot or probability."""
+    # LAPACK counts pivots from one, and writes outside its buffers for a zero that nobody checked.
+    first = int(any("pivots" in name.lower() for name in given))
     try:
-        return _run(operation, given, [_constant(layout, integer=0) for layout in operands])
+        return _run(operation, given, [_constant(layout, integer=first) for layout in operands])
     except _KERNEL_ERRORS:
         return _run(operation, given, [_constant(layout, integer=1) for layout in operands])
 

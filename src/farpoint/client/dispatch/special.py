@@ -1,6 +1,7 @@
 """Operations that cross devices or read values, and the factories that start a pointer."""
 
 import functools
+import itertools
 from typing import Any
 
 import torch
@@ -14,6 +15,7 @@ from farpoint.client.pointer import Pointer, location_of, point_at, point_at_zer
 from farpoint.client.transport import futures, issue
 from farpoint.client.transport.storage import Place
 from farpoint.wire import allow_list, operations, tensors
+from farpoint.wire.layout import Layout
 
 aten = torch.ops.aten
 
@@ -208,6 +210,46 @@ def _pack(padded: Pointer, lengths: torch.Tensor, batch_first: bool) -> Any:
 def _lstm_layer(*args: Any) -> Any:
     """Grad mode decides whether it returns a workspace, so the signature states it as `train`."""
     return calls.run(aten.mkldnn_rnn_layer.default, *args[:-1], torch.is_grad_enabled())
+
+
+def _group_norm(overload: Any, images: int, *args: Any) -> Any:
+    """The first `images` operands have the input's shape, and the last of those is the input."""
+    formats = [pytorch.suggested_format(args[images - 1])] * images
+    packed = [
+        value.clone(memory_format=form)
+        if isinstance(value, Pointer) and not value.is_contiguous(memory_format=form)
+        else value
+        for value, form in itertools.zip_longest(args, formats, fillvalue=torch.contiguous_format)
+    ]
+    return calls.run(overload, *packed)
+
+
+# From this release on, the kernels pack their own operands, which their callers did before.
+if torch.__version__ >= "2.14":
+    for _overload, _images in (
+        (aten.native_group_norm.default, 1),
+        (aten.native_group_norm_backward.default, 2),
+    ):
+        replaces(_overload)(functools.partial(_group_norm, _overload, _images))
+
+
+@replaces(aten._native_multi_head_attention.default)
+def _attention(*args: Any, **kwargs: Any) -> Any:
+    """Its bits depend on which inputs are one object. To a site those are the equal views."""
+    inputs: list[Any] = []
+    for given in args[:3]:
+        earlier = [sent for sent, other in zip(inputs, args, strict=False) if other is given]
+        is_alias = any(_is_set_to(given, other) for other in args[: len(inputs)])
+        inputs.append(earlier[0] if earlier else _separate(given) if is_alias else given)
+    return calls.run(aten._native_multi_head_attention.default, *inputs, *args[3:], **kwargs)
+
+
+def _separate(pointer: Pointer) -> Pointer:
+    """The same view of a copy."""
+    storage, layout, offset = location_of(pointer)
+    span = Layout.contiguous(layout.dtype, (layout.span_bytes // layout.item_bytes,))
+    copy = point_at(storage, tensors.interned(span), offset).clone()
+    return point_at(location_of(copy)[0], layout)
 
 
 @replaces(aten._nested_tensor_from_mask_left_aligned.default)

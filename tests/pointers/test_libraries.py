@@ -1,0 +1,84 @@
+"""Each replacement of a library's function, against the library itself."""
+
+import math
+
+import monai
+import pytest
+import torch
+from monai import metrics, transforms
+
+import farpoint as fp
+
+DTYPES = [torch.float32, torch.float64, torch.uint8, torch.int16, torch.int32, torch.int64]
+
+
+@pytest.fixture(autouse=True)
+def plain_tensors():
+    was_tracking = monai.data.get_track_meta()
+    monai.data.set_track_meta(False)
+    yield
+    monai.data.set_track_meta(was_tracking)
+
+
+@pytest.mark.parametrize("score", [metrics.compute_roc_auc, metrics.compute_average_precision])
+def test_scores_with_ties_and_infinities_are_ranked_and_nan_is_refused(device, score):
+    torch.manual_seed(0)
+    scores = torch.rand(200).round(decimals=1)
+    labels = (torch.rand(200) < scores).double()
+    scores[:3], scores[3:6] = math.inf, -math.inf
+    found = score(scores.to(device), labels.to(device))
+    assert found == pytest.approx(score(scores, labels), rel=1e-12)
+    scores[7] = math.nan
+    with pytest.raises(fp.OperationFailed, match="NaN"):
+        score(scores.to(device), labels.to(device))
+
+
+TRANSFORMS = {
+    "normalize": transforms.NormalizeIntensity,
+    "normalize what is not zero": lambda: transforms.NormalizeIntensity(nonzero=True),
+    "gamma": lambda: transforms.AdjustContrast(2.0),
+    "gamma, inverted": lambda: transforms.AdjustContrast(0.7, invert_image=True),
+    "bias field": lambda: transforms.RandBiasField(prob=1.0).set_random_state(3),
+    "bias field, same type": lambda: transforms.RandBiasField(prob=1.0, dtype=None),
+    "no bias field": lambda: transforms.RandBiasField(prob=0.0),
+}
+
+
+def transformed(transform, dtype, device):
+    scan = (torch.rand(2, 5, 4) * 100).round().relu().to(dtype).to(device).transpose(1, 2)
+    scan[0, 0] = 0
+    scan.requires_grad_(dtype.is_floating_point)
+    if isinstance(transform, transforms.Randomizable):
+        transform.set_random_state(3)
+    result = transform(scan.clone())
+    if not result.requires_grad:
+        return result
+    return result, torch.autograd.grad(result, scan, torch.randn(result.shape).to(result))
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize("name", TRANSFORMS)
+def test_a_transform_gives_the_library_s_values_and_gradients(matches, name, dtype):
+    matches(lambda device: transformed(TRANSFORMS[name](), dtype, device))
+
+
+def test_normalizing_each_channel(matches):
+    transform = transforms.NormalizeIntensity(channel_wise=True)
+    matches(lambda device: transformed(transform, torch.int16, device))
+
+
+def test_gamma_that_retains_statistics(matches):
+    transform = transforms.AdjustContrast(1.5, invert_image=True, retain_stats=True)
+    matches(lambda device: transformed(transform, torch.float32, device))
+
+
+@pytest.mark.parametrize("dtype", [*DTYPES, "nan"])
+def test_percentiles_of_a_large_scan(matches, dtype):
+    def program(device):
+        scan = torch.rand(1_000_003) * 200
+        scan = scan.index_fill(0, torch.tensor(5), math.nan) if dtype == "nan" else scan.to(dtype)
+        scan = scan.to(device).requires_grad_(scan.is_floating_point())
+        found = [transforms.intensity.array.percentile(scan, q) for q in (0, 0.7, 99.5, 100)]
+        return [torch.as_tensor(each).nan_to_num(-1) for each in found]
+
+    matches(program)
