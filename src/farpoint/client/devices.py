@@ -11,9 +11,17 @@ from farpoint.client.transport.storage import Place
 
 DEVICE_TYPE = "farpoint"
 _DEVICES_MAX = 128
+_FRESH_DEVICES = 32
+"""Beyond so many, a site takes back an index that it has had, which leaves some for other sites."""
 
 
 class Tenant(Protocol):
+    name: str
+
+    @property
+    def is_in_use(self) -> bool:
+        """Whether the program holds its device or a pointer, or waits for it."""
+
     def place(self) -> Place: ...
 
     def current_place(self) -> Place | None: ...
@@ -29,21 +37,29 @@ _lock = threading.RLock()
 
 def claim(tenant: Tenant) -> torch.device:
     with _lock:
-        index = len(_tenants) if len(_tenants) < _DEVICES_MAX else _oldest_vacated()
+        index = _free_index(tenant.name)
         _tenants.pop(index, None)
         _tenants[index] = tenant
         return torch.device(DEVICE_TYPE, index)
 
 
-def _oldest_vacated() -> int:
+def _free_index(name: str) -> int:
+    """An index stays with its site, since a program may keep a closed session's device."""
+    if len(_tenants) < _FRESH_DEVICES:
+        return len(_tenants)
     for _ in range(2):
         for index, tenant in _tenants.items():
-            if tenant.is_vacated():
+            if tenant.name == name and tenant.is_vacated():
                 return index
+        if len(_tenants) < _DEVICES_MAX:
+            return len(_tenants)
         gc.collect()
+    for index, tenant in _tenants.items():
+        if tenant.is_vacated() and not tenant.is_in_use:
+            return index
     raise errors.QuotaExceeded(
         f"one process can use {_DEVICES_MAX} site devices at a time: close sessions, and drop "
-        "the pointers of those that are closed"
+        "the pointers and devices of those that are closed"
     )
 
 

@@ -1,8 +1,8 @@
 """The sessions that this process has open, and the closing of those that it can no longer use."""
 
 import atexit
-import contextlib
 import gc
+import multiprocessing.util
 import os
 import threading
 import weakref
@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from farpoint import errors
 from farpoint.client.pointer import Pointer, handlers
 from farpoint.client.site_streams import SiteStreams
+from farpoint.client.transport import futures, loop
 from farpoint.client.transport.collector import Collector
 from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.stream import Stream
@@ -64,15 +65,11 @@ def close(courier: Courier) -> None:
 def start_collector() -> None:
     global _collector
     with lock:
-        _collector = _collector or Collector(_streams, Untracker(Pointer)).start(close_abandoned)
-
-
-def seed_all(seed: int) -> None:
-    for entry in list(_entries.values()):
-        for site in entry.sites:
-            # A lost site must not stop the others from being seeded.
-            with contextlib.suppress(errors.FarpointError):
-                site.manual_seed(seed)
+        if _collector is None:
+            _collector = Collector(_streams, Untracker(Pointer)).start(close_abandoned)
+            # A worker of `multiprocessing` ends without running what `atexit` holds.
+            if multiprocessing.parent_process():
+                multiprocessing.util.Finalize(None, _close_all, exitpriority=0)
 
 
 def close_abandoned() -> None:
@@ -105,8 +102,14 @@ def _streams() -> list[Stream]:
 
 
 def _close_all() -> None:
-    for courier in list(_entries):
-        close(courier)
+    try:
+        for courier in list(_entries):
+            futures.wait_for_callbacks(courier)
+    finally:
+        for courier in list(_entries):
+            close(courier)
+    # Another thread may have begun to close one.
+    loop.stop_all()
 
 
 def _disown_after_fork() -> None:

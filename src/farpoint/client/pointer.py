@@ -8,7 +8,7 @@ from typing import Any, ClassVar, NoReturn, SupportsIndex
 import torch
 
 from farpoint import errors
-from farpoint.client import pytorch
+from farpoint.client import pickling, pytorch
 from farpoint.client.transport import futures, untracking
 from farpoint.client.transport.storage import Storage
 from farpoint.wire.layout import ITEM_BYTES, Layout
@@ -23,6 +23,8 @@ handlers: dict[int, Handler] = {}
 """By the id of an overload, whose hash is slow."""
 _handled: list[Any] = []
 """Keeps those ids from being reused."""
+OWN_ATTRIBUTES = ("_location", "_is_param")
+"""The second makes `isinstance` take a pointer for a parameter."""
 _GRAD_DTYPE: Any = getattr(torch.Tensor, "grad_dtype", None)
 """Older releases of PyTorch lack it."""
 
@@ -147,9 +149,15 @@ class Pointer(torch.Tensor):
         return format(self.item(), format_spec) if format_spec else repr(self)
 
     def __copy__(self) -> torch.Tensor:
-        return self.detach().requires_grad_(self.requires_grad)
+        result = self.detach().requires_grad_(self.requires_grad)
+        vars(result).update(attributes_of(self))
+        return _as_parameter(result) if isinstance(self, torch.nn.Parameter) else result
 
     def __deepcopy__(self, memo: dict[Any, Any]) -> torch.Tensor:
+        if isinstance(self, torch.nn.Parameter):
+            # As on the CPU: memory of its own, and neither the gradient nor the attributes.
+            memo[id(self)] = _as_parameter(self.data.clone().requires_grad_(self.requires_grad))
+            return memo[id(self)]  # type: ignore[no-any-return]
         if not self.is_leaf:
             raise RuntimeError("only tensors created by the user (graph leaves) support deepcopy")
         storage, layout, offset = self._location
@@ -157,19 +165,29 @@ class Pointer(torch.Tensor):
         if key not in memo:
             # The whole storage, as on the CPU, so that views of one tensor stay views of one.
             memo[key] = storage, _copy_of_storage(storage, layout)
-        result = memo[id(self)] = point_at(memo[key][1], layout, offset)
-        result.requires_grad_(self.requires_grad)
+        result = point_at(memo[key][1], layout, offset).resolve_conj().resolve_neg()
+        memo[id(self)] = result.requires_grad_(self.requires_grad)
         result.grad = copy.deepcopy(self.grad, memo)
-        extras = {name: value for name, value in vars(self).items() if name != "_location"}
-        vars(result).update(copy.deepcopy(extras, memo))
+        vars(result).update(copy.deepcopy(attributes_of(self), memo))
         return result
 
     def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
         """A pickle holds the value, fetched through the gate, and loads as a CPU tensor."""
-        value = futures.value_now(*self._location).requires_grad_(self.requires_grad)
+        value = pickling.local_view(*self._location).requires_grad_(self.requires_grad)
         if isinstance(self, torch.nn.Parameter):
             value = torch.nn.Parameter(value, self.requires_grad)
+        vars(value).update(attributes_of(self))
         return value.__reduce_ex__(protocol)
+
+
+def attributes_of(tensor: torch.Tensor) -> dict[str, Any]:
+    """Those that the program gave it."""
+    return {name: value for name, value in vars(tensor).items() if name not in OWN_ATTRIBUTES}
+
+
+def _as_parameter(pointer: torch.Tensor) -> torch.Tensor:
+    vars(pointer)["_is_param"] = True
+    return pointer
 
 
 def _copy_of_storage(storage: Storage, layout: Layout) -> Storage:

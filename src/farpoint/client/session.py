@@ -9,7 +9,7 @@ from types import MappingProxyType, TracebackType
 import torch
 
 from farpoint import errors
-from farpoint.client import devices, engine, open_sessions
+from farpoint.client import devices, engine, generators, open_sessions
 from farpoint.client.build import BuildWarner
 from farpoint.client.device import backend
 from farpoint.client.pointer import Pointer, location_of, point_at
@@ -39,16 +39,18 @@ class Session:
     def __init__(self, loop: Loop, site_names: Iterable[str], threads: int = 1) -> None:
         # Cut short, it could be neither used nor repeated.
         with engine.holding_interrupts(), open_sessions.lock:
-            backend.register(open_sessions.seed_all)
+            backend.register()
+            seed = torch.initial_seed()
         self._courier = Courier(loop, threads)
         self._courier.on_builds = BuildWarner()
-        seed, self._handle = torch.initial_seed(), open_sessions.Handle()
+        self._handle = open_sessions.Handle()
         self._streams = {
             name: SiteStreams(self._courier, name, seed) for name in sorted(site_names)
         }
         self.sites: Mapping[str, Site] = MappingProxyType(
             _Sites({name: Site(each, self._handle) for name, each in self._streams.items()})
         )
+        generators.add(self._streams.values())
         open_sessions.add(self._courier, self._handle, list(self._streams.values()))
 
     def __enter__(self) -> "Session":
@@ -60,7 +62,11 @@ class Session:
         try:
             if kind is None and open_sessions.is_open(self._courier):
                 self._wait_for_all()
-                self._courier.raise_unseen(idle_losses=False)
+                # They may use the session, and their work is part of the block's.
+                futures.wait_for_callbacks(self._courier)
+                if open_sessions.is_open(self._courier):
+                    self._wait_for_all()
+                    self._courier.raise_unseen(idle_losses=False)
         finally:
             self.close()
 
@@ -124,7 +130,10 @@ class Session:
         return point_at(storage, interned(layout))
 
     def close(self) -> None:
-        """End the session. The sites drop its unfinished work and free all that it holds."""
+        """End the session. The sites drop its unfinished work and free all that it holds.
+
+        It returns once every future is complete and its callbacks have run.
+        """
         open_sessions.close(self._courier)
 
     def _places(self) -> list[Place]:

@@ -8,6 +8,7 @@ import torch
 from msgspec.structs import replace
 
 from farpoint import errors
+from farpoint.client import devices, generators
 from farpoint.client.open_sessions import Handle
 from farpoint.client.pointer import location_of, point_at
 from farpoint.client.private import PrivateDataset
@@ -49,7 +50,10 @@ class Site:
 
     @property
     def device(self) -> torch.device:
-        return self._streams.device
+        device = self._streams.device
+        if self._courier.is_stopped and devices.tenant_of(device) is not self._streams:
+            self._courier.check_open()
+        return device
 
     def dataset(self, name: str, revision: str | None = None) -> dict[str, torch.Tensor]:
         """A dataset's fields as read-only pointers. Axis 0 is the records.
@@ -107,7 +111,7 @@ class Site:
 
     def manual_seed(self, seed: int) -> None:
         """Seed this site's generator, as `torch.manual_seed` would seed a GPU's."""
-        self._streams.manual_seed(seed)
+        generators.seed(self._streams, seed)
 
     def status(self) -> SiteStatus:
         answer = self._ask(ins.Catalogue)

@@ -3,22 +3,14 @@
 import contextlib
 import functools
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import torch
 
-from farpoint.client import devices, pytorch
+from farpoint.client import devices, generators, pytorch
 from farpoint.client.device import autocast, composites, derivatives, libraries, modules, node_hooks
 from farpoint.client.dispatch import dispatch, repeats, special
 from farpoint.client.pointer import Pointer, handlers, location_of, point_at
-from farpoint.client.transport import issue
-from farpoint.client.transport.storage import Storage
-from farpoint.wire import instructions as ins
-from farpoint.wire.layout import Layout
-from farpoint.wire.limits import GENERATOR_STATE_BYTES
-from farpoint.wire.tensors import interned
-
-_STATE_LAYOUT = interned(Layout.contiguous("uint8", (GENERATOR_STATE_BYTES,)))
 
 Device = torch.device | str | int | None
 
@@ -27,8 +19,9 @@ class Backend:
     _initialized = True
     """Without it, activation checkpointing would not restore a site's generator."""
 
-    def __init__(self, seed_all: Callable[[int], None]) -> None:
-        self.manual_seed_all = seed_all
+    manual_seed_all = staticmethod(generators.seed_all)
+
+    def __init__(self) -> None:
         self._current = threading.local()
 
     def is_initialized(self) -> bool:
@@ -39,7 +32,7 @@ class Backend:
         return False
 
     def device_count(self) -> int:
-        """Zero, so that `fork_rng` and the like touch no site unless they are given one."""
+        """Zero, or `fork_rng` would dial every site. `generators` covers those that draw."""
         return 0
 
     def current_device(self) -> int:
@@ -62,14 +55,11 @@ class Backend:
 
     def get_rng_state(self, device: Device = None) -> torch.Tensor:
         """The generator's state, as a tensor at its site. Nothing waits."""
-        place = devices.place_of(self._device(device))
-        storage = Storage(place, GENERATOR_STATE_BYTES)
-        issue.issue(place, ins.SaveGenerator(storage.id), issue.PLAIN, (storage,))
-        return point_at(storage, _STATE_LAYOUT)
+        state = generators.save(devices.place_of(self._device(device)))
+        return point_at(state, generators.STATE_LAYOUT)
 
     def set_rng_state(self, state: torch.Tensor, device: Device = None) -> None:
-        storage = location_of(state.to(self._device(device), copy=True))[0]
-        issue.issue(storage.place, ins.LoadGenerator(storage.id), issue.PLAIN, (storage,))
+        generators.load(location_of(state.to(self._device(device), copy=True))[0])
 
     def _device(self, device: Device) -> torch.device:
         device = self.current_device() if device is None else device
@@ -79,11 +69,12 @@ class Backend:
 
 
 @functools.cache
-def register(seed_all: Callable[[int], None]) -> None:
+def register() -> None:
     """Called at the first `connect`, never on import: it breaks CUDA backward in this process."""
     Pointer.handler_for = staticmethod(dispatch.handler_for)
     pytorch.dispatch_directly(Pointer, handlers)
-    pytorch.register_backend(devices.DEVICE_TYPE, Backend(seed_all))
+    pytorch.register_backend(devices.DEVICE_TYPE, Backend())
+    generators.follow_the_cpu()
     repeats.start()
     special.register_kernels()
     composites.register_kernels()

@@ -8,6 +8,7 @@ from typing import Any
 import torch
 
 from farpoint import errors
+from farpoint.client import generators
 from farpoint.client.devices import DEVICE_TYPE, place_of
 from farpoint.client.dispatch import repeats
 from farpoint.client.dispatch.inference import RECIPES_MAX, Recipe, infer_call, measured
@@ -32,7 +33,8 @@ def handler_for(overload: Any) -> Handler:
     traits = traits_of(overload)
     recipes: dict[tuple[Any, ...], Recipe] = {}
     is_scalar = tuple(name in traits.scalar_parameters for name in traits.parameters)
-    is_simple = switches.heeds_only_the_processor(operations.lookup(traits.name))
+    operation = operations.lookup(traits.name)
+    is_simple, is_random = switches.heeds_only_the_processor(operation), operation.random
     read_switches = switches.flushes_denormals if is_simple else switches.snapshot
 
     def call(
@@ -75,6 +77,8 @@ def handler_for(overload: Any) -> Handler:
                 recipes.clear()
             given = traits.named(args, kwargs)
             recipe = recipes[tuple(key)] = _infer(traits, given, operands, place)
+        if is_random:
+            generators.before_drawing(place.stream)
         if recipe.form is None:
             instruction = ins.Call(recipe.number, ids, offsets, scalars, [])
             if not recipe.resized:
@@ -95,7 +99,8 @@ def handler_for(overload: Any) -> Handler:
         pointer._location = (storage, layout, 0)
         return pointer
 
-    repeats.describe(traits, heeds_switches=not is_simple)
+    if not is_random:
+        repeats.describe(traits, heeds_switches=not is_simple)
     return call
 
 

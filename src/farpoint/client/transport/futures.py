@@ -1,5 +1,6 @@
 """Values and completions that arrive later."""
 
+import contextlib
 import queue
 import threading
 from collections.abc import Callable
@@ -77,6 +78,8 @@ class SiteFuture(Future[T]):
             failure, value = self._outcome.get(timeout=timeout_s)
         except queue.Empty:
             return
+        # A thread takes up `set_num_threads` only when it asks, which MKL's routines do not.
+        torch.get_num_threads()
         outer, _completing.courier = getattr(_completing, "courier", None), self._courier
         try:
             if failure:
@@ -95,6 +98,16 @@ class SiteFuture(Future[T]):
         else:
             if self._is_open.acquire(blocking=False):
                 self.set_result(result)
+
+
+def wait_for_callbacks(courier: Courier) -> None:
+    """Those of the futures that have been answered so far. A callback does not wait for itself."""
+    if getattr(_completing, "courier", None) is not courier:
+        waiter = Waiter()
+        courier.loop.notify(lambda: waiter.finish(Answer(0)))
+        # A loop that has ended runs what is left by itself, and `close` waits for that.
+        with contextlib.suppress(errors.ObjectLost):
+            courier.loop.wait(waiter)
 
 
 def _no_value() -> NoReturn:

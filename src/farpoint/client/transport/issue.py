@@ -67,6 +67,12 @@ def current_capture() -> Capture | None:
     return captures.get(threading.get_ident()) if captures else None
 
 
+def diversion_id() -> int | None:
+    """It tells the `diverted` block that this thread is in, if any, from those around it."""
+    capture = current_capture()
+    return id(capture) if isinstance(capture, _Diversion) else None
+
+
 def issue(
     place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
 ) -> None:

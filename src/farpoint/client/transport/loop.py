@@ -5,6 +5,7 @@ import os
 import queue
 import threading
 import time
+import weakref
 from collections.abc import Callable
 
 from farpoint import errors
@@ -23,6 +24,13 @@ _BURST_S_MAX = 0.1
 _GIVING_WAY_S_MAX = 0.002
 
 _log = logging.getLogger(__name__)
+_loops: "weakref.WeakSet[ThreadLoop]" = weakref.WeakSet()
+
+
+def stop_all() -> None:
+    """Python ends a daemon thread at exit, which aborts the process if it is inside PyTorch."""
+    for loop in _loops.copy():
+        loop.stop()
 
 
 class ThreadLoop(TlsNetwork):
@@ -36,7 +44,11 @@ class ThreadLoop(TlsNetwork):
         self._notices: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._run, name="farpoint-io", daemon=True)
         self._thread.start()
-        threading.Thread(target=self._run_notices, name="farpoint-futures", daemon=True).start()
+        self._notifier = threading.Thread(
+            target=self._run_notices, name="farpoint-futures", daemon=True
+        )
+        self._notifier.start()
+        _loops.add(self)
 
     @staticmethod
     def now() -> float:
@@ -80,6 +92,9 @@ class ThreadLoop(TlsNetwork):
     def stop(self) -> None:
         self.post(self._loop.stop)
         self._thread.join(_POLL_S)
+        # A callback that closes a session must wait neither for itself nor for one that closes its.
+        if threading.current_thread().name != self._notifier.name:
+            self._notifier.join()
 
     def _ending(self) -> Failure:
         if self._crash is None:

@@ -1,0 +1,249 @@
+"""Makes the sites' generators follow whatever seeds, saves or restores the CPU's.
+
+`checkpoint` and `fork_rng` go through `torch.get_rng_state`, which cannot know which sites will
+draw. So a state starts with none of theirs. Just before a thread changes a site's generator, the
+site saves it for each state that this thread has taken and still holds. Restoring a state
+therefore touches no other site, and undoes no draws at the sites that other threads drive.
+"""
+
+import contextlib
+import hashlib
+import threading
+import weakref
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any, SupportsIndex
+
+import torch
+
+from farpoint import errors
+from farpoint.client import pytorch
+from farpoint.client.site_streams import SiteStreams
+from farpoint.client.transport import futures, issue
+from farpoint.client.transport.storage import Place, Storage
+from farpoint.client.transport.stream import Stream
+from farpoint.wire import instructions as ins
+from farpoint.wire.layout import Layout
+from farpoint.wire.limits import GENERATOR_STATE_BYTES
+from farpoint.wire.tensors import interned
+
+STATE_LAYOUT = interned(Layout.contiguous("uint8", (GENERATOR_STATE_BYTES,)))
+_PICKLED = "farpoint_sites"
+"""The attribute of a pickled state that lists each site's name, with its seed or its state."""
+
+Saved = Storage | int | None
+"""A state at its site, or the seed of a site that is not dialled, if it has one."""
+
+
+@dataclass
+class _Seeding:
+    seed: int | None
+    sessions: int = 0
+    """How many have had their numbers from this seed."""
+
+
+@dataclass(eq=False)
+class _Snapshot:
+    diversion: int | None
+    """That of the record function which took it. Such a function has generators of its own."""
+    sites: dict[SiteStreams, Saved] = field(default_factory=dict)
+    seeding: _Seeding | None = None
+    """The one that `seed_all` has replaced since."""
+
+
+class _OfThread(threading.local):
+    def __init__(self) -> None:
+        self.snapshots: list[weakref.ref[_Snapshot]] = []
+        self.drawn_at: weakref.WeakSet[Stream] = weakref.WeakSet()
+        """Since it last seeded or loaded their generators."""
+        self.left_behind: weakref.WeakSet[Stream] = weakref.WeakSet()
+        """Those of them that were missing from a state that it has restored since."""
+
+
+_thread = _OfThread()
+_seeding = _Seeding(None)
+_sites: weakref.WeakKeyDictionary[SiteStreams, None] = weakref.WeakKeyDictionary()
+"""In the order of their sessions."""
+
+
+def seed_for_a_session() -> int:
+    """The first session after a seed gets that seed, and each later one another that it fixes."""
+    global _seeding
+    seed = torch.initial_seed()
+    if _seeding.seed != seed:
+        _seeding = _Seeding(seed)
+    earlier, _seeding.sessions = _seeding.sessions, _seeding.sessions + 1
+    derived = hashlib.sha256(f"{seed}/session/{earlier}".encode()).digest()
+    return int.from_bytes(derived[:8], "big") if earlier else seed
+
+
+def add(sites: Iterable[SiteStreams]) -> None:
+    _sites.update(dict.fromkeys(sites))
+
+
+def seed(site: SiteStreams, value: int) -> None:
+    _before_changing(site)
+    site.manual_seed(value)
+    if place := site.current_place():
+        _note_as_set(place.stream)
+
+
+def seed_all(value: int) -> None:
+    global _seeding
+    for snapshot in _own_snapshots():
+        snapshot.seeding = snapshot.seeding or _seeding
+    _seeding = _Seeding(torch.Generator().manual_seed(value).initial_seed())
+    for site in _open_sites():
+        # A lost site must not stop the others from being seeded.
+        with contextlib.suppress(errors.FarpointError):
+            seed(site, value)
+
+
+def before_drawing(stream: Stream) -> None:
+    """Call it before issuing anything that draws from a site's generator."""
+    if stream in _thread.left_behind:
+        raise errors.OperationFailed(
+            "`torch.set_rng_state` was given a state that could not undo the draws at "
+            f"{stream.site}: seed the site, or take the state with `torch.get_rng_state` after "
+            "`fp.connect`. `torch.default_generator.set_state` sets the CPU's generator alone"
+        )
+    _seeding.sessions = _seeding.sessions or 1
+    _thread.drawn_at.add(stream)
+    _before_changing_at(stream)
+
+
+def save(place: Place) -> Storage:
+    storage = Storage(place, GENERATOR_STATE_BYTES)
+    issue.issue(place, ins.SaveGenerator(storage.id), issue.PLAIN, (storage,))
+    return storage
+
+
+def load(state: Storage) -> None:
+    _before_changing_at(state.place.stream)
+    issue.issue(state.place, ins.LoadGenerator(state.id), issue.PLAIN, (state,))
+    _note_as_set(state.place.stream)
+
+
+def follow_the_cpu() -> None:
+    pytorch.redefine(torch.get_rng_state, _get_rng_state)
+    pytorch.redefine(torch.set_rng_state, _set_rng_state)
+
+
+class State(torch.Tensor):
+    """The bytes of the CPU's generator. It and its copies also stand for the sites' generators."""
+
+    snapshot: _Snapshot
+
+    @classmethod
+    def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        with pytorch.no_function_overrides():
+            result = func(*args, **kwargs or {})
+        is_copy = getattr(func, "__name__", "") in ("clone", "detach") and args
+        return _state(result, args[0].snapshot) if is_copy else result
+
+    def __copy__(self) -> torch.Tensor:
+        return self.detach()
+
+    def __deepcopy__(self, memo: dict[Any, Any]) -> torch.Tensor:
+        return self.clone()
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
+        """It loads as a plain tensor, with no need of Farpoint."""
+        listed = [(site.name, _fetched(site, self.snapshot)) for site in _open_sites()]
+        with pytorch.no_function_overrides():
+            plain = self.clone()
+        if listed:
+            setattr(plain, _PICKLED, listed)
+        return plain.__reduce_ex__(protocol)
+
+
+def _state(tensor: torch.Tensor, snapshot: _Snapshot) -> State:
+    with pytorch.no_dispatch_modes(), pytorch.no_function_modes():
+        state = tensor.as_subclass(State)
+    state.snapshot = snapshot
+    return state
+
+
+def _get_rng_state(original: Any) -> torch.Tensor:
+    snapshot = _Snapshot(issue.diversion_id())
+    _thread.snapshots = [*filter(lambda each: each(), _thread.snapshots), weakref.ref(snapshot)]
+    return _state(original(), snapshot)
+
+
+def _set_rng_state(original: Any, new_state: torch.Tensor) -> None:
+    global _seeding
+    original(new_state)
+    states: dict[SiteStreams, Saved | torch.Tensor]
+    if isinstance(new_state, State):
+        states, _seeding = dict(new_state.snapshot.sites), new_state.snapshot.seeding or _seeding
+    else:
+        states = _by_site(getattr(new_state, _PICKLED, []))
+        _thread.left_behind |= _thread.drawn_at
+    for site, state in states.items():
+        try:
+            _restore(site, state)
+        except errors.FarpointError:
+            # A lost site has no generator left to restore, and its next use says so.
+            place = site.current_place()
+            if not (site.courier.is_stopped or (place and place.stream.failure)):
+                raise
+
+
+def _restore(site: SiteStreams, state: Saved | torch.Tensor) -> None:
+    if isinstance(state, int):
+        seed(site, state)
+    elif isinstance(state, torch.Tensor):
+        load(issue.upload(site.place(), state)[0])
+    elif state and state.place is site.current_place():
+        load(state)
+
+
+def _by_site(listed: list[tuple[str, Any]]) -> dict[SiteStreams, Saved | torch.Tensor]:
+    states, unused = {}, list(listed)
+    for site in _open_sites():
+        if site.name in (names := [name for name, _ in unused]):
+            states[site] = unused.pop(names.index(site.name))[1]
+    return states
+
+
+def _fetched(site: SiteStreams, snapshot: _Snapshot) -> torch.Tensor | int | None:
+    """None for a generator that is lost or poisoned."""
+    try:
+        saved = snapshot.sites[site] if site in snapshot.sites else _saved(site)
+        return futures.value_now(saved, STATE_LAYOUT, 0) if isinstance(saved, Storage) else saved
+    except errors.FarpointError:
+        return None
+
+
+def _note_as_set(stream: Stream) -> None:
+    _thread.drawn_at.discard(stream)
+    _thread.left_behind.discard(stream)
+
+
+def _before_changing_at(stream: Stream) -> None:
+    for site in _open_sites() if _own_snapshots() else ():
+        if (place := site.current_place()) and place.stream is stream:
+            _before_changing(site)
+
+
+def _before_changing(site: SiteStreams) -> None:
+    if lacking := [each for each in _own_snapshots() if site not in each.sites]:
+        saved = _saved(site)
+        for snapshot in lacking:
+            snapshot.sites[site] = saved
+
+
+def _saved(site: SiteStreams) -> Saved:
+    place = site.current_place()
+    return save(place) if place else site.seed
+
+
+def _own_snapshots() -> list[_Snapshot]:
+    diversion = issue.diversion_id()
+    alive = filter(None, (reference() for reference in _thread.snapshots))
+    return [each for each in alive if each.diversion == diversion]
+
+
+def _open_sites() -> list[SiteStreams]:
+    alive = filter(None, (reference() for reference in _sites.keyrefs()))
+    return [site for site in alive if not site.courier.is_stopped]

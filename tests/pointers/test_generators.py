@@ -1,0 +1,133 @@
+"""Whatever saves and restores the CPU's generator does so for the sites."""
+
+import copy
+import io
+import threading
+
+import pytest
+import torch
+import torch.nn.functional as F
+from torch import get_rng_state, nn
+from torch.utils.checkpoint import checkpoint
+
+import farpoint as fp
+
+
+def seeded(seed, count=2):
+    return torch.rand(count, generator=torch.Generator().manual_seed(seed)).tolist()
+
+
+def draw(site, count=2):
+    return torch.rand(count, device=site.device).tolist()
+
+
+def through_a_file(state):
+    file = io.BytesIO()
+    torch.save(state, file)
+    file.seek(0)
+    return torch.load(file, weights_only=True)
+
+
+@pytest.mark.parametrize("is_planned", [False, True])
+@pytest.mark.parametrize("given", ["keyword", "row numbers", "second site"])
+def test_a_checkpoint_recomputes_with_the_same_mask(session, matches, given, is_planned):
+    def program(device):
+        other = device if device.type == "cpu" else session.sites["site-01"].device
+        layer, scans = nn.Linear(4, 8).to(device), torch.randn(6, 4).to(device)
+        scans.requires_grad_()
+
+        def block(x, at=device):
+            return F.dropout(layer(x).to(at)).square()
+
+        def step():
+            if given == "keyword":
+                result = checkpoint(block, x=scans, use_reentrant=False)
+            elif given == "row numbers":
+                rows = torch.tensor([3, 1])
+                result = checkpoint(lambda it: block(scans[it]), rows, use_reentrant=False)
+            else:
+                result = checkpoint(block, scans, other, use_reentrant=True)
+            result.sum().backward()
+            return layer.weight.grad.clone()
+
+        run = fp.plan(step) if is_planned and device.type != "cpu" else step
+        torch.manual_seed(1)
+        return [run() for _ in range(6)]
+
+    matches(program)
+
+
+def test_fork_rng_undoes_seeds_and_draws(matches):
+    def program(device):
+        drawn = []
+        for _ in range(3):
+            with torch.random.fork_rng():
+                drawn.append(torch.rand(2, device=device))
+                with torch.random.fork_rng(devices=[]):
+                    torch.manual_seed(5)
+                    drawn.append(torch.rand(2, device=device))
+                drawn.append(torch.rand(2, device=device))
+            drawn.append(torch.rand(1, device=device))
+        return drawn
+
+    matches(program)
+
+
+def test_sites_that_are_not_dialled_keep_their_seeds_and_stay_so(session):
+    sites = list(session.sites.values())
+    for number, site in enumerate(sites):
+        site.manual_seed(100 + number)
+    with torch.random.fork_rng():
+        torch.manual_seed(0)
+        draw(sites[0])
+    assert len(session._places()) == 1
+    assert [draw(site) for site in sites] == [seeded(100), seeded(101), seeded(102)]
+
+
+@pytest.mark.parametrize(
+    "keep", [lambda it: it, torch.clone, copy.copy, copy.deepcopy, through_a_file]
+)
+def test_a_copy_of_a_state_restores_the_sites(session, keep):
+    used, unused = session.sites["site-00"], session.sites["site-01"]
+    torch.manual_seed(4)
+    draw(used)
+    state = keep(get_rng_state())
+    for _ in range(3):
+        assert (draw(used), draw(unused)) == (seeded(4, 4)[2:], seeded(4))
+        torch.random.set_rng_state(state)
+
+
+def test_a_draw_after_a_state_that_lacks_the_site_raises(session):
+    site = session.sites["site-00"]
+    bare = torch.Generator().manual_seed(1).get_state()
+    torch.set_rng_state(bare)
+    draw(site)
+    torch.set_rng_state(bare)
+    assert torch.rand(2).tolist() == seeded(1)
+    with pytest.raises(fp.OperationFailed, match="could not undo"):
+        draw(site)
+    site.manual_seed(2)
+    assert draw(site) == seeded(2)
+
+
+def test_another_thread_s_site_is_left_alone(session):
+    theirs = session.sites["site-01"]
+    theirs.manual_seed(7)
+    with torch.random.fork_rng():
+        thread = threading.Thread(target=draw, args=[theirs])
+        thread.start()
+        thread.join()
+    assert draw(theirs) == seeded(7, 4)[2:]
+
+
+def test_a_reopened_site_s_generator_stays_unusable(session):
+    site = session.sites["site-00"]
+    with torch.random.fork_rng():
+        draw(site)
+        session.reopen(site)
+    assert torch.ones(1, device=site.device).item() == 1
+    with torch.random.fork_rng():
+        torch.manual_seed(1)
+        assert draw(site) == seeded(1)
+    with pytest.raises(fp.ObjectLost, match="manual_seed"):
+        draw(site)
