@@ -1,6 +1,10 @@
 """Takes bytes out of a dataset, at a cost that does not depend on how much is left.
 
 Blocks that hold any of them become holes. Whatever else those blocks held moves to a new segment.
+
+A block that cannot be read stays, with the withdrawn bytes *stranded* in it. Those are zeroed only
+in a copy that is read and fails its checksum, where nothing more is lost by it. As soon as any copy
+is sound, because a read error has passed or a backup is restored, the rest moves out after all.
 """
 
 import contextlib
@@ -13,14 +17,17 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from farpoint import linux
-from farpoint.errors import ObjectLost
+from farpoint.errors import ObjectLost, OperationFailed
 from farpoint.site.durable import opened
-from farpoint.site.store._blocks import Run, place
+from farpoint.site.store._blocks import Run, bad_blocks, place
 from farpoint.site.store._chunks import CHUNK_BYTES, ZEROS, write_all
 from farpoint.site.store._manifest import Extent, Manifest
 
 Spans = Sequence[tuple[int, int]]
 """The start and end of stretches of bytes, in order."""
+PathsOf = Callable[[str], Sequence[Path]]
+"""Gives a segment's copies."""
+_Block = tuple[Run, int]
 
 
 @dataclass
@@ -35,35 +42,37 @@ class Cut:
 def cut(
     old: Manifest, spans: Mapping[str, Spans], segment: str, read: Callable[[Extent], bytes]
 ) -> Cut:
-    """`spans` are the bytes to take from each field."""
-    holes = list(old.holes)
+    """`spans` are the bytes to take from each field. Stranded ones are taken too."""
+    parts = {name: _split(extents, spans.get(name, ())) for name, extents in old.extents.items()}
+    taken = [*old.stranded, *(each for _, found in parts.values() for each in found)]
+    edges = {(each.run, block) for each in taken for block in (each.blocks[0], each.blocks[-1])}
+    shared: dict[_Block, bytes | None] = {}
+    """Each is read once, so that all of its other bytes move or none does."""
     pieces: dict[str, list[Extent | int]] = {}
     """A number stands for that one of the moved contents."""
     contents: list[bytes] = []
     sizes: list[tuple[int, int]] = []
-    for name, extents in old.extents.items():
-        kept, taken = _split(extents, spans.get(name, ()))
-        erased: dict[Run, list[range]] = {}
-        for each in taken:
-            erased.setdefault(each.run, []).append(each.blocks)
-            holes += [(each.run.segment, *region) for region in each.run.regions_of(each.blocks)]
-        edges = {
-            (run, block)
-            for run, found in erased.items()
-            for at in found
-            for block in (at[0], at[-1])
-        }
+    for name, (kept, _) in parts.items():
         pieces[name] = []
         for piece, must_move in _around(kept, edges):
-            try:
-                content = read(piece) if must_move else None
-            except ObjectLost:
-                # It was lost already, and must not keep the rest from being erased.
-                content = None
+            block = piece.run, piece.blocks[0]
+            if must_move and block not in shared:
+                try:
+                    shared[block] = read(_whole(*block))
+                except ObjectLost:
+                    shared[block] = None
+            content = shared[block] if must_move else None
             pieces[name].append(piece if content is None else len(contents))
             if content is not None:
-                contents.append(content)
-                sizes.append((len(content), piece.run.block_bytes))
+                first = piece.start % piece.run.block_bytes
+                contents.append(content[first : first + piece.end - piece.start])
+                sizes.append((len(contents[-1]), piece.run.block_bytes))
+    holes, stranded = list(old.holes), []
+    for piece, is_stranded in _around(taken, {at for at, got in shared.items() if got is None}):
+        if is_stranded:
+            stranded.append(piece)
+        else:
+            holes += [(piece.run.segment, *region) for region in piece.run.regions_of(piece.blocks)]
     runs, size_bytes = place(segment, sizes)
     extents_left = {
         name: [Extent(runs[p], 0, runs[p].size_bytes) if isinstance(p, int) else p for p in found]
@@ -74,7 +83,63 @@ def cut(
         key: size for key, size in {**old.segments, segment: size_bytes}.items() if key in used
     }
     holes = [hole for hole in holes if hole[0] in used]
-    return Cut(replace(old, extents=extents_left, segments=segments, holes=holes), runs, contents)
+    new = replace(old, extents=extents_left, segments=segments, holes=holes, stranded=stranded)
+    return Cut(new, runs, contents)
+
+
+def can_rescue(manifest: Manifest, paths_of: PathsOf) -> bool:
+    """Whether a copy of a block with stranded bytes is sound, so that a new cut would free it."""
+    return any(_is_sound(path, each) for path, each in _stranded_copies(manifest, paths_of))
+
+
+def zero_stranded(manifest: Manifest, paths_of: PathsOf) -> bool:
+    """Says whether no copy has stranded bytes left."""
+    is_clean = True
+    for path, each in _stranded_copies(manifest, paths_of):
+        if _is_sound(path, each) is False:
+            punch_holes(path, [(each.run.offset + each.start, each.end - each.start)])
+        else:
+            is_clean = False
+    return is_clean
+
+
+def require_erased(manifest: Manifest, paths_of: PathsOf) -> None:
+    if not zero_stranded(manifest, paths_of):
+        raise OperationFailed(
+            f"the records are out of use, but not yet erased from {manifest.description.name!r}: "
+            "they share a block with others that a store's disk failed to read or to move. Run "
+            "this again, and if that does not help, mend or replace the disk first"
+        )
+
+
+def _stranded_copies(manifest: Manifest, paths_of: PathsOf) -> Iterator[tuple[Path, Extent]]:
+    for each in manifest.stranded:
+        for path in paths_of(each.run.segment):
+            try:
+                is_there = path.stat().st_size > each.run.offset + each.start
+            except OSError as error:
+                is_there = error.errno != errno.ENOENT
+            if is_there:
+                yield path, each
+
+
+def _is_sound(path: Path, stranded: Extent) -> bool | None:
+    """Whether this copy of its block matches its checksum. None if the disk does not say, or if
+    the file is short: it may be half restored."""
+    regions = stranded.run.regions_of(stranded.blocks)
+    content, checksum = (bytearray(size_bytes) for _, size_bytes in regions)
+    try:
+        with opened(path) as descriptor:
+            for (offset, size_bytes), into in zip(regions, (content, checksum), strict=True):
+                if os.preadv(descriptor, [into], offset) < size_bytes:
+                    return None
+    except OSError:
+        return None
+    return not bad_blocks(stranded.run, stranded.blocks, memoryview(content), checksum)
+
+
+def _whole(run: Run, block: int) -> Extent:
+    return Extent(run, *run.bytes_of(range(block, block + 1)))
 
 
 def spans_of(rows: Iterable[int], record_bytes: int) -> Spans:
@@ -106,18 +171,18 @@ def _split(extents: Sequence[Extent], spans: Spans) -> tuple[list[Extent], list[
     return kept, taken
 
 
-def _around(kept: Sequence[Extent], erased: set[tuple[Run, int]]) -> Iterator[tuple[Extent, bool]]:
-    """The same bytes, each part with whether its block is erased. Only an end block can be."""
-    for extent in kept:
+def _around(extents: Sequence[Extent], marked: set[_Block]) -> Iterator[tuple[Extent, bool]]:
+    """The same bytes, each part with whether its block is marked. Only an end block can be."""
+    for extent in extents:
         run, start, end, blocks = extent.run, extent.start, extent.end, extent.blocks
         low, high = start, end
-        if (run, blocks[0]) in erased:
+        if (run, blocks[0]) in marked:
             low = min(end, (blocks[0] + 1) * run.block_bytes)
-        if (run, blocks[-1]) in erased:
+        if (run, blocks[-1]) in marked:
             high = max(low, blocks[-1] * run.block_bytes)
-        for first, last, must_move in ((start, low, True), (low, high, False), (high, end, True)):
+        for first, last, is_marked in ((start, low, True), (low, high, False), (high, end, True)):
             if first < last:
-                yield Extent(run, first, last), must_move
+                yield Extent(run, first, last), is_marked
 
 
 def punch_holes(path: Path, regions: Sequence[tuple[int, int]]) -> None:
