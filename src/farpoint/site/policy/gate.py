@@ -5,6 +5,7 @@ at that moment, and writes the audit log before anything is handed over.
 """
 
 import functools
+import itertools
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple, NoReturn
 
@@ -23,14 +24,16 @@ from farpoint.site.policy.labels.label import (
     of_aggregate,
     of_field,
 )
-from farpoint.site.policy.withdrawals import Withdrawals, erase_taken, lost
-from farpoint.site.store import Description, Store, Timing
+from farpoint.site.policy.labels.rows import Ids
+from farpoint.site.policy.withdrawals import Withdrawals, lost
+from farpoint.site.store import Description, Records, Store, Timing
 from farpoint.site.store.reader import Stored, StoredView
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import Budget, DatasetInfo
 
 _SHARED = "shared"
+_IMPORTS_CACHED_MAX = 4
 
 
 class Gate:
@@ -126,17 +129,24 @@ class Gate:
         tensors = {field: tensor for field, (tensor, *_) in fields.items()}
         self.require_records(labels.values())
         sources = self._require_grants(labels.values(), "")
-        saved = self._store.save(
-            name,
-            tensors,
-            owner=self._researcher,
-            provenance=encoding.encode(labels),
-            overwrite=overwrite,
-            still_wanted=still_wanted,
-            timing=timing,
-        )
-        if sources:
-            erase_taken(self._store, saved, Withdrawals(self._store))
+        check = functools.partial(self.require_records, labels.values())
+        try:
+            saved = self._store.save(
+                name,
+                tensors,
+                owner=self._researcher,
+                provenance=encoding.encode(labels),
+                overwrite=overwrite,
+                still_wanted=still_wanted,
+                timing=timing,
+                on_start=check,
+            )
+        except OperationFailed:
+            # A withdrawal may have cancelled it.
+            check()
+            raise
+        if sources and (taken := Withdrawals(self._store).fields_taken(saved)):
+            self._store.erase(saved, taken)
         self._record_done(
             "save", [name, *sources], sum(each.span_bytes for each in saved.fields.values())
         )
@@ -227,18 +237,23 @@ class Gate:
     def _labels(self, dataset: Description) -> dict[str, Label]:
         if dataset.owner == self._researcher:
             saved = encoding.decode(dataset.provenance)
-            gone = {*dataset.erased, *Withdrawals(self._store).fields_taken(dataset)}
+            withdrawals = Withdrawals(self._store)
+            gone = {*dataset.erased, *withdrawals.fields_taken(dataset)}
             if not (kept := [field for field in dataset.fields if field not in gone]):
                 raise lost(f"the save {dataset.name!r}")
-            return {field: self._on_own_terms(self._carried_over(saved[field])) for field in kept}
+            current = withdrawals.brought_up_to_date
+            return {
+                field: self._on_own_terms(current(self._carried_over(saved[field])))
+                for field in kept
+            }
         grant = self._grant_on(dataset)
         if grant is None:
             raise Store.unavailable(dataset.name)
         if grant.release == "private":
             raise self._only_sums(dataset.name)
-        source = _source(dataset, grant)
+        source, ids = replace(_source(dataset, grant), by_id=True), _ids(dataset.records)
         return {
-            field: of_field(source, field, item.shape[0], item.span_bytes // item.shape[0])
+            field: of_field(source, field, ids, item.span_bytes // item.shape[0])
             for field, item in dataset.fields.items()
         }
 
@@ -307,7 +322,13 @@ class Gate:
             balance = self._budgets.balance(dataset.name, self._researcher)
             info = replace(info, budget=Budget(grant.epsilon, grant.delta, *balance))
         ids = dataset.records.ranges()
-        return replace(info, import_id=dataset.version, record_ids=ids, revision=dataset.revision)
+        return replace(
+            info,
+            import_id=dataset.version,
+            record_ids=ids,
+            revision=dataset.revision,
+            is_lost=dataset.is_lost,
+        )
 
     def _in_force(self, source: Source, fresh: bool) -> Grant:
         """The grant in force on the import that a value comes from."""
@@ -392,6 +413,12 @@ def _terms(form: Form) -> _Terms:
 def _source(dataset: Description, grant: Grant) -> Source:
     withdrawals = len(dataset.records.withdrawals)
     return Source(dataset.name, grant.min_records, dataset.version, withdrawals)
+
+
+@functools.lru_cache(maxsize=_IMPORTS_CACHED_MAX)
+def _ids(records: Records) -> range | Ids:
+    ranges = [range(*each) for each in records.ranges()]
+    return ranges[0] if len(ranges) == 1 else Ids(itertools.chain(*ranges))
 
 
 def _datasets(labels: Iterable[Label]) -> list[str]:

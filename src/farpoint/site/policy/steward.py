@@ -1,15 +1,15 @@
 """What a data steward does to a site, running or stopped.
 
 An act that widens access is in the audit log before it takes effect. An act that narrows it takes
-effect first, so a log that cannot be written never keeps a door open.
+effect first, so a log that cannot be written never keeps a door open. `acts` sees those,
+and imports, through to their entries in the log.
 """
 
 import contextlib
 import functools
 import math
 import os
-import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import TYPE_CHECKING
 
 from farpoint.accounting import cost_of
@@ -17,9 +17,11 @@ from farpoint.config import SiteConfig, check_name
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed, SetupError
 from farpoint.site.catalogue import Embedded
 from farpoint.site.policy import terms
+from farpoint.site.policy.acts import Acts, outwait_cached_grants
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.budgets import Budgets, default_budget
-from farpoint.site.policy.grants import STALE_SECONDS_MAX, Grant, Grants, Release, grant_on_record
+from farpoint.site.policy.grants import Grant, Grants, Release, grant_on_record
+from farpoint.site.policy.intents import Act, signed
 from farpoint.site.policy.migration import migrate_grants
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
@@ -27,7 +29,7 @@ from farpoint.wire.layout import Layout
 if TYPE_CHECKING:
     import torch
 
-    from farpoint.site.store import Description, Store, Writer
+    from farpoint.site.store import Batch, Description, Entry, Store, Writer
 
 _IDS_LOGGED_MAX = 100
 
@@ -47,6 +49,7 @@ class Steward:
         self.grants = Grants(self.catalogue)
         self.budgets = Budgets(self.catalogue)
         self.audit = Audit(config.state, self.catalogue)
+        self.acts = Acts(config, self.catalogue, self.grants, self.audit, lambda: self.store)
 
     @functools.cached_property
     def store(self) -> "Store":
@@ -82,33 +85,49 @@ class Steward:
         overwrite: bool = False,
         descriptions: Mapping[str, FieldDescription] | None = None,
         append: bool = False,
+        write_map: Callable[["Batch"], None] | None = None,
     ) -> Iterator["Writer"]:
-        """Stream protected data in. Overwriting moves the grants; a new dataset has none."""
-        size_bytes = sum(layout.elements * layout.item_bytes for layout in layouts.values())
+        """Stream protected data in. Overwriting moves the grants; a new dataset has none.
+
+        Records that have names need `write_map`, which is called just before they are committed.
+        """
+        if append and overwrite:
+            raise SetupError("appending and overwriting exclude each other: choose one")
+        self.acts.finish()
+        is_named = write_map is not None
         if append:
-            if overwrite:
-                raise SetupError("appending and overwriting exclude each other: choose one")
             self.import_named(name)
-            with self.store.appender(name, layouts, descriptions) as writer:
-                yield writer
-            ids = writer.record_ids
-            self._record("append", "", [name], f"records {ids[0]} to {ids[-1]}", size_bytes)
-            return
-        with self.store.writer(
-            name, layouts, owner=None, overwrite=overwrite, descriptions=descriptions
-        ) as writer:
+            writing = self.store.appender(name, layouts, descriptions, is_named)
+        else:
+            writing = self.store.writer(
+                name,
+                layouts,
+                owner=None,
+                overwrite=overwrite,
+                descriptions=descriptions,
+                is_named=is_named,
+            )
+        with contextlib.ExitStack() as around_commit, writing as writer:
             yield writer
-            try:
-                self.store.describe(name)
-            except ObjectLost:
-                pass
-            except AccessDenied:
-                # An interrupted deletion may have left grants on this name.
-                self._revoke_all(name)
-        self._record("import", "", [name], f"{len(writer.record_ids)} records", size_bytes)
-        self.grants.carry_over(name, writer.description.version)
-        if overwrite:
-            self._purge()
+            [batch] = writer.description.records.batches
+            what = f"{batch.stop} records"
+            if append:
+                records = self.import_named(name).records
+                batch = records.with_batch(batch.token, batch.stop, is_named).batches[-1]
+                what = f"records {batch.start} to {batch.stop - 1}"
+            else:
+                self._end_stray_grants(name)
+            if write_map:
+                write_map(batch)
+            act = Act(
+                "append" if append else "import",
+                dataset=name,
+                detail=signed(what),
+                size_bytes=sum(each.elements * each.item_bytes for each in layouts.values()),
+                version=batch.token,
+                overwrites=overwrite,
+            )
+            around_commit.enter_context(self.acts.doing(act))
 
     def withdraw(
         self, name: str, ids: Collection[int], version: str | None = None
@@ -117,27 +136,40 @@ class Steward:
 
         With a `version`, it is refused if the import has been replaced since the ids were chosen.
         """
-        self.store.withdraw(name, version or self.import_named(name).version, ids)
-        try:
-            return self._purge()
-        finally:
-            listed = ", ".join(map(str, sorted(ids)[:_IDS_LOGGED_MAX]))
-            self._record("withdraw", "", [name], f"{len(set(ids))} records, ids {listed}")
+        if not ids:
+            raise SetupError("say which records to withdraw")
+        found, listed = self.import_named(name), ", ".join(map(str, sorted(ids)[:_IDS_LOGGED_MAX]))
+        act = Act(
+            "withdraw",
+            dataset=name,
+            detail=signed(f"{len(set(ids))} records, ids {listed}"),
+            version=version or found.version,
+            record=min(set(ids).difference(found.records.withdrawn) or ids),
+        )
+        self.acts.erased.clear()
+        is_done = self.acts.has_effect(act) and self.acts.resume(act)
+        self.acts.finish()
+        if not is_done:
+            with self.acts.doing(act):
+                self.store.withdraw(name, act.version, ids)
+        return self.acts.erased.copy()
 
     def delete_dataset(self, name: str) -> None:
         """Delete an import or any researcher's save, with its grants and copies of its records."""
+        found: Description | Entry | None
         try:
-            owner = self._describe(name).owner
+            found = self._describe(name)
         except (ObjectLost, OperationFailed):
-            owner = entry.owner if (entry := self.store.entry(name)) else None
-        # The data first: on a full disk, that is what makes room to write the rest.
-        self.store.delete(name, owner=owner)
-        try:
-            if owner is None:
-                self._purge()
-        finally:
-            self._revoke_all(name)
-            self._record("delete", owner or "", [name])
+            found = self.store.entry(name)
+        except SetupError:
+            if not self.acts.resume(Act("delete", dataset=name)):
+                raise
+            self.acts.finish()
+            return
+        owner, version = (found.owner, found.version) if found else (None, None)
+        self.acts.finish()
+        with self.acts.doing(Act("delete", owner or "", name, version=version or "")):
+            self.store.delete(name, owner=owner)
 
     def grant(
         self,
@@ -150,6 +182,7 @@ class Steward:
     ) -> Grant:
         """Give a grant or change one. `expires` is a Unix time, or infinity for never."""
         check_name("researcher", researcher)
+        self.acts.finish()
         entry = self.store.entry(dataset)
         # It then opens nothing but the aggregates that were saved from the deleted import.
         is_for_saves = entry is not None and entry.version is None and release == "aggregates"
@@ -172,74 +205,71 @@ class Steward:
         if epsilon is not None and budgets > self.budgets.cap(dataset):
             self.set_cap(dataset, math.ceil(budgets))
         if earlier:
-            _outwait_cached_grants()
+            outwait_cached_grants()
         return grant
 
     def revoke(self, dataset: str, researcher: str) -> None:
-        if not self.grants.revoke(dataset, researcher):
+        act = Act("revoke", researcher, dataset)
+        if not self.acts.has_effect(act):
+            self._narrow(act, lambda: self.grants.revoke(dataset, researcher))
+        elif not self._resumed(act):
             raise SetupError(
                 f"{researcher!r} has no grant on {dataset!r}: `farpoint site grants` lists them"
             )
-        self._narrowed("revoke", researcher, [dataset])
 
     def set_cap(self, dataset: str, budgets: float) -> None:
         """Let all of a dataset's researchers together spend this many default budgets."""
         if not 0 <= budgets < math.inf:
             raise SetupError(f"the cap must be a number of budgets, 0 or more, not {budgets}")
+        self.acts.finish()
         self.import_named(dataset)
         self._record("cap", "", [dataset], f"{budgets:g} default budgets for all researchers")
         self.budgets.set_cap(dataset, budgets)
 
     def stop_releases(self, stopped: bool) -> None:
         if stopped:
-            self.grants.stop_releases(True)
-            self._narrowed("stop-releases", "", [])
+            self._narrow(Act("stop-releases"), lambda: self.grants.stop_releases(True))
         else:
+            self.acts.finish()
             self._record("resume-releases", "", [])
             self.grants.stop_releases(False)
 
     def block(self, name: str) -> None:
         """End the sessions or links of whoever has a certificate in that name, and admit none."""
         check_name("researcher", name)  # Every site's name fits this rule too.
-        self.grants.block(name, True)
-        self._narrowed("block", name, [])
+        self._narrow(Act("block", name), lambda: self.grants.block(name, True))
 
     def unblock(self, name: str) -> None:
+        self.acts.finish()
         if name not in self.grants.blocked():
             raise SetupError(f"{name!r} is not blocked: `farpoint site grants` lists who is")
         self._record("unblock", name, [])
         self.grants.block(name, False)
-        _outwait_cached_grants()
+        outwait_cached_grants()
 
     def accept_audit_losses(self) -> None:
         """Let the log verify again after it came back old or empty. The loss stays on record."""
+        self.acts.finish()
         self._record("accept-loss", "", [])
         self.audit.accept_losses()
 
-    def _narrowed(self, event: str, researcher: str, datasets: list[str]) -> None:
-        _outwait_cached_grants()
-        try:
-            self._record(event, researcher, datasets)
-        except OperationFailed as error:
-            raise OperationFailed(f"it has taken effect, but is not logged: {error}") from error
+    def _narrow(self, act: Act, change: Callable[[], object]) -> None:
+        if not (self.acts.has_effect(act) and self._resumed(act)):
+            with self.acts.doing(act):
+                change()
+                outwait_cached_grants()
+        self.acts.finish(switches_only=True)
+
+    def _resumed(self, act: Act) -> bool:
+        """For a switch that is set already."""
+        outwait_cached_grants()
+        return self.acts.resume(act)
 
     def import_named(self, name: str) -> "Description":
         found = self._describe(name)
         if owner := found.owner:
             raise SetupError(f"{name!r} is {owner}'s own save: this is only for imports")
         return found
-
-    def _purge(self) -> list["Description"]:
-        # Imported late, since labels need PyTorch.
-        from farpoint.site.policy.withdrawals import purge
-
-        _outwait_cached_grants()
-        # It sweeps what dead writers left, but passes over a dataset that it cannot mend.
-        self.store.recover()
-        saves = purge(self.store, self._config.run_dir, self.store.list())
-        for save in saves:
-            self._record("erase", save.owner or "", [save.name], "it held records that are gone")
-        return saves
 
     def _describe(self, name: str) -> "Description":
         try:
@@ -249,20 +279,14 @@ class Steward:
                 f"{self._config.name} has no dataset {name!r}: `farpoint site datasets` lists them"
             ) from None
 
-    def _revoke_all(self, dataset: str) -> None:
-        for grant in self.grants.list():
-            if grant.dataset == dataset and self.grants.revoke(dataset, grant.researcher):
-                self._record("revoke", grant.researcher, [dataset], "its dataset is gone")
+    def _end_stray_grants(self, name: str) -> None:
+        """A deleted dataset's name may have grants, for the sake of what was saved from it."""
+        try:
+            self.store.describe(name)
+        except ObjectLost:
+            pass
+        except AccessDenied:
+            self.acts.revoke_all(name)
 
-    def _record(
-        self, event: str, researcher: str, datasets: list[str], what: str = "", size_bytes: int = 0
-    ) -> None:
-        # Stewards run as the site's user, through sudo, which notes who they are.
-        who = os.environ.get("SUDO_USER") or f"user {os.getuid()}"
-        detail = f"{what}; by {who}" if what else f"by {who}"
-        self.audit.record(event, researcher, datasets, detail=detail, size_bytes=size_bytes)
-
-
-def _outwait_cached_grants() -> None:
-    """So that a change is in force in every executor by the time that its command returns."""
-    time.sleep(STALE_SECONDS_MAX)
+    def _record(self, event: str, researcher: str, datasets: list[str], what: str = "") -> None:
+        self.audit.record(event, researcher, datasets, detail=signed(what))

@@ -1,20 +1,21 @@
 """What a withdrawal or a deletion takes with it: every value that holds one of the records.
 
 The store erases the records themselves. Labels say which saves, shares and pointers hold them too.
-A save or share that is committed during `purge` checks itself afterwards, so it is not missed.
+A save or share checks itself once it can be found, so none that is under way is missed.
 """
 
+import contextlib
 import functools
-import logging
-from collections.abc import Iterable
 from pathlib import Path
 
-from farpoint.errors import FarpointError, ObjectLost
+from msgspec.structs import replace
+
+from farpoint.errors import FarpointError, ObjectLost, OperationFailed
 from farpoint.site.memory.shares import remove_shares
 from farpoint.site.policy.labels import Label, Source, encoding, holds_any
-from farpoint.site.store import Description, Store
-
-_log = logging.getLogger(__name__)
+from farpoint.site.policy.labels.label import bare, interned
+from farpoint.site.policy.labels.rows import Rows, renumbered
+from farpoint.site.store import Description, Records, Store
 
 
 def lost(what: str) -> ObjectLost:
@@ -29,16 +30,19 @@ class Withdrawals:
 
     def __init__(self, store: Store) -> None:
         self._entry = functools.cache(store.entry)
-        self._rows: dict[Source, frozenset[int] | None] = {}
+        self._gone: dict[Source, frozenset[int] | None] = {}
 
     def takes(self, label: Label) -> bool:
         for source in label.sources:
-            if source not in self._rows:
-                self._rows[source] = self._rows_gone(source)
-            rows = self._rows[source]
-            if (rows is None or rows) and holds_any(label, source.dataset, rows):
+            if source not in self._gone:
+                self._gone[source] = self._records_gone(source)
+            gone = self._gone[source]
+            if (gone is None or gone) and holds_any(label, source.dataset, gone):
                 return True
         return False
+
+    def takes_any(self, encoded: bytes) -> bool:
+        return any(map(self.takes, encoding.decode(encoded).values()))
 
     def fields_taken(self, save: Description) -> list[str]:
         """Those that are still on disk."""
@@ -47,37 +51,65 @@ class Withdrawals:
             key for key, label in labels.items() if key not in save.erased and self.takes(label)
         ]
 
-    def _rows_gone(self, source: Source) -> frozenset[int] | None:
+    def brought_up_to_date(self, label: Label) -> Label:
+        """A saved label that nothing has taken, as it would be had its imports been opened now."""
+        sources, numberings = set(), set()
+        for source in label.sources:
+            entry = self._entry(source.dataset)
+            if entry is None or entry.version != source.version:
+                sources.add(source)
+                continue
+            sources.add(replace(source, withdrawals=len(entry.records.withdrawals), by_id=True))
+            if source.dataset in label.form.datasets:
+                earlier = 0 if source.by_id else source.withdrawals
+                numberings.add(entry.records.after(earlier) if earlier else Records())
+        form = label.form.but(sources=frozenset(sources))
+        if label.rows is None:
+            return bare(form)
+        return Label(interned(form), _by_id(label.rows, numberings))
+
+    def _records_gone(self, source: Source) -> frozenset[int] | None:
         """As that source numbers them. None stands for all."""
         if (entry := self._entry(source.dataset)) is None:
             return frozenset()
         if entry.version != source.version:
             return None
-        return frozenset(entry.records.rows_withdrawn_since(source.withdrawals))
+        records = entry.records
+        since = records.ids_withdrawn_since if source.by_id else records.rows_withdrawn_since
+        return frozenset(since(source.withdrawals))
 
 
-def purge(store: Store, run_dir: Path, datasets: Iterable[Description]) -> list[Description]:
-    """Finish every withdrawal and deletion so far. It gives the saves that lost fields."""
+def _by_id(rows: Rows, numberings: set[Records]) -> Rows:
+    """A label with several numberings does not say which its rows have, so all of them count."""
+    if not any(each.withdrawals for each in numberings):
+        return rows
+    known = sorted(record for record in rows.held if record >= 0)
+    latest, *others = sorted(
+        numberings, key=lambda each: (-len(each.withdrawals), each.withdrawals)
+    )
+    found = renumbered(rows, dict(zip(known, latest.ids_of(known), strict=True)))
+    return found.but_holding(found.also.union(*(each.ids_of(known) for each in others)))
+
+
+def erase_shares(store: Store, run_dir: Path) -> None:
+    remove_shares(run_dir, Withdrawals(store).takes_any)
+
+
+def erase_unfinished_saves(store: Store) -> None:
     withdrawals = Withdrawals(store)
-    remove_shares(run_dir, lambda packed: any(map(withdrawals.takes, _labels_in(packed))))
-    return [each for each in datasets if erase_taken(store, each, withdrawals)]
+
+    def must_go(encoded: bytes) -> bool:
+        try:
+            return withdrawals.takes_any(encoded)
+        except OperationFailed:
+            # Its labels are still being written, so it has yet to check itself.
+            return False
+
+    store.cancel_saves(must_go)
 
 
 def recover(store: Store) -> None:
-    """At a start, for what a crash interrupted or an old disk brought back."""
     for dataset in store.recover():
-        try:
-            erase_taken(store, dataset, Withdrawals(store))
-        except FarpointError as error:
-            # The gate still keeps it from being opened.
-            _log.error("could not erase withdrawn records from %r: %s", dataset.name, error)
-
-
-def erase_taken(store: Store, dataset: Description, withdrawals: Withdrawals) -> bool:
-    if fields := withdrawals.fields_taken(dataset):
-        store.erase(dataset, fields)
-    return bool(fields)
-
-
-def _labels_in(packed: bytes) -> Iterable[Label]:
-    return encoding.decode(packed).values()
+        with contextlib.suppress(FarpointError):
+            if fields := Withdrawals(store).fields_taken(dataset):
+                store.erase(dataset, fields)
