@@ -12,9 +12,8 @@ from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import orders
 from farpoint.site.catalogue import Catalogue, Embedded
-from farpoint.site.policy import withdrawals
 from farpoint.site.policy.audit import Audit
-from farpoint.site.policy.recovery import recover_policy
+from farpoint.site.policy.recovery import recover_policy, recover_records
 from farpoint.site.store import Scrubber, Store
 from farpoint.wire import frames
 
@@ -38,8 +37,8 @@ def main(config: SiteConfig, pipe: socket.socket, *, recovers: bool) -> NoReturn
         catalogue = Embedded.of(config)
         store = open_store(config, catalogue)
         if recovers:
-            recover_policy(config.state, catalogue, Audit(config.state, catalogue))
-            withdrawals.recover(store)
+            recover_policy(config.state, catalogue, audit := Audit(config.state, catalogue))
+            recover_records(config, catalogue, audit, store)
     except SetupError as error:
         pipe.sendall(frames.framed(orders.Ready(str(error))))
         os._exit(1)
