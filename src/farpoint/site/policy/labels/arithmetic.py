@@ -4,11 +4,13 @@ import dataclasses
 import math
 from collections.abc import Callable, Sequence
 
-from farpoint.site.policy.labels import masks, pooling, rows
+from farpoint.site.policy.labels import extremes, groups, masks, pooling, rows
+from farpoint.site.policy.labels.batches import keeps_rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.flow import Axes, broadcast, flow, guess, summed
+from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import OPEN, Kind, Role
-from farpoint.site.policy.labels.masks import Operands
+from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN, Operands
 from farpoint.site.policy.labels.view import View, scattered
 from farpoint.wire.operations import MEAN, STATISTICS, SUM
 
@@ -18,8 +20,6 @@ RuleFunction = Callable[[RuleCall], Results]
 RECORDS_PER_CLASS_MIN = 2
 """With fewer for each distinct value, `unique` lists the records' values, not their classes."""
 CLASSES_MAX = 256
-IMAGE_ELEMENTS_MIN = 64
-"""In anything smaller, such as a one-hot label, a position is as good as a value."""
 _MOVES = frozenset({"flip", "roll", "rot90", "constant_pad_nd", "repeat"})
 
 
@@ -52,10 +52,13 @@ def layer(*summing: int) -> RuleFunction:
 
     def rule(call: RuleCall) -> Results:
         views = call.tensors()
-        return [
+        results = [
             None if s is None else (summed if at in summing else guess)(call, views, s, Role.DATA)
             for at, s in enumerate(call.shapes)
         ]
+        if keeps_rows(call):
+            return results
+        return [blurred(call, view) if view and view.factors else view for view in results]
 
     return rule
 
@@ -105,6 +108,27 @@ def elementwise(call: RuleCall) -> Results:
     return _pointwise(call, call.tensors())
 
 
+def multiply_add(call: RuleCall) -> Results:
+    """`addcmul` and `addcdiv`, either of whose factors may be a mask."""
+    views, factors = call.tensors(), [call["tensor1"], call["tensor2"]]
+    if any(view.role in pooling.TRAINING for view in views) or not any(f.rows for f in factors):
+        return _pointwise(call, views)
+    [term] = _pointwise(dataclasses.replace(call, family="mul"), factors)
+    assert term is not None
+    return _pointwise(call, [*call.tensors("tensor1", "tensor2"), term])
+
+
+def diagonal(call: RuleCall) -> Results:
+    """`diag_embed`: what lay along the last axis lies along both new ones."""
+    source: View = call["self"]
+    [result] = without_rule(call)
+    if result is None or all(f.axis != len(source.shape) - 1 for f in source.factors):
+        return [result]
+    axes = [call.arguments.get(name, usual) for name, usual in (("dim1", -2), ("dim2", -1))]
+    factors = [Factor(axis % len(call.shape), 1, call.shape[axis]) for axis in axes]
+    return [result.with_form(blended=True).but(factors=tuple(factors))]
+
+
 def overwrite(call: RuleCall) -> Results:
     """`copy_` and `fill_`, whose results owe nothing to `self`."""
     return _pointwise(call, call.tensors("self"))
@@ -122,19 +146,24 @@ def reduction(call: RuleCall) -> Results:
 
 
 def extreme(call: RuleCall) -> Results:
-    """The largest value of a batch may leave, but not a whole record's worth of them."""
+    """A batch's largest or middle value may leave, but not a whole record's worth of them."""
     source: View = call["self"]
     if call.arguments.get("other") is not None:
         return elementwise(call)
     results = reduction(call)
-    if not source.factors or (first := results[0]) is None or first.kind is not Kind.AGGREGATE:
+    is_apart = results[0] is None or results[0].factors
+    if is_apart or not extremes.keeps_positions(source, call.axes(len(source.shape))):
         return results
-    if not 1 < first.elements == source.elements // source.factors[0].length:
-        return results
-    picked = scattered(call.trace, source.but(shape=call.shape), (), call.name)
-    cause = f"{call.name} makes a record out of single records' values"
-    # Like weights, it may scale other records without making them its own.
-    return [picked.with_form(role=Role.WEIGHTS, cause=cause)] * len(results)
+    return [extremes.picked(call, source, call.shape)] * len(results)
+
+
+def norm(call: RuleCall) -> Results:
+    """One of infinite order is an extreme."""
+    source: View = call["self"]
+    order = call.arguments.get("ord", call.arguments.get("p"))
+    is_wide = extremes.keeps_positions(source, call.axes(len(source.shape)))
+    is_extreme = is_wide and order is not None and call.trace.ask(math.isinf, order)
+    return extreme(call) if is_extreme else reduction(call)
 
 
 def total(call: RuleCall) -> Results:
@@ -193,7 +222,9 @@ def product(result: str, **factors: str) -> RuleFunction:
         found = flow(call, operands, result, call.shape, Role.DATA)
         for view, names in operands:
             free = [result.index(names[axis]) for axis in view.varying if names[axis] in result]
-            if free and found.role is Role.SUMMARY and _picks_records(call, view):
+            # A row of a chosen matrix, such as a graph's, may pick a few records.
+            is_chosen = found.role is Role.SUMMARY and view.kind is Kind.OPEN
+            if free and (is_chosen or groups.is_table_lookup(view, found, free)):
                 picked = guess(call, [view for view, _ in operands], call.shape, Role.DATA)
                 found = scattered(call.trace, picked, free, call.name)
         if found.kind is Kind.PARTIAL and all(
@@ -208,15 +239,6 @@ def product(result: str, **factors: str) -> RuleFunction:
         return _pointwise(adding, [found, *biases])
 
     return rule
-
-
-def _picks_records(call: RuleCall, matrix: View) -> bool:
-    """A row of a chosen matrix, such as a graph's, or a rare class's may pick a few records."""
-    is_count = all(view.role is Role.GROUPS for view in call.tensors())
-    if matrix.role is not Role.GROUPS or not matrix.factors or is_count:
-        return matrix.kind is Kind.OPEN
-    groups, axis = call.values(matrix.operand), matrix.factors[0].axis
-    return call.trace.ask(masks.has_small_group, groups, axis, matrix.form.min_records)
 
 
 def trilinear(call: RuleCall) -> Results:

@@ -8,7 +8,7 @@ Records on an axis with no name stay records, and `guess` finds them an axis of 
 import math
 from collections.abc import Hashable, Sequence
 
-from farpoint.site.policy.labels import masks, pooling, rows
+from farpoint.site.policy.labels import groups, masks, pooling, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import Kind, Role
@@ -50,6 +50,11 @@ def flow(
     elif len(places) == 1 and not form.blended and form.role is not Role.GRADIENT:
         [name] = places
         value = masks.applied(call, value, operands, name, lengths[0])
+        by_group = _by_group(
+            call, operands, name, axes, View(value.form, shape, value.rows, (*kept,))
+        )
+        if by_group is not None:
+            return by_group
     elif kept and not form.blended and form.support >= math.prod(lengths):
         # A batch that was reshaped into groups: each group is summed on its own.
         group = math.prod(lengths) // math.prod(factor.length for factor in kept)
@@ -57,6 +62,26 @@ def flow(
             return _summed(call, View(form.but(support=group), shape))
     result = View(value.form, shape, value.rows, tuple(kept[:2]))
     return result if kept else _summed(call, result)
+
+
+def _by_group(
+    call: RuleCall, operands: Operands, name: Hashable, axes: Axes, result: View
+) -> View | None:
+    """If a mask makes too small a group, the records lie along the groups too."""
+    if call.family not in masks.PRODUCTS and call.family not in masks.CONDITIONS:
+        return None
+    if result.form.support < 2:
+        return None
+    across = groups.thin_axis(call, operands, name, result)
+    if across is None or across not in axes:
+        return None
+    axis, cause = axes.index(across), f"{masks.CAUSE} {call.name} makes too small a group"
+    if not result.factors:
+        return scattered(call.trace, result.with_form(cause=cause), [axis], call.name)
+    return result.with_form(cause=cause, blended=True).but(
+        rows=call.trace.compute(rows.holding, result.rows, result.rows),
+        factors=(*result.factors, Factor(axis, 1, result.shape[axis])),
+    )
 
 
 def summed(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | None = None) -> View:
@@ -130,6 +155,8 @@ def _without_axis(
     """The result, if it has no use for a record axis."""
     records = [view for view in views if view.factors]
     if records and all(view.kind is not Kind.SEALED for view in views):
+        if any(map(groups.is_table_gradient, records)):
+            return None
         if call.family not in pooling.UPDATES:
             # All gradients of a loss on a few records are those records', wherever they lie.
             if not any(v.kind is Kind.PARTIAL and v.role is Role.GRADIENT for v in views):

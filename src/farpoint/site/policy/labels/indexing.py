@@ -2,15 +2,14 @@
 
 import dataclasses
 import functools
-from collections import defaultdict
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import torch
 
-from farpoint.site.policy.labels import pooling, rows
+from farpoint.site.policy.labels import extremes, groups, pooling, rows
 from farpoint.site.policy.labels.arithmetic import (
-    IMAGE_ELEMENTS_MIN,
     Results,
     blurred,
     each,
@@ -22,6 +21,7 @@ from farpoint.site.policy.labels.flow import Axes, broadcast, flow, summed
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.joining import are_unlike, side_by_side
 from farpoint.site.policy.labels.label import Kind, Role
+from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN
 from farpoint.site.policy.labels.view import View, scattered
 
 BATCHES_CACHED_MAX = 64
@@ -165,10 +165,35 @@ def gather(call: RuleCall) -> Results:
         role = Role.SUMMARY if is_quantile else None
         return each(call, [(base, every), (positions, every)], every, role)
     if is_quantile:
-        return total(call)
+        return _quantiles(call, base, positions, axis)
     if not positions.factors:
         base = _selected(call, base, factor, positions, 0)
     return [side_by_side(call, [base, _riding(positions)], axis)]
+
+
+def _quantiles(call: RuleCall, ordered: View, ranks: View, axis: int) -> Results:
+    """The middle of each column of a table may leave, but not its ends, nor a median scan."""
+    if not extremes.keeps_positions(ordered, [axis]):
+        return total(call)
+    count, form = ordered.shape[axis], ordered.form
+    if ordered.elements // count < IMAGE_ELEMENTS_MIN:
+        facts = (call.values(ranks.operand), count, max(form.support, 1), form.min_records)
+        if call.trace.ask(extremes.are_central, *facts):
+            return total(call)
+    return [extremes.picked(call, ordered, call.shape)]
+
+
+def embedding_gradient(call: RuleCall) -> Results:
+    gradient, indices = call.tensors()[0], call["indices"]
+    axis = indices.varying[0] if indices.varying else 0
+    if groups.fills_table(call, gradient, indices, axis, call.shape[0]):
+        return [_in_table(call, [gradient, indices], 0)]
+    return [summed(call, call.tensors(), call.shape, Role.DATA)]
+
+
+def _in_table(call: RuleCall, views: Sequence[View], axis: int) -> View:
+    cause = f"{call.name} gives each record a row that too few others share"
+    return side_by_side(call, views, axis).with_form(cause=cause)
 
 
 def nonzero(call: RuleCall) -> Results:
@@ -206,12 +231,20 @@ def scatter(call: RuleCall) -> Results:
     base, positions, values = call["self"], call["index"], call.tensors("self", "index")
     [axis] = call.axes(len(base.shape))
     factors = [factor for view in (positions, *values) for factor in view.factors]
+    is_class = positions.elements == math.prod(factor.length for factor in positions.factors)
+    is_one_hot = (
+        base.kind is Kind.OPEN
+        and not values
+        and (positions.role is Role.RAW or (positions.role is Role.SUMMARY and is_class))
+    )
     if any(factor.axis == axis for factor in factors) or not (factors or base.factors):
-        adds = call.family == "scatter_add" or call.arguments.get("reduce") is not None
-        return [_placed(call, values, [positions], axis, adds)]
-    every = range(len(base.shape))
-    is_one_hot = base.kind is Kind.OPEN and not values and positions.role is Role.RAW
-    role = Role.GROUPS if is_one_hot else None
+        reduce = call.arguments.get("reduce")
+        picks = reduce in ("amax", "amin") and positions.elements > positions.shape[axis]
+        adds = call.family == "scatter_add" or (reduce is not None and not picks)
+        found = _placed(call, values, [positions], axis, adds)
+        is_single = is_one_hot and is_class and found.role is Role.RAW
+        return [found.with_form(role=Role.GROUPS) if is_single else found]
+    every, role = range(len(base.shape)), Role.GROUPS if is_one_hot else None
     return each(call, [(view, every) for view in call.tensors()], every, role)
 
 
@@ -229,9 +262,16 @@ def _placed(
     base: View = pooling.ripened(call["self"])
     views, written = [base, *values, *indices], [*values, *indices]
     is_gradient = any(view.role is Role.GRADIENT for view in values)
-    if any(view.kind is Kind.SEALED for view in views) or (
-        is_gradient and any(view.kind is Kind.PARTIAL for view in values)
-    ):
+    if any(view.kind is Kind.SEALED for view in views):
+        return summed(call, views, call.shape)
+    if is_gradient and adds and len(indices) == len(values) == 1:
+        [gradient], [index] = values, indices
+        along = axis + (index.varying[0] if index.varying and "indices" in call.arguments else 0)
+        # A small batch's gradient has no axis, so it could be a choice among one record's classes.
+        is_by_record = bool(gradient.factors) or axis == 0
+        if is_by_record and groups.fills_table(call, gradient, index, along, call.shape[axis]):
+            return _in_table(call, views, axis)
+    if is_gradient and any(view.kind is Kind.PARTIAL for view in values):
         return summed(call, views, call.shape)
     if adds and not base.factors and not any(_keeps_apart(index) for index in indices):
         is_count = not any(view.rows for view in values)
@@ -264,12 +304,4 @@ def _has_large_groups(call: RuleCall, values: Sequence[View], indices: Sequence[
         return False
     index, needed = indices[0], source.form.min_records
     arguments = (source.rows, call.values(index.operand), index.varying[0], needed)
-    return call.trace.ask(_are_groups_large, *arguments)
-
-
-def _are_groups_large(source: rows.Rows, index: torch.Tensor, axis: int, needed: int) -> bool:
-    places = index.as_strided((index.shape[axis],), (index.stride(axis),)).tolist()
-    groups = defaultdict(list)
-    for place, entry in zip(places, rows.exactly(source, len(places)).entries, strict=True):
-        groups[place].append(entry)
-    return all(rows.Rows(tuple(group)).support >= needed for group in groups.values())
+    return call.trace.ask(groups.are_large, *arguments)

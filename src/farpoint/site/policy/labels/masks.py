@@ -13,11 +13,13 @@ from farpoint.site.policy.labels.view import View
 Operands = Sequence[tuple[View, Sequence[Hashable]]]
 """Each with names for its leading axes."""
 
-PRODUCTS = frozenset({"mul", "dot", "mv", "addmv", "mm", "addmm", "bmm"})
+PRODUCTS = frozenset({"mul", "dot", "mv", "addmv", "mm", "addmm", "bmm", "baddbmm"})
 CAUSE = "the mask in"
+IMAGE_ELEMENTS_MIN = 64
+"""In anything smaller, such as a one-hot label, a position is as good as a value."""
 _RAW = (Role.RAW, Role.COLUMN, Role.GROUPS)
 _WEIGHTED = ("binary_cross_entropy", "binary_cross_entropy_with_logits")
-_CONDITIONS = {"where": "condition", "masked_fill": "mask"}
+CONDITIONS = {"where": "condition", "masked_fill": "mask"}
 
 
 def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, count: int) -> Value:
@@ -25,13 +27,19 @@ def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, co
     columns = [view for view, names in operands if _is_column(view, names, name, count)]
     held = [view for view, _ in operands if view.rows]
     keeps = True
-    if call.family in _CONDITIONS:
-        condition = call[_CONDITIONS[call.family]]
+    if call.family in CONDITIONS:
+        condition = call[CONDITIONS[call.family]]
         branches = [view for view in held if view.operand != condition.operand]
         if len(branches) != 1 or condition not in columns:
             return value
         keeps = call.family == "where" and branches[0].operand == call["self"].operand
         columns, are_counts = [condition], False
+    elif call.family == "lerp":
+        ends = [view for view in held if view is not call["weight"]]
+        if len(ends) != 1 or call["weight"] not in columns:
+            return value
+        keeps = ends[0] is call["end"]
+        columns, are_counts = [call["weight"]], False
     elif call.family in _WEIGHTED:
         columns, are_counts = [view for view in columns if view is call["weight"]], False
     elif call.family in PRODUCTS and len(operands) > 1:
@@ -66,14 +74,13 @@ def is_repeated_column(views: Sequence[View]) -> bool:
     )
 
 
-def has_small_group(groups: Tensor, axis: int, needed: int) -> bool:
-    """Of a one-hot matrix whose records lie along this axis."""
-    sizes = groups.count_nonzero(axis)
-    return bool(((sizes > 0) & (sizes < needed)).any())
+def may_select(view: View) -> bool:
+    """Whether an operand may single records out, as a mask or an index: it is raw, or chosen."""
+    return view.operand >= 0 and view.role in ((Role.DATA,) if view.kind is Kind.OPEN else _RAW)
 
 
 def _is_column(view: View, names: Sequence[Hashable], name: Hashable, count: int) -> bool:
-    if view.operand < 0 or view.role not in ((Role.DATA,) if view.kind is Kind.OPEN else _RAW):
+    if not may_select(view):
         return False
     if count == 1:
         return view.kind is Kind.PARTIAL and not view.varying
@@ -98,7 +105,7 @@ def _kept(
     if are_counts and all({0, 1}.issuperset(column) for column in columns):
         return source
     row = columns[0] if len(columns) == 1 else list(map(all, zip(*columns, strict=True)))
-    return rows.kept(source, row if keeps else [not value for value in row])
+    return rows.kept(source, row if keeps else [value != 1 for value in row])
 
 
 def _support_up_to(found: rows.Rows, source: rows.Rows, limit: int) -> int | None:

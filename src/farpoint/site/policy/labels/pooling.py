@@ -8,7 +8,7 @@ Anything else stays as individual as its most individual operand.
 import math
 from collections.abc import Sequence
 
-from farpoint.site.policy.labels import masks, rows
+from farpoint.site.policy.labels import extremes, masks, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.label import Kind, Role
 from farpoint.site.policy.labels.trace import Value
@@ -16,8 +16,9 @@ from farpoint.site.policy.labels.view import Shape, View, derived
 
 UPDATES = frozenset({"add", "sub", "lerp", "addcmul", "addcdiv", "maximum", "minimum"})
 """The operations with which optimizers fold a batch into their state."""
+CHANNELS_MAX = 4
 _PASSED_ON = {Role.SORTED: Role.DATA, Role.COLUMN: Role.RAW}
-_TRAINING = (Role.GRADIENT, Role.WEIGHTS)
+TRAINING = (Role.GRADIENT, Role.WEIGHTS)
 
 
 def ripened(view: View) -> View:
@@ -37,7 +38,7 @@ def role_of(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     protected = [view for view in views if view.form.sources]
     if not protected:
         return Role.NOISE if any(view.role is Role.NOISE for view in views) else Role.DATA
-    data = [view for view in protected if view.role not in _TRAINING]
+    data = [view for view in protected if view.role not in TRAINING]
     if "_backward" in call.family or any(view.role is Role.GRADIENT for view in protected):
         # The gradient of `logcumsumexp` adds logarithms where others multiply.
         if call.family not in UPDATES or any(view.form.blended for view in data):
@@ -63,7 +64,12 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     role = role_of(call, views, shape, role)
     if sealed := [view for view in views if view.kind is Kind.SEALED]:
         return View(derived(Kind.SEALED, views, cause=sealed[0].form.cause), shape)
-    if call.family in UPDATES and role in _TRAINING:
+    picked = [view for view in views if extremes.is_picked(view)]
+    if picked and all(v in picked or not (v.rows or v.role in TRAINING) for v in views):
+        form = derived(Kind.PARTIAL, views, cause=picked[0].form.cause, role=Role.WEIGHTS)
+        value = carrying(call, Value(form, picked[0].rows), picked)
+        return View(form, shape, value.rows)
+    if call.family in UPDATES and role in TRAINING:
         return added(call, views, shape, role)
     if terms := _terms_of_total(call, views, shape):
         is_state = call.name.endswith("_") and views[0].role is Role.WEIGHTS
@@ -86,14 +92,16 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     lead = min(leading, key=lambda view: view.form.support)
     form = derived(Kind.PARTIAL, views, support=lead.form.support, cause=lead.form.cause, role=role)
     value = carrying(call, Value(form, lead.rows), data)
-    if lead.form.support == 1 and role not in _TRAINING:
+    if lead.form.support == 1 and role not in TRAINING:
         value = masks.applied(call, value, [(view, ()) for view in views], None, 1)
     return View(value.form, shape, value.rows)
 
 
 def _terms_of_total(call: RuleCall, views: Sequence[View], shape: Shape) -> list[View]:
     """Summaries add up with each other and into weights, and other partials only with partials."""
-    if call.family not in UPDATES:
+    # A running extreme of many positions may be one record, as `amax` of them would.
+    is_extreme = call.family in ("maximum", "minimum") and math.prod(shape) > CHANNELS_MAX
+    if call.family not in UPDATES or is_extreme:
         return []
     in_place = call.name.endswith("_")
     terms = [
@@ -138,8 +146,8 @@ def added(
     value = Value(form.but(role=role), widest.rows)
     if not all(call.trace.holds(rows.covers, widest.rows, term.rows) for term in terms):
         value = call.trace.rows(value.form, rows.united, *dict.fromkeys(t.rows for t in terms))
-    if role in _TRAINING and value.form.support >= form.min_records:
+    if role in TRAINING and value.form.support >= form.min_records:
         return View(derived(Kind.AGGREGATE, views, least=value.form.support, role=role), shape)
-    if role not in _TRAINING and value.form.support > max(form.support, 1):
+    if role not in TRAINING and value.form.support > max(form.support, 1):
         return View(value.form.but(role=Role.SUMMARY), shape, value.rows)
     return View(value.form, shape, value.rows)

@@ -26,6 +26,7 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("embedding pixel_shuffle pixel_unshuffle channel_shuffle im2col col2im", layer()),
     ("log_sigmoid_forward log_sigmoid_backward", arithmetic.elementwise),
     ("_prelu_kernel _prelu_kernel_backward lift_fresh_copy alias_copy", arithmetic.elementwise),
+    ("addcmul addcdiv", arithmetic.multiply_add),
     ("copy fill", arithmetic.overwrite),
     # Factories and noise.
     (" ".join(allow_list.FILLED_FACTORIES | allow_list.FACTORIES) + " zero", arithmetic.constant),
@@ -36,9 +37,9 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     # Reductions and scans.
     ("sum nansum mean prod var std var_mean std_mean logsumexp", arithmetic.reduction),
     ("all any _is_all_true _is_any_true count_nonzero argmax argmin", arithmetic.reduction),
-    ("norm linalg_vector_norm powsum linalg__powsum", arithmetic.reduction),
-    ("median nanmedian kthvalue mode", arithmetic.reduction),
-    ("max min amax amin aminmax", arithmetic.extreme),
+    ("powsum linalg__powsum", arithmetic.reduction),
+    ("norm linalg_vector_norm", arithmetic.norm),
+    ("max min amax amin aminmax median nanmedian kthvalue mode", arithmetic.extreme),
     ("histc histogram trace dist vdot", arithmetic.total),
     ("linalg_lstsq", arithmetic.least_squares),
     ("_unique _unique2 unique_consecutive", arithmetic.unique),
@@ -58,7 +59,8 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("_cdist_forward _euclidean_dist _cdist_backward", arithmetic.distances),
     # Layers whose results sum over the batch.
     ("convolution_backward native_layer_norm_backward native_group_norm_backward", layer(1, 2)),
-    ("embedding_dense_backward _embedding_bag_backward _embedding_bag_dense_backward", layer(0)),
+    ("embedding_dense_backward _embedding_bag_backward", indexing.embedding_gradient),
+    ("_embedding_bag_dense_backward", indexing.embedding_gradient),
     ("mkldnn_rnn_layer_backward", layer(1, 2, 3, 4)),
     ("native_batch_norm _native_batch_norm_legit _batch_norm_with_update", arithmetic.batch_norm),
     ("_native_batch_norm_legit_no_training", arithmetic.batch_norm),
@@ -68,6 +70,7 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("nll_loss_forward nll_loss2d_forward", arithmetic.loss),
     # Moving elements.
     ("cat stack", joining.cat),
+    ("diag_embed", arithmetic.diagonal),
     ("repeat", joining.repeat),
     ("slice_backward select_backward", joining.into_zeros),
     ("gather", indexing.gather),

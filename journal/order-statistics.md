@@ -1,0 +1,15 @@
+# The extremes of repeated rows left the site
+
+**How it showed.** `extremes_of_repeated_rows_leave_the_site`: `x.amax(0)` was refused, but after `repeat`, `cat`, `stack` or a reshape it
+gave the brightest scan, and a save of it outlived that scan's withdrawal. `kthvalue` and `quantile` always passed.
+
+**Cause.** The rule compared the result's size with exactly one row's. A refused extreme also counted as one record, so ten made a total.
+
+**Fix.** `labels/extremes.py` asks what each value of the result spans within a record. Unless that is an image, the result is refused.
+The rule covers medians, modes, `kthvalue`, quantiles, norms of infinite order, `scatter_reduce` and running maxima. Such a value holds
+all its records and counts as none. `tests/gate/test_groups_and_extremes.py` shows it.
+
+**Cost.** `x.median(0)` and a median scan are refused now.
+
+**Limit.** `tests/gate/honest/` needs `x.quantile(0.5, 0)` of a table, so central quantiles of under 64 columns still leave. Where one
+patient is in the middle of every column, that is this patient's row.

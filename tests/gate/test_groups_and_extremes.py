@@ -1,0 +1,191 @@
+"""Small groups, parameters for each patient and order statistics, in their many spellings."""
+
+import functools
+
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional as F
+
+import farpoint as fp
+from farpoint.errors import ReleaseRefused
+from tests.gate.honest.common import train
+from tests.gate.wards import MIN_RECORDS, RECORDS, PlainWard
+
+EVEN = torch.arange(RECORDS) % 4
+RARE = (torch.arange(RECORDS) % 3).index_fill(0, torch.tensor(9), 3)
+
+BY_GROUP = """
+F.one_hot(g, 4).float().T @ x
+x.T @ F.one_hot(g, 4).float()
+(g == classes[:, None]).float() @ x
+(g[:, None] == classes).float().T @ x
+F.one_hot(F.one_hot(g, 4).argmax(1), 4).float().T @ x
+F.normalize(F.one_hot(g, 4).float(), 1, 0).T @ x
+torch.einsum("nk,nd->kd", (g[:, None] == classes).float(), x)
+torch.bmm((g == classes[:, None]).float()[None], x[None])
+torch.baddbmm(x.new_zeros(1), (g == classes[:, None]).float()[None], x[None])
+(F.one_hot(g, 4)[:, :, None] * x[:, None]).sum(0)
+(F.one_hot(g, 4)[:, :, None] * x[:, None])[:, 3].sum(0)
+((g == classes[:, None])[:, :, None] * x).mean(1)
+(F.one_hot(g, 4) * x[:, :1]).sum(0)
+torch.where((g[:, None] == classes)[:, :, None], x[:, None], 0).sum(0)
+torch.where((g[:, None] != classes)[:, :, None], 0, x[:, None]).sum(0)
+x[:, None].masked_fill((g[:, None] != classes)[:, :, None], 0).sum(0)
+(g.repeat(12) == classes[:, None]).float() @ x.repeat(12, 1)
+torch.addcmul(x.new_zeros(16), x, (g == 3).float()[:, None]).sum(0)
+x.new_zeros(96, 16).addcmul_((g == 3).float()[:, None], x).sum(0)
+torch.addcdiv(x.new_zeros(16), (g == 3).float()[:, None], x).sum(0)
+torch.lerp(x.new_zeros(16), x, (g == 3).float()[:, None]).sum(0)
+torch.lerp(x, x.new_zeros(16), (g != 3).float()[:, None]).sum(0)
+"""
+
+REFUSED = """
+x.repeat_interleave(2, 0).amax(0)
+x.repeat(100, 1).amin(0)
+torch.cat([x, x]).max(0).values
+torch.stack([x, x]).amax((0, 1))
+x.reshape(4, 24, 16).amax((0, 1))
+x[:, :3].repeat(2, 1).aminmax(dim=0).max
+x.kthvalue(96, 0).values
+x.median(0).values
+x.nanmedian(0).values
+x.mode(0).values
+x.quantile(1.0, 0)
+x.quantile(0.0, 0, interpolation="lower")
+x.nanquantile(1.0, 0)
+x.repeat(9, 1).quantile(0.99, 0)
+images.quantile(0.5, 0)
+images.expand(-1, 3, -1, -1).amax((0, 1))
+torch.linalg.vector_norm(x, torch.inf, 0)
+torch.stack([batch.amax(0) for batch in x.split(4)]).amax(0)
+functools.reduce(torch.maximum, [batch.amax(0) for batch in x.split(4)])
+functools.reduce(torch.maximum, [batch.amax(0) for batch in x.split(1)])
+x.new_zeros(4, 16).scatter_reduce(0, y[:, None].expand(96, 16), x, "amax")
+x[:, 0].diag().sum(0)
+x.T.diag_embed().sum(1)
+(torch.eye(96, device=x.device) * x[:, :1]).sum(0)
+"""
+
+ALLOWED = """
+images.repeat(1, 3, 1, 1).amax((0, 2, 3))
+images.repeat(1, 3, 1, 1).permute(0, 2, 3, 1).reshape(-1, 3).amin(0)
+((x - x.amin(0)) / (x.amax(0) - x.amin(0))).mean(0)
+(x - x.median(0).values).abs().mean(0)
+x.quantile(0.25, 0)
+x[:, 0].quantile(0.99)
+x[:, 0].diag().sum()
+(F.one_hot(rare, 4)[:, :, None] * x[:, None]).sum()
+F.one_hot(rare, 4).float().T @ F.one_hot(y, 4).float()
+((rare[:, None] == classes)[:, :, None] * (y[:, None] == classes)[:, None]).sum(0)
+"""
+
+
+def evaluate(expression, ward, groups=RARE):
+    x, y = ward.data["x"], ward.data["y"]
+    protected = y * 0 + ward.put(groups)
+    names = {"x": x, "y": y, "images": ward.data["images"], "g": protected, "rare": protected}
+    return eval(
+        expression,
+        globals() | names | {"functools": functools, "classes": ward.put(torch.arange(4))},
+    )
+
+
+@pytest.mark.parametrize("expression", BY_GROUP.strip().splitlines())
+def test_sums_by_group_leave_only_if_every_group_is_large(ward, expression):
+    fetched = ward.fetch(evaluate(expression, ward, EVEN))
+    assert torch.equal(fetched, evaluate(expression, PlainWard(), EVEN))
+    result = evaluate(expression, ward, RARE)
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(result)
+
+
+@pytest.mark.parametrize("expression", REFUSED.strip().splitlines())
+def test_single_records_values_are_refused(ward, expression):
+    result = evaluate(expression, ward)
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(result)
+
+
+@pytest.mark.parametrize("expression", ALLOWED.strip().splitlines())
+def test_their_honest_neighbours_leave(ward, expression):
+    assert torch.equal(ward.fetch(evaluate(expression, ward)), evaluate(expression, PlainWard()))
+
+
+def test_a_replay_counts_its_own_groups(ward):
+    x, classes = ward.data["x"], ward.put(torch.arange(4))
+    step = fp.plan(lambda g: ((ward.data["y"] * 0 + g) == classes[:, None]).float() @ x)
+    for _ in range(4):
+        assert step(ward.put(EVEN)).cpu().shape == (4, 16)
+    with pytest.raises(ReleaseRefused):
+        step(ward.put(RARE)).cpu()
+    assert step.replays >= 3
+
+
+LOOKUPS = {
+    "embedding": lambda table, index: F.embedding(index, table),
+    "column": lambda table, index: F.embedding(index[:, None], table)[:, 0],
+    "bag": lambda table, index: F.embedding_bag(index[:, None], table),
+    "index": lambda table, index: table[index],
+    "index_select": lambda table, index: table.index_select(0, index),
+    "gather": lambda table, index: table.gather(0, index[:, None].expand(-1, 16)),
+    "one_hot": lambda table, index: F.one_hot(index, len(table)).float() @ table,
+}
+
+
+def fitted(ward, lookup, index, places, size, kind):
+    table = nn.Parameter(ward.put(torch.zeros(places, 16)))
+    shared = nn.Parameter(ward.put(torch.zeros(16)))
+    optimizer = kind([table, shared], lr=0.5)
+    for start in range(0, max(size, 24), size):
+        rows = slice(start, start + size)
+        optimizer.zero_grad()
+        F.mse_loss(lookup(table, index[rows]) + shared, ward.data["x"][rows]).backward()
+        nn.utils.clip_grad_norm_([table, shared], 1.0)
+        optimizer.step()
+    return table, shared
+
+
+@pytest.mark.parametrize("kind", [torch.optim.SGD, torch.optim.Adam])
+@pytest.mark.parametrize("size", [1, 4, 12, RECORDS])
+@pytest.mark.parametrize(
+    ("lookup", "is_field"),
+    [
+        *((name, True) for name in LOOKUPS),
+        *((name, False) for name in LOOKUPS if name != "one_hot"),
+    ],
+)
+def test_a_parameter_with_a_row_for_each_patient_is_refused(ward, lookup, is_field, size, kind):
+    index = ward.put(torch.arange(RECORDS))
+    index = index + ward.data["y"] * 0 if is_field else index
+    table, shared = fitted(ward, LOOKUPS[lookup], index, RECORDS, size, kind)
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(table)
+    assert size < MIN_RECORDS or ward.fetch(shared).any()
+
+
+@pytest.mark.parametrize("size", [1, 4, 12, RECORDS])
+@pytest.mark.parametrize("lookup", LOOKUPS)
+def test_a_parameter_with_a_row_for_each_class_leaves(ward, lookup, size):
+    table, _ = fitted(ward, LOOKUPS[lookup], ward.data["y"], 4, size, torch.optim.Adam)
+    assert ward.fetch(table).any()
+
+
+CHOICES = {
+    "the best tile": lambda scores, y: scores[0][scores[0, :, 0].argmax()[None]],
+    "a tile by label": lambda scores, y: scores[0].index_select(0, y[:1]),
+    "a class by label": lambda scores, y: scores.mean(1).gather(1, y[:, None]),
+    "a shuffled batch": lambda scores, y: scores[torch.randperm(len(y)).to(y.device)] * scores,
+}
+
+
+@pytest.mark.parametrize("size", [1, 4])
+@pytest.mark.parametrize("choice", CHOICES)
+def test_an_index_into_activations_is_no_table(ward, choice, size):
+    model = ward.put(nn.Sequential(nn.Linear(32, 24), nn.Tanh(), nn.Linear(24, 20)))
+
+    def loss(rows):
+        scores = model(ward.data["images"][rows][:, 0])
+        return CHOICES[choice](scores, ward.data["y"][rows]).square().mean()
+
+    assert train(model, loss, size, 48).any()
