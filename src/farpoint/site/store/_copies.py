@@ -34,7 +34,14 @@ from farpoint.site.durable import sync_directory, touch_durably
 from farpoint.site.store import _migration
 from farpoint.site.store._chunks import raise_unless_damage
 from farpoint.site.store._entries import Entry, all_entries, read_entry, write_entry
-from farpoint.site.store._erasure import Spans, cut, punch_holes, spans_of
+from farpoint.site.store._erasure import (
+    Spans,
+    can_rescue,
+    cut,
+    punch_holes,
+    spans_of,
+    zero_stranded,
+)
 from farpoint.site.store._folder import (
     KEY,
     MARK,
@@ -156,6 +163,10 @@ class Copies:
             manifest = self._withdraw(manifest, entry.records)
             if manifest.description.records.added < entry.records.added:
                 raise _old_disks(entry)
+        if can_rescue(manifest, self.paths_of):
+            # On a full disk it stays readable as it is.
+            with contextlib.suppress(OSError):
+                manifest = self.erase(manifest, {}, manifest.description)
         if entry is None or entry.generation < manifest.generation:
             self._catch_up(Entry.of(manifest))
         return manifest
@@ -213,6 +224,7 @@ class Copies:
         for segment, found in regions.items():
             for path in self.paths_of(segment):
                 punch_holes(path, found)
+        zero_stranded(manifest, self.paths_of)
 
     def _withdraw(self, manifest: Manifest, records: Records) -> Manifest:
         """Carry out those of the catalogue's withdrawals that the manifest lacks."""
@@ -220,7 +232,7 @@ class Copies:
         done = len(old.records.withdrawals)
         if len(records.withdrawals) <= done:
             return manifest
-        records = replace(records, added=old.records.added)
+        records = replace(old.records, withdrawals=records.withdrawals)
         rows = records.rows_withdrawn_since(done)
         spans = {
             field: spans_of(rows, layout.span_bytes // max(layout.shape[0], 1))

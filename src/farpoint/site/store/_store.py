@@ -18,6 +18,7 @@ from farpoint.site.store._blocks import place_fields
 from farpoint.site.store._cache import Cache
 from farpoint.site.store._copies import Copies, Disks, key_of
 from farpoint.site.store._entries import Entry
+from farpoint.site.store._erasure import require_erased
 from farpoint.site.store._folder import Folder, Incoming
 from farpoint.site.store._index import Index
 from farpoint.site.store._manifest import (
@@ -192,6 +193,7 @@ class Store:
                 raise SetupError(f"that is every record of {name!r}: delete the dataset instead")
             if new:
                 manifest = copies.withdraw(manifest, sorted(new))
+            require_erased(manifest, copies.paths_of)
         return manifest.description
 
     def cancel_saves(self, must_go: Callable[[bytes], bool]) -> None:
