@@ -46,7 +46,6 @@ class Clinic:
 def keeping_cluster():
     settings = {
         "keep_noise_keys": True,
-        "sessions_per_executor": 64,
         "session_memory_bytes": 1 << 29,
     }
     with LocalCluster(sites=2, rtt_ms=0, **settings) as cluster:

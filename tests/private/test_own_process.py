@@ -99,6 +99,26 @@ def test_it_ends_when_records_are_withdrawn(clinic, running):
     assert not clinic.overruns(running.name)
 
 
+def test_it_ends_with_its_grant(clinic, running):
+    clinic.cluster.revoke(SITE, running.name)
+    assert isinstance(running.pending.exception(), fp.AccessDenied)
+    assert not clinic.overruns(running.name)
+
+
+def test_a_site_stops_without_waiting_for_it(make_cluster):
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    cluster.add_dataset(SITE, "d", {"x": torch.zeros(ROWS, 8)})
+    cluster.grant(SITE, "d")
+    steward = cluster._steward(SITE)
+    with contextlib.closing(cluster.connect()) as session:
+        data = session.sites[SITE].private("d")
+        data.sum(lambda r: r["x"].repeat(1 << 18).sum(), range(ROWS), clip=1, noise=1)
+        soon(lambda: steward.budgets.balance("d", "researcher").spent)
+        cluster._group(SITE).terminate()
+        soon(lambda: not cluster._group(SITE).pids())
+    assert not any(entry.event == "overrun" for entry in steward.audit.entries())
+
+
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_overseers_death_counts_as_an_overrun_and_fails_only_the_sum(clinic, running, number):
     running.overseer.send_signal(number)

@@ -3,7 +3,11 @@
 from farpoint.errors import AccessDenied
 from farpoint.site import compiler
 from farpoint.site.executor.heap import Cell, Frame, Heap
-from farpoint.site.kernels.internals import trim_tensor_memory, zero_all_allocations
+from farpoint.site.kernels.internals import (
+    free_mkl_buffers,
+    trim_tensor_memory,
+    zero_all_allocations,
+)
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.labels import Label, Source
 from farpoint.wire.replies import Failure
@@ -64,6 +68,7 @@ class Revocations:
             self._poison_ended(replay_frame)
             self._ended.clear()
             _hide_freed_memory()
+            free_mkl_buffers()
 
     def _poison_ended(self, frame: Frame) -> None:
         """Copies must go too, since failures could read them."""

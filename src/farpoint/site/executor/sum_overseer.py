@@ -8,6 +8,7 @@ import contextlib
 import fcntl
 import hashlib
 import os
+import resource
 import select
 import signal
 import socket
@@ -19,11 +20,11 @@ import numpy as np
 from farpoint import errors
 from farpoint.config import SiteConfig
 from farpoint.site.catalogue import Embedded
+from farpoint.site.executor.keeper import open_store
 from farpoint.site.executor.sum_messages import Done, Failed, Go, Link, Order, Ready, Started
 from farpoint.site.executor.sum_worker import Worker
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.privacy import noise, overruns, padding
-from farpoint.site.store import Store
 
 _LOCK_PAUSE_MS = 5
 _FILLER = bytes(16 << 10)
@@ -40,9 +41,7 @@ class _Overseer:
         self._config, self._order, self._executor, self._worker = config, order, executor, worker
         self._lock = lock
         catalogue = Embedded.of(config)
-        self._store = Store(
-            config.stores, config.run_dir, catalogue, cache_bytes=config.cache_bytes
-        )
+        self._store = open_store(config, catalogue)
         self._overruns = overruns.Overruns(
             catalogue, Audit(config.state, catalogue), order.researcher, order.dataset, lock
         )
@@ -110,6 +109,7 @@ class _Overseer:
             expected_s += timing.noising_s + padding.freeing_s(self._order.size_bytes)
         stretch = self._overruns.stretch(self._function)
         allowed_s = stretch * padding.allowance_s(expected_s, records)
+        own_began_s = time.thread_time()
         self._begin_turn()
         is_late = self._runs_past(began_s + allowed_s)
         if is_late:
@@ -123,7 +123,7 @@ class _Overseer:
             self._count_overrun()
         multiple = padding.multiple(allowed_s, taken_s) if is_late else 1
         try:
-            self._compute(multiple * allowed_s + padding.MARGIN_S - taken_s)
+            self._compute_until(own_began_s + multiple * allowed_s + padding.MARGIN_S - taken_s)
         finally:
             # Only now, so that nothing tells how far the worker had come.
             if not (is_alive or is_late):
@@ -160,8 +160,7 @@ class _Overseer:
         except (EOFError, OSError):
             return None
 
-    def _compute(self, duration_s: float) -> None:
-        until_s = time.thread_time() + duration_s
+    def _compute_until(self, until_s: float) -> None:
         while time.thread_time() < until_s:
             hashlib.sha256(_FILLER)
             self._require_executor(0)
@@ -176,6 +175,8 @@ def _died() -> errors.OperationFailed:
 
 
 def main(config: SiteConfig, pipe: socket.socket) -> None:
+    # A crash must not write records to a file.
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     executor = Link(pipe)
     with contextlib.suppress(_Abandoned, EOFError, ConnectionError):
         executor.send(Started(os.getpid()))

@@ -9,6 +9,7 @@ from torch import Tensor
 from farpoint.site.compiler import StepFailed
 from farpoint.site.executor.record_function import BoundFunction, RecordFunction
 from farpoint.site.kernels import kernels
+from farpoint.site.kernels.internals import free_mkl_buffers
 from farpoint.site.policy.privacy.clipping import ClippedSum
 from farpoint.wire import tensors
 
@@ -79,6 +80,7 @@ class Summation:
         return (time.process_time() - began_s) / runs
 
     def _load(self, index: int, seed: int) -> None:
+        free_mkl_buffers()
         for buffer, source in self._pairs:
             buffer[:] = source[index * len(buffer) : (index + 1) * len(buffer)]
         if self._function.is_random:

@@ -24,7 +24,7 @@ from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.executor.record_function import RecordFunction
 from farpoint.site.executor.revocations import Revocations
-from farpoint.site.executor.sum_messages import Order
+from farpoint.site.executor.sum_messages import KernelError, Order
 from farpoint.site.executor.sum_process import SumProcess
 from farpoint.site.executor.waiting import Waiting, at_once
 from farpoint.site.policy.labels import OPEN, Label
@@ -81,7 +81,7 @@ class Sums:
         self._interpreter = interpreter
         self._on_disk = on_disk
         self._opened: dict[int, tuple[Cell, Records]] = {}
-        self._running: tuple[SumProcess, Records] | None = None
+        self._running: tuple[SumProcess, Admission] | None = None
         self._call: Future[Any] = Future()
         """The last one of the running process's methods."""
 
@@ -95,17 +95,10 @@ class Sums:
         cell = self._heap.put(self._heap.cells, key, NOTHING, tensors.layout_of(NOTHING), OPEN)
         self._opened[key], self.has_opened = (cell, records), True
 
-    def record_overrun(self) -> None:
-        """A sum's process does that itself."""
-
     def tick(self) -> None:
         """Let go of datasets whose handles are freed, or that have lost records."""
-        if self._running:
-            process, records = self._running
-            try:
-                self._gate.require(records)
-            except errors.ObjectLost:
-                process.cancel()
+        if self._running and self._gate.has_ended(self._running[1]):
+            self._running[0].cancel()
         for key, (cell, records) in list(self._opened.items()):
             try:
                 self._gate.require(records)
@@ -125,7 +118,7 @@ class Sums:
             cells = self._interpreter.ready(self._heap.cells, [request.dataset, *request.captured])
             labels = [cell.label for cell in cells]
             job = yield from self._prepare(request, definitions, cells)
-            with self._process(job.admission.records) as process:
+            with self._process(job.admission) as process:
                 yield from self._await(functools.partial(process.begin, job.order, job.captured))
                 if charge := self._gate.charging(job.admission, job.rows, request.noise):
                     yield from self._on_disk(charge)
@@ -237,15 +230,15 @@ class Sums:
         self._heap.put(self._heap.cells, key, result, tensors.layout_of(result), label)
 
     @contextlib.contextmanager
-    def _process(self, records: Records) -> Iterator[SumProcess]:
+    def _process(self, admission: Admission) -> Iterator[SumProcess]:
         """The session's end leaves this too."""
-        run_dir, dataset = self._host.config.run_dir, records.source.dataset
+        run_dir, dataset = self._host.config.run_dir, admission.records.source.dataset
         process = SumProcess(overruns.lock_path(run_dir, self._gate.researcher, dataset))
-        self._running = process, records
+        self._running = process, admission
         try:
             yield process
-        except errors.OperationFailed:
-            self._gate.require(records)
+        except (errors.OperationFailed, KernelError):
+            self._gate.label(admission)  # It raises the cause, if the sum was cancelled.
             raise
         finally:
             self._running = None

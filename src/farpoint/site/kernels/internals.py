@@ -68,6 +68,12 @@ def zero_all_allocations() -> None:
     ctypes.CDLL(None).mallopt(_M_PERTURB, 0xFF)
 
 
+free_mkl_buffers: Callable[[], object] = getattr(
+    library("libtorch_cpu"), "mkl_serv_free_buffers", lambda: None
+)
+"""MKL keeps copies of operands in them, and reuses them as they are. Some builds have no MKL."""
+
+
 def adopt_tensor_memory() -> None:
     """Route PyTorch's allocations through `_tensor_memory.c` if possible.
 

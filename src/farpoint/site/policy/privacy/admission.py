@@ -2,10 +2,9 @@
 
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
-from pathlib import Path
 
 from farpoint.config import MIN_RECORDS_FLOOR
-from farpoint.errors import ReleaseRefused
+from farpoint.errors import ObjectLost, ReleaseRefused
 from farpoint.site.catalogue import Catalogue
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.audit_chain import RELEASE
@@ -31,14 +30,7 @@ class Admission:
 class SumGate:
     """One for each session, beside its `Gate`."""
 
-    def __init__(
-        self,
-        gate: Gate,
-        catalogue: Catalogue,
-        audit: Audit,
-        researcher: str,
-        state: Path | None = None,
-    ) -> None:
+    def __init__(self, gate: Gate, catalogue: Catalogue, audit: Audit, researcher: str) -> None:
         self._audit = audit
         self._gate = gate
         self._budgets = Budgets(catalogue)
@@ -71,6 +63,16 @@ class SumGate:
     def require(self, records: Records) -> None:
         """Raises once the steward has withdrawn any of them."""
         self._gate.require_records([records.label])
+
+    def has_ended(self, admission: Admission) -> bool:
+        """Whether the steward has taken back the grant, or records, since the sum was admitted."""
+        try:
+            self.require(admission.records)
+        except ObjectLost:
+            return True
+        if admission.is_private:
+            return not self._gate.has_grant(admission.records.source)
+        return self._gate.revoked(admission.label) is not None
 
     def charging(self, admission: Admission, rows: Rows, noise: float) -> Callable[[], None] | None:
         """The disk work that pays for a sum, or None if its pass is paid for already."""
