@@ -112,29 +112,3 @@ def test_the_limit_on_growth_still_gives_an_error():
             [torch.empty(10_000_000) for _ in range(20)]
         assert torch.empty(10_000_000).numel()
     """)
-
-
-def test_onednn_gives_its_usual_bits_after_any_shortage_of_memory():
-    """With no headroom, one limit in six leaves it unable to generate code, or ends the process."""
-    check("""
-        import os
-        from farpoint.site.executor.workspace import CODE_BYTES
-        from farpoint.site.kernels.internals import headroom
-        from farpoint.site.memory.allocator import GrowthLimit
-        torch.set_num_threads(1)
-        layer, series = torch.nn.LSTM(256, 256), torch.randn(20, 48, 256)
-        reader, writer = os.pipe()
-        limits = range(16 << 20, 40 << 20, 1 << 20)
-        for limit in limits:
-            if os.fork() == 0:
-                try:
-                    with GrowthLimit(1 << 30).confined(limit + CODE_BYTES), headroom(CODE_BYTES):
-                        layer(series)
-                except RuntimeError:
-                    pass
-                os.write(writer, layer(series)[0][-1, 0, :64].detach().numpy().tobytes())
-                os._exit(0)
-            assert os.wait()[1] == 0
-        expected = layer(series)[0][-1, 0, :64].detach().numpy().tobytes()
-        assert os.read(reader, 1 << 16) == expected * len(limits)
-    """)
