@@ -8,7 +8,7 @@ from farpoint.site import orders
 from farpoint.site.executor.host import Host
 from farpoint.wire import compression, frames
 from farpoint.wire.layout import Layout
-from farpoint.wire.limits import CREDIT_BYTES, VALUE_PIECE_BYTES
+from farpoint.wire.limits import CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES, VALUE_PIECE_BYTES
 from farpoint.wire.replies import Answer, Done, Failure, Piece, Reply
 
 _PROGRESS_S = 0.05
@@ -75,7 +75,8 @@ class Replies:
                 if compressed := compression.compress(piece, planes):
                     parcel.planes, piece = planes, memoryview(compressed)
             lead = frames.lead(parcel, len(piece))
-            self.undrained_bytes += (len(lead) + len(piece)) * len(destinations)
+            size_bytes = len(lead) + len(piece) + MESSAGE_OVERHEAD_BYTES
+            self.undrained_bytes += size_bytes * len(destinations)
             self._host.report(transfer, lead, piece)
 
     def room(self) -> Iterator[Callable[[], bool]]:
@@ -97,7 +98,7 @@ class Replies:
         replies = memoryview(frames.encode(self._pending)) if self._pending else None
         self._pending, self._pending_bytes = [], 0
         self._books, self._reported_at = books, now
-        self.undrained_bytes += len(replies or b"")
+        self.undrained_bytes += len(replies) + MESSAGE_OVERHEAD_BYTES if replies else 0
         self._host.report(orders.Output(self._stream, replies, *books))
 
     def _spare_bytes(self, size_bytes: int, now: float) -> int:
