@@ -18,6 +18,7 @@ from farpoint.client.plans.matching.trace import (
     Other,
     Outline,
     Trace,
+    effects_of,
 )
 from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.holding import Carried
@@ -57,6 +58,10 @@ class Program:
         self.stream, self.pattern = trace.stream, pattern
         self.is_held = is_held = is_held & ~is_spent
         self.placement = placement
+        self.draws = any(effects_of(each)[1] for each in outline.definitions.values()) or any(
+            isinstance(other, ins.LoadGenerator) for other in outline.others
+        )
+        """Whether it moves its site's generator."""
         is_bound = trace.is_output | ~outline.is_created
         self.held, self.passed = np.flatnonzero(is_held), np.flatnonzero(is_bound & ~is_held)
         self.uploads: list[int] = []

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from farpoint import errors
+from farpoint.client import generators
 from farpoint.client.plans.matching.program import Program
 from farpoint.client.plans.skipping import pytorch
 from farpoint.client.plans.skipping.arguments import Arguments
@@ -252,6 +253,8 @@ class Case:
             uploads = [it if isinstance(it, bytes) else sources[it] for it in share.uploads]
             replay = ins.Replay(share.plan_id, ids, passed, uploads, values[share.values], 0)
             stream, note = share.program.stream, share.program.note
+            if share.program.draws:
+                generators.before_drawing(stream)
             entries.append((stream, replay, note))
             self.courier.reserve(stream, note)
 
