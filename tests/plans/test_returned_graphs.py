@@ -4,6 +4,8 @@ import pytest
 import torch
 from torch import nn
 
+import farpoint as fp
+from farpoint.client.plans.skipping.case import Case
 from tests.plans.twins import WARM_CALLS, assert_skipped, compare, dataset, network
 
 RESULTS = {
@@ -131,3 +133,20 @@ def test_a_skipped_call_counts_every_write(device):
         return [each._version for each in (total, given, *results)]
 
     compare(program)
+
+
+def test_a_skip_that_is_interrupted_once_it_is_sent_has_counted_its_writes(device, monkeypatch):
+    def submit_and_interrupt(*arguments):
+        submit(*arguments)
+        raise KeyboardInterrupt
+
+    total, submit = torch.zeros(2, device=device), Case._submit
+    step = fp.plan(lambda: total.add_(1))
+    for _ in range(WARM_CALLS):
+        step()
+    product = (torch.ones_like(total, requires_grad=True) * total).sum()
+    monkeypatch.setattr(Case, "_submit", submit_and_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        step()
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        product.backward()

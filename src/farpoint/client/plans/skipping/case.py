@@ -144,6 +144,7 @@ class Case:
             tables = snapshot.storages, gradients.storages, arguments.storages, new
             held = reused or self._held_ids(tables)
             self._reserve(held, tables, sources, values, entries)
+            self._count_writes(lookups, gradients, arguments)
             if reused is None or not effects.gradients:
                 self._submit(entries, unsent)
             elif not self._submit_if_unshared(entries, unsent, gradients):
@@ -156,9 +157,6 @@ class Case:
             if not entries or next(unsent, None):
                 _roll_back(undo)
             raise
-        pointers: Any = None, gradients.pointers, arguments.pointers
-        elsewhere = [pointers[table][number] for table, number in self._written_elsewhere]
-        increment_versions(lookups.written + elsewhere)
         materials = Materials(snapshot, arguments, new)
         result = effects.returned.build(materials)
         if reused is None:
@@ -174,6 +172,12 @@ class Case:
         elif not (self._ignores_gradients and gradients.pointers):
             scope.gradients = gradients
         return result
+
+    def _count_writes(self, lookups: _Lookups, gradients: Gradients, arguments: Arguments) -> None:
+        """Before the replay is queued, or Ctrl-C could hide its writes from an earlier graph."""
+        pointers: Any = None, gradients.pointers, arguments.pointers
+        elsewhere = [pointers[table][number] for table, number in self._written_elsewhere]
+        increment_versions(lookups.written + elsewhere)
 
     def _gets_the_same_answers(self) -> bool:
         try:
