@@ -1,5 +1,6 @@
 """Appending and withdrawing records, in the store alone."""
 
+import errno
 import itertools
 import os
 import random
@@ -8,8 +9,15 @@ import shutil
 import pytest
 import torch
 
-from farpoint.errors import ObjectLost, SetupError
-from tests.store.helpers import data_files, exit_code, files_holding, start_process, store_on
+from farpoint.errors import ObjectLost, OperationFailed, QuotaExceeded, SetupError
+from tests.store.helpers import (
+    data_files,
+    exit_code,
+    files_holding,
+    flip_byte,
+    start_process,
+    store_on,
+)
 from tests.store.test_faults import CRASHED, before_change
 
 # Records that share a block, that are one, that are several, and that straddle them.
@@ -184,3 +192,101 @@ def test_a_reader_does_not_repair_a_withdrawn_record_from_a_copy_that_still_has_
     assert not traces(folders[0], 1, SMALL)
     store.recover()
     assert not traces(folders[1], 1, SMALL)
+
+
+TINY = {"tiny": 5}
+
+
+@pytest.mark.parametrize("failures", [*range(1, 12), 10_000])
+def test_read_errors_in_a_withdrawal_destroy_no_neighbour(tmp_path, monkeypatch, failures):
+    store, preadv, left = store_on([tmp_path / "a"], tmp_path), os.preadv, iter(range(failures))
+    store.save("d", records(range(9), TINY), owner=None)
+
+    def failing(*arguments):
+        if next(left, None) is not None:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return preadv(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "preadv", failing)
+        try:
+            withdraw(store, 2, 5)
+            assert not traces(tmp_path, 2, TINY)
+        except OperationFailed as error:
+            assert "not yet erased" in str(error)
+    withdraw(store, 2, 5)
+    assert not traces(tmp_path, 2, TINY) + traces(tmp_path, 5, TINY)
+    assert holds_exactly(store, [0, 1, 3, 4, 6, 7, 8], TINY)
+
+
+@pytest.mark.parametrize("restored", ["folder", "file"])
+def test_a_backup_restores_the_neighbours_of_records_withdrawn_from_a_lost_block(
+    store, folders, tmp_path_factory, restored
+):
+    backup, root = tmp_path_factory.mktemp("backup") / "disk", folders[0].parent
+    store.save("d", records(range(9), TINY), owner=None)
+    shutil.copytree(folders[1], backup)
+    for path in data_files(*folders):
+        flip_byte(path)
+    for id_ in (2, 5):
+        withdraw(store, id_)
+        assert not traces(root, id_, TINY) and traces(root, 3, TINY)
+    with pytest.raises(ObjectLost):
+        holds_exactly(store, [0, 1, 3, 4, 6, 7, 8], TINY)
+    if restored == "folder":
+        shutil.rmtree(folders[1])
+        shutil.copytree(backup, folders[1])
+    else:
+        shutil.copy(*data_files(backup), *data_files(folders[1]))
+    store.recover()
+    assert not traces(root, 2, TINY) + traces(root, 5, TINY)
+    assert holds_exactly(store, [0, 1, 3, 4, 6, 7, 8], TINY)
+
+
+def test_an_open_dataset_follows_the_neighbours_that_withdrawals_move(store):
+    store.save("d", records(range(9)), owner=None)
+    withdraw(store, 0)
+    pinned, left = store.open("d"), list(range(1, 9))
+    for id_ in (4, 2, 8):
+        withdraw(store, id_)
+        left.remove(id_)
+        for field, values in records(left).items():
+            assert torch.equal(pinned.readers[field].rows([each - 1 for each in left]), values)
+        with pytest.raises(ObjectLost, match="withdrawn"):
+            pinned.readers["block"].rows([id_ - 1])
+
+
+def test_named_records_get_no_other_ids_than_they_were_promised(store):
+    store.save("d", records(range(3), TINY), owner=None)
+    fields = records([9], TINY)
+    with (
+        pytest.raises(OperationFailed, match="appended to meanwhile"),
+        store.appender("d", store.layouts(fields), is_named=True) as writer,
+    ):
+        writer.write("tiny", fields["tiny"])
+        append(store, [3], TINY)
+    assert holds_exactly(store, range(4), TINY)
+
+
+def test_a_half_restored_file_keeps_the_neighbours_of_a_withdrawn_record(tmp_path):
+    store = store_on([tmp_path / "a"], tmp_path)
+    store.save("d", records(range(9), TINY), owner=None)
+    [path] = data_files(tmp_path / "a")
+    content = path.read_bytes()
+    path.write_bytes(content[:-8])
+    with pytest.raises(OperationFailed, match="not yet erased"):
+        withdraw(store, 2)
+    with path.open("ab") as file:
+        file.write(content[-8:])
+    assert holds_exactly(store, [0, 1, 3, 4, 5, 6, 7, 8], TINY)
+    assert not traces(tmp_path, 2, TINY)
+
+
+def test_erased_fields_take_none_of_the_quota(folders, tmp_path):
+    store, large = store_on(folders, tmp_path, researcher_disk_bytes=3 << 20), torch.ones(1 << 19)
+    store.recover()
+    first = store.save("first", {"large": large, "mean": torch.ones(4)}, owner="ada")
+    with pytest.raises(QuotaExceeded):
+        store.save("second", {"large": large}, owner="ada")
+    store.erase(first, ["large"])
+    assert store.save("second", {"large": large}, owner="ada").name == "second"

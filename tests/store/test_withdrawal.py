@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -9,8 +10,9 @@ import torch.nn.functional as F
 
 import farpoint as fp
 from farpoint import cli
-from farpoint.cli.records import map_file
+from farpoint.cli.record_map import add_to_map
 from farpoint.site.policy.steward import Steward
+from farpoint.site.store import Batch
 from tests.store.helpers import files_holding
 
 SITE = "site-00"
@@ -170,25 +172,79 @@ def test_saved_aggregates_open_after_their_import_has_gone(cluster, site, chest,
         site.dataset(save)
 
 
-def test_the_command_withdraws_by_name_id_or_row(cluster, site, chest, tmp_path, capsys):
+def test_the_command_withdraws_by_name_or_id(cluster, site, chest, tmp_path, capsys):
     name, _ = chest
     names, path = [f'p, "{number // 2}"' for number in range(60)], tmp_path / "map.csv"
-    with map_file(path) as records:
-        records.write("an earlier import", names, range(60)[::-1])
+    add_to_map(path, Batch("an earlier import", 0, 60, True), names[::-1])
     assert steward(cluster, "withdraw", name, names[4], "--map", path, "--yes") == 1
-    with map_file(path) as records:
-        records.write(site.datasets()[name].import_id, names, range(60))
-    for wrong in ([], [names[4], "nobody", "--map", path], ["--row", 60], ["--id", 60], ["p"]):
+    add_to_map(path, Batch(site.datasets()[name].import_id, 0, 60, True), names)
+    for wrong in ([], [names[4], "nobody", "--map", path], ["--id", 60], ["p"]):
         assert steward(cluster, "withdraw", name, *wrong, "--yes") == 1
+    assert steward(cluster, "withdraw", name, "--row", 10, "--yes") == 2
     assert site.datasets()[name].record_ids == [(0, 60)]
     path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes())
     assert steward(cluster, "withdraw", name, names[4], "--map", path, "--yes") == 0
-    assert steward(cluster, "withdraw", name, "--id", 10, "--row", 10, "--yes") == 0
+    assert steward(cluster, "withdraw", name, "--id", 10, "--id", 12, "--yes") == 0
     assert site.datasets()[name].record_ids == [(0, 4), (6, 10), (11, 12), (13, 60)]
     assert "Withdrew 2 from" in capsys.readouterr().out
     assert not [
         each for each in cluster.root.rglob("*") if each.is_file() and b'p, "' in each.read_bytes()
     ]
+
+
+@pytest.mark.parametrize("kept", ["live", "saved"])
+def test_an_older_aggregate_takes_no_later_value_with_it(cluster, site, chest, kept):
+    name, values = chest
+    mean = site.dataset(name)["x"].mean(0)
+    site.save(f"{name}/mean", {"mean": mean})
+    cluster.withdraw(SITE, name, [17])
+    mean = mean if kept == "live" else site.dataset(f"{name}/mean")["mean"]
+    x = site.dataset(name)["x"]
+    site.save(f"{name}/all", {"x": x - mean})
+    site.save(f"{name}/cohort", {"x": x[20:40] - mean})
+    cluster.withdraw(SITE, name, [20])
+    centred = values[21:41] - values.mean(0)
+    assert has_sum_of(site.dataset(f"{name}/cohort")["x"], centred)
+    cluster.withdraw(SITE, name, [40])
+    assert not files_holding(cluster.root, centred[-1])
+
+
+def test_another_datasets_record_does_not_pass_for_one_withdrawn_earlier(cluster, site, chest):
+    name, values = chest
+    cluster.add_dataset(SITE, other := f"{name}-other", fields_of(values + 1))
+    cluster.grant(SITE, other, release="aggregates")
+    site.save(f"{name}/mean", {"mean": site.dataset(name)["x"].mean(0)})
+    cluster.withdraw(SITE, name, [5])
+    x = site.dataset(name)["x"] * site.dataset(f"{name}/mean")["mean"]
+    site.save(f"{name}/both", {"x": torch.cat([x, site.dataset(other)["x"]])})
+    assert len(site.dataset(f"{name}/both")["x"] + 1) == 119
+
+
+def test_opening_during_a_withdrawal_keeps_no_old_pointer_alive(cluster, site, chest):
+    name, _ = chest
+    for record in range(4):
+        old = site.dataset(name)["x"].clone()
+        with ThreadPoolExecutor(1) as pool:
+            withdrawing = pool.submit(cluster.withdraw, SITE, name, [record])
+            while not withdrawing.done():
+                site.dataset(name)
+            withdrawing.result()
+        assert is_lost(old)
+
+
+def test_a_gather_by_a_paged_index_names_the_records_that_it_took():
+    generator = torch.Generator().manual_seed(0)
+    scans = torch.randint(1, 255, (70, 1 << 16), dtype=torch.uint8, generator=generator)
+    with fp.LocalCluster(1, rtt_ms=0, cache_bytes=8 << 20, session_memory_bytes=64 << 20) as small:
+        small.add_dataset(SITE, "chest", {"x": scans})
+        small.grant(SITE, "chest", release="aggregates")
+        with small.connect() as session:
+            site = session.sites[SITE]
+            site.save("order", {"at": torch.arange(70).flip(0)[:, None].repeat(1, 1 << 16)})
+            turned = site.dataset("chest")["x"].gather(0, site.dataset("order")["at"])
+            site.save("turned", {"x": turned})
+        small.withdraw(SITE, "chest", [5])
+        assert not files_holding(small.root, scans[5])
 
 
 def trainer(session, name, **settings):

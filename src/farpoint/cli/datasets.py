@@ -1,6 +1,5 @@
 """Importing, listing and deleting a site's datasets."""
 
-import contextlib
 import functools
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -9,14 +8,15 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 import msgspec
 import typer
 
-from farpoint.cli import records, shared
+from farpoint.cli import shared
+from farpoint.cli.records import PartialMap
 from farpoint.cli.shared import SITE_FILE, AsJson, ConfigPath, named, steward_of
 from farpoint.errors import FarpointError, SetupError
 from farpoint.importers.options import TABLES, Labels, Sources
 
 if TYPE_CHECKING:
     from farpoint.site.policy.steward import Steward
-    from farpoint.site.store import Description
+    from farpoint.site.store import Batch
     from farpoint.wire.descriptions import FieldDescription
     from farpoint.wire.layout import Layout
 
@@ -77,12 +77,17 @@ def import_dataset(
         bool, typer.Option("--append", help="Add records, fitted as the dataset's were.")
     ] = False,
     yes: Annotated[
-        bool, typer.Option("--yes", help="Overwrite even if the import looks like an addition.")
+        bool,
+        typer.Option(
+            "--yes",
+            help="Go on if an overwrite looks like an addition, or an append like a repeat.",
+        ),
     ] = False,
     map_path: Annotated[
         Path | None,
         typer.Option("--map", help="For the records' names and ids, if not ./NAME.records.csv."),
     ] = None,
+    partial_map: PartialMap = False,
     config: ConfigPath = SITE_FILE,
 ) -> None:
     """Import protected data, into a running or stopped site.
@@ -119,7 +124,9 @@ def import_dataset(
         colours=named("--colour", colour, "scans"),
         frames=frames,
     )
-    _import_with_progress(steward_of(config), name, sources, overwrite, append, yes, map_path)
+    _import_with_progress(
+        steward_of(config), name, sources, overwrite, append, yes, map_path, partial_map
+    )
 
 
 def _field_paths(texts: Sequence[str]) -> list[tuple[str | None, Path]]:
@@ -166,13 +173,18 @@ def _import_with_progress(
     append: bool,
     yes: bool,
     map_path: Path | None,
+    partial_map: bool,
 ) -> None:
     from rich.console import Console
     from rich.progress import DownloadColumn, Progress, TransferSpeedColumn
 
+    from farpoint.cli import record_map
+    from farpoint.cli.repeats import require_new_values
     from farpoint.importers.appending import gather_more
     from farpoint.importers.dataset import gather, import_fields, layouts
 
+    # This may be the second run of a command that was killed after its commit.
+    steward.acts.finish()
     old = steward.import_named(name) if append else None
     console = Console(stderr=True)
     columns = (*Progress.get_default_columns(), DownloadColumn(), TransferSpeedColumn())
@@ -184,17 +196,24 @@ def _import_with_progress(
         names = next((field.names for field in fields.values() if field.names), None)
         if map_path and not names:
             raise SetupError("an array's records have no names to map: leave --map out")
-        map_path = map_path or records.default_map(name)
+        path = map_path or record_map.default_map(name)
+        if names:
+            record_map.require_writable(path)
         if old and names:
-            _check_new(names, old, map_path)
+            record_map.RecordMap(path, old, may_be_partial=partial_map).require_new(names)
+        elif old and not yes:
+            require_new_values(steward.store.open(name), fields)
+
+        def write_map(batch: "Batch") -> None:
+            if old and batch.start != old.records.added:
+                raise SetupError(f"{name!r} was appended to meanwhile: append again")
+            record_map.add_to_map(path, batch, names or ())
+
         total = sum(layout.span_bytes for layout in layouts(fields).values())
         progress.update(task, description="Importing", total=total)
         advance = functools.partial(progress.advance, task)
-        with records.map_file(map_path) if names else contextlib.nullcontext() as record_map:
-            append_to = old.version if old else None
-            version, ids = import_fields(steward, name, fields, overwrite, advance, append_to)
-            if record_map and names:
-                record_map.write(version, names, ids)
+        append_to, mapping = old.version if old else None, write_map if names else None
+        _, ids = import_fields(steward, name, fields, overwrite, advance, append_to, mapping)
     granted = _granted(steward, name)
     done = f"Appended records {ids[0]} to {ids[-1]} to" if old else "Imported"
     typer.echo(f"{done} {name}: {shared.fields_text(layouts(fields))}.")
@@ -202,7 +221,7 @@ def _import_with_progress(
         if text := _description_text(field.description):
             typer.echo(shared.printable(f"  {key}: {text}"))
     if names:
-        typer.echo(f"{map_path} says which record is whose. Keep it safe, away from the site.")
+        typer.echo(f"{path} says which record is whose. Keep it safe, away from the site.")
     typer.echo(f"Granted to: {', '.join(granted) or 'nobody yet'}.")
 
 
@@ -225,18 +244,6 @@ def _check_no_addition(steward: "Steward", name: str, new: Mapping[str, "Layout"
             f"this import has the fields of {name} and more records. Overwriting would end the "
             "training runs on it, and their checkpoints could not be resumed. To add records, "
             "give only the new ones with --append. To replace it all the same, add --yes"
-        )
-
-
-def _check_new(names: Sequence[str], old: "Description", map_path: Path) -> None:
-    """A patient who was in twice would count twice towards a release's least number of records."""
-    if not (map_path.is_file() and map_path.stat().st_size):
-        return
-    known, withdrawn = records.ids_by_name(map_path, old.version), set(old.records.withdrawn)
-    if repeated := [name for name in names if not withdrawn.issuperset(known.get(name, ()))]:
-        raise SetupError(
-            f"{map_path} shows that {old.name} already has {repeated[0]!r} ({len(repeated)} of "
-            f"{len(names)} records): append only the new ones, under names of their own"
         )
 
 
@@ -269,6 +276,7 @@ def datasets(as_json: AsJson = False, config: ConfigPath = SITE_FILE) -> None:
                     "name": each.name,
                     "owner": each.owner,
                     "size_bytes": size_bytes,
+                    "is_lost": each.is_lost,
                     "fields": shared.fields_json(each.fields),
                     "descriptions": msgspec.to_builtins(each.descriptions),
                 }
@@ -281,7 +289,7 @@ def datasets(as_json: AsJson = False, config: ConfigPath = SITE_FILE) -> None:
             each.name,
             each.owner or "(import)",
             shared.size_text(size_bytes),
-            shared.fields_text(each.fields),
+            "lost" if each.is_lost else shared.fields_text(each.fields),
         ]
         for each, size_bytes in found
     )

@@ -17,6 +17,7 @@ from farpoint.importers.records import Record
 from farpoint.importers.scan_fields import read_scans
 from farpoint.importers.table import fold
 from farpoint.site.policy.steward import Steward
+from farpoint.site.store import Batch
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, dtype_name
@@ -67,13 +68,16 @@ def import_fields(
     overwrite: bool = False,
     advance: Callable[[int], None] = lambda size_bytes: None,
     append_to: str | None = None,
+    write_map: Callable[[Batch], None] | None = None,
 ) -> tuple[str, range]:
     """All or nothing. Gives the import's version and the new records' ids.
 
     `advance` is told the bytes of each piece written. `append_to` is the version to add them to.
     """
     described = None if append_to else {key: field.description for key, field in fields.items()}
-    with steward.importing(name, layouts(fields), overwrite, described, bool(append_to)) as writer:
+    with steward.importing(
+        name, layouts(fields), overwrite, described, bool(append_to), write_map
+    ) as writer:
         if append_to and steward.import_named(name).version != append_to:
             raise SetupError(f"{name!r} was replaced while the headers were read: append again")
         for field_name, field in fields.items():

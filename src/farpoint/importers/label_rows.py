@@ -117,8 +117,8 @@ def _ways_of_naming(records: Sequence[Record | str], names: Sequence[str]) -> li
 def _matches(table: Table, ids: int, spellings: _Spellings) -> list[list[Row]]:
     # Spreadsheets drop leading zeros, so zeros count only where two scans differ by them alone.
     firsts = {each[0] for each in spellings}
-    is_loose = len({*map(_loose_key, firsts)}) == len(firsts)
-    key: Callable[[str], str] = _loose_key if is_loose else scan_name
+    is_loose = len({*map(loose_key, firsts)}) == len(firsts)
+    key: Callable[[str], str] = loose_key if is_loose else scan_name
     by_key = collections.defaultdict(list)
     for row in table.rows:
         for name in _endings(row.cells[ids]):
@@ -150,6 +150,6 @@ def _endings(name: str) -> list[str]:
     return ["/".join(parts[start:]) for start in range(max(len(parts) - 1, 1))]
 
 
-def _loose_key(name: str) -> str:
+def loose_key(name: str) -> str:
     key = fold(scan_name(name))
     return whole[1] if (whole := _WHOLE.fullmatch(key)) else key

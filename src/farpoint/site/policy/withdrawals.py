@@ -4,13 +4,12 @@ The store erases the records themselves. Labels say which saves, shares and poin
 A save or share checks itself once it can be found, so none that is under way is missed.
 """
 
-import contextlib
 import functools
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from farpoint.errors import FarpointError, ObjectLost, OperationFailed
+from farpoint.errors import ObjectLost, OperationFailed
 from farpoint.site.memory.shares import remove_shares
 from farpoint.site.policy.labels import Label, Source, encoding, holds_any
 from farpoint.site.policy.labels.label import bare, interned
@@ -106,10 +105,3 @@ def erase_unfinished_saves(store: Store) -> None:
             return False
 
     store.cancel_saves(must_go)
-
-
-def recover(store: Store) -> None:
-    for dataset in store.recover():
-        with contextlib.suppress(FarpointError):
-            if fields := Withdrawals(store).fields_taken(dataset):
-                store.erase(dataset, fields)
