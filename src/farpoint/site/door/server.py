@@ -215,8 +215,9 @@ def _cannot_listen(setting: str, address: object, error: OSError) -> SetupError:
 
 def _claim_state(config: SiteConfig) -> None:
     """Lock the state folder for as long as the process lives, and empty the last run's files."""
+    # It refuses folders that are missing, or another site's.
+    Embedded.of(config)
     try:
-        config.state.mkdir(mode=0o700, parents=True, exist_ok=True)
         lock = os.open(config.state / "site.lock", os.O_RDWR | os.O_CREAT, 0o600)
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         shutil.rmtree(config.run_dir, ignore_errors=True)
