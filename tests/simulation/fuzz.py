@@ -14,6 +14,7 @@ import msgspec
 import torch
 
 import farpoint as fp
+from farpoint.client import generators
 from farpoint.wire import frames
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import COUNT_MAX, ITEM_BYTES, Layout
@@ -44,7 +45,7 @@ def _honest_instructions():
         send(message)
 
     with World() as world:
-        world.patch(torch, "initial_seed", lambda: 0)
+        world.patch(generators, "seed_for_a_session", lambda: 0)
         ada = world.connect("bob")
         stream = ada.stream("a")
         stream.caller.send = functools.partial(send, send=stream.caller.send)

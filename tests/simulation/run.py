@@ -9,6 +9,7 @@ import warnings
 import torch
 
 import farpoint as fp
+from farpoint.client import generators
 from farpoint.client.plans import PlanWarning
 from farpoint.client.transport import stream
 from farpoint.site import orders
@@ -62,6 +63,7 @@ def run_seed(seed, has_disk_faults=False):
         if (links_rng := random.Random(f"links {seed}")).random() < 0.4:
             _crowd_links(world, links_rng)
         world.patch(torch, "initial_seed", lambda: seed)
+        world.patch(generators, "seed_for_a_session", lambda: seed)
         names = ["ada", "ada#2", "ada#3"][: rng.choice((1, 1, 2, 2, 3))]
         programs = {
             client: program.Program(world, client, rng, shared)
