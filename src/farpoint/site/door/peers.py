@@ -187,7 +187,7 @@ class Peers:
         held = sum(len(silence.held) for silence in self._silences.values())
         return held + sum(link.undelivered for link in self._every_link())
 
-    def send(self, transfer: Transfer, researcher: str, expires_at: float = 0) -> None:
+    def send(self, transfer: Transfer, researcher: str, expires_at: float) -> None:
         """`expires_at` is the end of the sending session's lease."""
         source, now = transfer.stream, self._network.now()
         counted_bytes = len(transfer.parcel) + MESSAGE_OVERHEAD_BYTES
@@ -199,7 +199,6 @@ class Peers:
         for to in transfer.destinations:
             parcel.stream, parcel.ticket = to.stream, to.ticket
             lead = envelopes.lead(parcel, len(data), expires_at)
-            lead = lead if expires_at else frames.lead(parcel, len(data))
             delivery = Delivery(source, researcher, to, lead, data, counted_bytes, is_first, now)
             self._deliver(delivery, is_paced)
 
@@ -207,7 +206,7 @@ class Peers:
         """The sessions that have lately sent over a scarce link, this site's or a peer's."""
         return {source for (source, _), flow in self._flows.items() if flow.link.is_scarce}
 
-    def drop(self, source: str, expires_at: float = 0) -> None:
+    def drop(self, source: str, expires_at: float) -> None:
         """The session has ended, so its client has cancelled what it was still to receive."""
         if (sender := self._senders.pop(source, None)) is None:
             return

@@ -144,6 +144,7 @@ class _Server:
 
     def _spawn(self, worker: Worker) -> ExecutorPipe:
         pipe = ExecutorPipe(self._loop, self._report, lambda: self._exited(worker))
+        pipe.quota_bytes = self._config.session_memory_bytes
         self._allowances.open(worker.slot)
         self._fork_server.fork(pipe, worker.slot, not self._has_started)
         return pipe
