@@ -46,7 +46,18 @@ def calls():
         if table.family_of(lookup(name).packet) in FAMILIES
         if not lookup(name).random and "empty" not in name
         for call in variants
+        if may_have_records_first(call)
     ]
+
+
+def may_have_records_first(call):
+    """In other samples of these families, axis 0 is the classes', or an index counts along it."""
+    packet, given = lookup(call.name).packet, call.arguments
+    if packet in ("multi_margin_loss", "nll_loss_backward"):
+        return given["self"].dim() > 1
+    if packet in ("index_add", "index_add_"):
+        return given["dim"] % max(given["self"].dim(), 1) != 0
+    return packet != "_embedding_bag_backward"
 
 
 def placements(call):
