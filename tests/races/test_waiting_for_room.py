@@ -175,3 +175,64 @@ def test_shares_of_closed_sessions_count_against_their_researcher():
         assert fp.share(ones(world.connect("bob"), elements=6 * UNIT))
         world.run(22)
         assert fp.share(x)
+
+
+def test_a_waiter_outlasts_a_step_that_levels_off_in_a_long_kernel(crowded):
+    world, _, held, small = crowded
+    world.run(3)
+    next_kernel_takes(world.sites["a"], 3 * BUSY_PATIENCE_S)
+    waiting = []
+    world.after(1, lambda: waiting.append(fp.fetch(small.repeat(2 * UNIT).sum())))
+    assert held[0].sum().item() == 12 * UNIT
+    world.after(1, held.clear)
+    assert world.result(waiting[0]).item() == 8 * UNIT
+
+
+def test_a_waiter_is_refused_in_time_beside_a_session_that_works_and_frees_nothing(crowded):
+    world, _, held, small = crowded
+    world.sites["a"].kernel_s = lambda: 0.3
+    began, waiting = world.now, fp.fetch(small.repeat(2 * UNIT).sum())
+    while not waiting.done() and world.now - began < BUSY_PATIENCE_S + 3:
+        held[0].sum().item()
+    assert waiting.done() and isinstance(waiting.exception(), fp.QuotaExceeded)
+
+
+def test_small_steps_do_not_keep_the_last_of_the_room_from_a_waiter():
+    with World(
+        sites=1, executors_max=8, memory_bytes=4 * MIB, session_memory_bytes=4 * MIB
+    ) as world:
+        lights = [ones(world.connect(f"light{at}"), elements=2 * KIB) for at in range(6)]
+        device, is_over = world.connect("bob").device("a"), False
+
+        def keep_stepping(x):
+            if not is_over:
+                fp.fetch((x + 1).sum())
+                world.after(0.02, lambda: keep_stepping(x))
+
+        for at, x in enumerate(lights):
+            world.after(at * 0.003, lambda x=x: keep_stepping(x))
+        world.run(2)
+        waiting = fp.fetch(torch.ones((4 * MIB - 6 * 8 * KIB - 4 * KIB) // 4, device=device)[-1])
+        world.run(5, waiting.done)
+        is_over = True
+        assert waiting.done() and waiting.result().item() == 1
+
+
+@pytest.mark.parametrize("waits_for_room", [False, True])
+def test_a_transfer_that_comes_early_needs_its_room_only_once(waits_for_room):
+    with World(memory_bytes=MIB, session_memory_bytes=MIB) as world:
+        ada, bob = world.connect("ada"), world.connect("bob")
+        held, small, source = ones(ada, elements=6 * UNIT), ones(bob), ones(bob, "b", 7 * UNIT)
+        world.run(3)
+        copies = []
+        if waits_for_room:
+            # The other's step has claimed the room, and is in a long kernel.
+            next_kernel_takes(world.sites["a"], 3)
+            world.after(0.5, lambda: copies.append(source.to(small.device)))
+            held[: 2 * UNIT].cumsum(0).sum().item()
+        else:
+            next_kernel_takes(world.sites["a"], 3)
+            small.add_(1)
+            copies.append(source.to(small.device))
+        assert copies[0].sum().item() == 7 * UNIT
+        del held

@@ -30,8 +30,11 @@ class _Awaited(msgspec.Struct, gc=False):
 
 class Arrivals:
     def __init__(self, heap: Heap, site_name: str, queue: RoomQueue) -> None:
-        self.next_ticket = -1
-        """Of the receive that is being given room. Its parcels are about to move there."""
+        self._next_ticket = -1
+        """Of the receive that is being given room."""
+        self._handed_bytes = 0
+        """Its parcels so far. They count towards that room, and not as early."""
+        self._peak_bytes = 0
         self._heap = heap
         self._queue = queue
         heap.before_growth = self._give_way
@@ -54,13 +57,25 @@ class Arrivals:
         """Receives, parcels, cancellations and marks that wait for their counterparts."""
         return len(self._awaited) + len(self._early) + len(self._cancelled) + len(self._marks)
 
+    def take_peak_bytes(self) -> int:
+        """The most that early parcels have taken since the last call."""
+        peak_bytes, self._peak_bytes = self._peak_bytes, self._early_bytes
+        return peak_bytes
+
+    def begin_receive(self, ticket: int) -> int:
+        """Charge its early parcels to the heap, until `expect`. Gives their size."""
+        if ticket != self._next_ticket:
+            self._next_ticket = ticket
+            self._hand_over(_size_of(self._early.get(ticket, [])))
+        return self._handed_bytes
+
     def expect(self, cell: Cell, intake: Intake, ticket: int) -> None:
         """A cell that is poisoned already takes nothing, but its ticket is used up."""
         if ticket <= self._last_ticket or not intake.layout.is_dense:
             raise errors.ProtocolError("a receive needs a dense layout and a rising ticket")
         self._last_ticket = ticket
         parcels, failure = self._early.pop(ticket, []), self._cancelled.pop(ticket, None)
-        self._early_bytes -= _size_of(parcels)
+        self._take_back()
         if cell.failure:
             return
         cell.ticket = ticket
@@ -105,7 +120,7 @@ class Arrivals:
     def clear(self) -> None:
         for kept in (self._awaited, self._early, self._cancelled, self._lost_sources, self._marks):
             kept.clear()
-        self._early_bytes = 0
+        self._early_bytes = self._handed_bytes = 0
         self.give_back_room()
 
     def mark(self, request: int) -> None:
@@ -159,7 +174,8 @@ class Arrivals:
         if len(self._early) >= OBJECTS_MAX:
             raise errors.ProtocolError("too many tensors were sent ahead of their receives")
         size_bytes = len(parcel.data)
-        if self._early_bytes + size_bytes > max(self._heap.quota_left_bytes, 0) + CREDIT_BYTES:
+        room_bytes = max(self._heap.quota_left_bytes, -self._handed_bytes) + CREDIT_BYTES
+        if self._early_bytes + size_bytes > room_bytes:
             self._refuse(parcel, "the session's")
         elif not self._reserve(self._early_bytes + size_bytes):
             self._refuse(parcel, "the site's")
@@ -168,6 +184,20 @@ class Arrivals:
             data = memoryview(bytes(parcel.data))
             self._early.setdefault(parcel.ticket, kept).append(replace(parcel, data=data))
             self._early_bytes += size_bytes
+            self._peak_bytes = max(self._peak_bytes, self._early_bytes)
+            if parcel.ticket == self._next_ticket:
+                self._hand_over(size_bytes)
+
+    def _hand_over(self, size_bytes: int) -> None:
+        self._early_bytes -= size_bytes
+        self._reserved_bytes -= size_bytes
+        self._handed_bytes += size_bytes
+        self._heap.other_bytes += size_bytes
+        self._heap.reservation.absorb(size_bytes)
+
+    def _take_back(self) -> None:
+        self._heap.other_bytes -= self._handed_bytes
+        self._handed_bytes = 0
 
     def _reserve(self, size_bytes: int) -> bool:
         if size_bytes <= self._reserved_bytes:
@@ -182,16 +212,18 @@ class Arrivals:
         most_bytes = quota_left_bytes + CREDIT_BYTES
         if self._early_bytes <= most_bytes:
             return
-        most_bytes += _size_of(self._early.get(self.next_ticket, []))
         for ticket in sorted(self._early, reverse=True):
             if self._early_bytes <= most_bytes:
                 break
-            if ticket != self.next_ticket and _size_of(self._early[ticket]):
+            if ticket != self._next_ticket and _size_of(self._early[ticket]):
                 self._refuse(self._early[ticket][0], "the session's")
         self.give_back_room()
 
     def _refuse(self, parcel: Parcel, whose: str) -> None:
-        self._early_bytes -= _size_of(self._early.get(parcel.ticket, []))
+        if parcel.ticket == self._next_ticket:
+            self._take_back()
+        else:
+            self._early_bytes -= _size_of(self._early.get(parcel.ticket, []))
         failure = Failure.of(
             errors.QuotaExceeded,
             f"tensors sent ahead of their use would pass {whose} memory quota at "

@@ -205,6 +205,8 @@ class _Process:
     def _trim_unused(self, now: float) -> None:
         """By the clock, since ticks may be slow and a session's claim may outlast its objects."""
         used_bytes = self._used_bytes()
+        if session := self._executor.session:
+            used_bytes += session.arrivals.take_peak_bytes()
         if used_bytes >= self._held_bytes - _UNUSED_BYTES_MAX:
             self._held_bytes, self._held_at = max(self._held_bytes, used_bytes), now
         elif now - self._held_at >= _UNUSED_S_MAX:

@@ -184,7 +184,7 @@ class Session:
         self.requests.tick(now)
         self.arrivals.give_back_room()
         is_busy = is_running or self.requests.is_on_disk or self.meter.cause == "core"
-        self.heap.reservation.tick(self.heap.asked_bytes if is_busy else None)
+        self.heap.reservation.tick(self.heap.asked_bytes if is_busy else None, self.backlog_since)
         self.report(force=True)
 
     def end(self) -> None:
@@ -385,8 +385,9 @@ class Session:
         return self._interpreter.failure_of(error, name, ())
 
     def _receive(self, intake: Intake, scope: _Scope) -> None:
-        ticket = self.arrivals.next_ticket = scope.first_ticket + intake.ticket
-        cell = self._allot(scope.frame, intake.result, intake.layout, "a transfer")
+        ticket = scope.first_ticket + intake.ticket
+        held_bytes = self.arrivals.begin_receive(ticket)
+        cell = self._allot(scope.frame, intake.result, intake.layout, "a transfer", held_bytes)
         self.arrivals.expect(cell, intake, ticket)
 
     def _send(self, spread: Spread, scope: _Scope) -> Waiting[None]:
@@ -406,11 +407,16 @@ class Session:
             yield from self.replies.transfer(allowed, spread.description, data)
         self._datasets.finish()
 
-    def _allot(self, frame: Frame, key: int, layout: Layout, name: str) -> Cell:
-        """A charged cell with no value yet, or a poisoned one if the quota has no room."""
+    def _allot(
+        self, frame: Frame, key: int, layout: Layout, name: str, held_bytes: int = 0
+    ) -> Cell:
+        """A charged cell with no value yet, or a poisoned one if the quota has no room.
+
+        The caller has `held_bytes` charged for the value already, and gives them back next.
+        """
         cell = self.heap.blank(frame, key)
         try:
-            self.heap.make_room(layout.span_bytes)
+            self.heap.make_room(max(layout.span_bytes - held_bytes, 0))
         except errors.QuotaExceeded as error:
             cell.failure = self._failure_of(error, name)
             return cell

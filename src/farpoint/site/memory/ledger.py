@@ -13,7 +13,7 @@ from farpoint.site.durable import opened
 SLOTS = 4096
 PLACES = 4
 """How many of one executor's waiting sessions the others can see."""
-_NUMBERS_A_SLOT = 5 + 3 * PLACES
+_NUMBERS_A_SLOT = 7 + 3 * PLACES
 
 
 class Ledger:
@@ -34,8 +34,12 @@ class Ledger:
         """When each waiting session began to wait, in microseconds."""
         self.shortfalls = numbers[(4 + PLACES) * slots : (4 + 2 * PLACES) * slots]
         """The bytes that each waiting session lacks, or 0 for an empty place."""
-        self.confirmed_ms = numbers[(4 + 2 * PLACES) * slots : -slots]
+        self.confirmed_ms = numbers[(4 + 2 * PLACES) * slots : (4 + 3 * PLACES) * slots]
         """When its executor last said so."""
+        self.backlog_ms = numbers[-3 * slots : -2 * slots]
+        """When the oldest instruction that the session is working on was issued."""
+        self.stops_small = numbers[-2 * slots : -slots]
+        """Whether only small steps are in the way of the waiting session."""
         self.cached = numbers[-slots:]
         """Freed bytes that an executor keeps for its next step. They hold up no reservation."""
 
@@ -55,5 +59,6 @@ class Ledger:
     def clear(self, slot: int) -> None:
         """For an executor that has exited."""
         self.reserved[slot] = self.returnable[slot] = self.cached[slot] = 0
+        self.stops_small[slot] = 0
         for place in range(slot * PLACES, (slot + 1) * PLACES):
             self.shortfalls[place] = 0

@@ -5,14 +5,16 @@ for a whole step like its own. Beyond that:
 
 - It claims room for a whole step at once, so that sessions never hold half a step each and wait
   for one another. It gives the claim back when its use is down again or level, or it idles.
-- Claims are served in order of arrival. Small ones pass the queue. One that would not fit even
-  after all the steps under way holds up nobody.
+- Claims are served in order of arrival. Small ones pass the queue, unless they are all that is in
+  its way. One that would not fit even after all the steps under way holds up nobody.
 - That one is refused once nothing has come free for a while, and one at a time, since a refusal
-  may free what the next needs.
+  may free what the next needs. It first waits for the work that others have issued by then, which
+  may be the end of a step that only seems level.
 """
 
 import math
 import operator
+import sys
 from collections.abc import Callable
 
 import numpy as np
@@ -24,6 +26,7 @@ PATIENCE_S = 10.0
 """At a site where nobody works. Dropped pointers are freed within half of it."""
 BUSY_PATIENCE_S = 25.0
 """While others work, since what they hold may belong to a long step."""
+_DROP_S = PATIENCE_S / 2
 _REFUSAL_GAP_S = 2 * TICK_S
 _REFUSAL_STANDS_S = 5.0
 """A refused session's next operations do not each wait again."""
@@ -58,6 +61,8 @@ class RoomQueue:
         self._reserved, self._returnable = map(np.asarray, (ledger.reserved, ledger.returnable))
         self._tickets, self._shortfalls = map(np.asarray, (ledger.tickets, ledger.shortfalls))
         self._confirmed_ms, self._cached = map(np.asarray, (ledger.confirmed_ms, ledger.cached))
+        self._worked_ms, self._backlog_ms = map(np.asarray, (ledger.worked_ms, ledger.backlog_ms))
+        self._stops_small = np.asarray(ledger.stops_small)
 
     @property
     def attainable_bytes(self) -> int:
@@ -104,7 +109,34 @@ class RoomQueue:
         is_fresh = self._confirmed_ms[will_fit] > (self.now() - _PLACE_KEPT_S) * 1000
         return bool((is_fresh & (self._tickets[will_fit] < ticket)).any())
 
-    def note_work(self) -> None:
+    def must_small_step_wait(self, ticket: int) -> bool:
+        if not self._stops_small.any():
+            return False
+        firsts = np.flatnonzero(self._stops_small) * PLACES
+        is_fresh = self._confirmed_ms[firsts] > (self.now() - _PLACE_KEPT_S) * 1000
+        return bool(
+            (is_fresh & (self._shortfalls[firsts] > 0) & (self._tickets[firsts] < ticket)).any()
+        )
+
+    def would_small_steps_free(self, size_bytes: int) -> bool:
+        """Whether that much would be free without them. One in a long kernel does not count."""
+        is_quick = ~self._works_on_backlog_from(self.now() - _LEVEL_S)
+        is_small = self._returnable <= self.small_bytes + self.step_bytes
+        kept_bytes = int(self._reserved.sum() - self._returnable[is_small & is_quick].sum())
+        return kept_bytes + size_bytes <= self.ledger.limit_bytes
+
+    def could_backlogs_free(self, size_bytes: int, issued_before: float) -> bool:
+        """Whether other sessions that are working on such instructions hold that much."""
+        is_working = self._works_on_backlog_from(issued_before)
+        is_working[self.slot] = False
+        return int((self._reserved - self._returnable)[is_working].sum()) >= size_bytes
+
+    def _works_on_backlog_from(self, issued_before: float) -> "np.typing.NDArray[np.bool_]":
+        is_fresh = self._worked_ms > (self.now() - _PLACE_KEPT_S) * 1000
+        return np.logical_and(is_fresh, self._backlog_ms < issued_before * 1000)
+
+    def note_work(self, backlog_since: float) -> None:
+        self.ledger.backlog_ms[self.slot] = int(min(backlog_since * 1000, sys.maxsize))
         self.ledger.worked_ms[self.slot] = int(self.now() * 1000)
 
     def may_refuse(self, stuck_since: float) -> bool:
@@ -112,7 +144,7 @@ class RoomQueue:
         ledger, now = self.ledger, self.now()
         if now - stuck_since < PATIENCE_S:
             return False
-        is_still = now - np.max(ledger.worked_ms) / 1000 > PATIENCE_S / 2
+        is_still = now - np.max(ledger.worked_ms) / 1000 > _DROP_S
         if not is_still and now - stuck_since < BUSY_PATIENCE_S:
             return False
         if now - np.max(ledger.refused_ms) / 1000 < _REFUSAL_GAP_S:
@@ -136,6 +168,7 @@ class RoomQueue:
 
     def leave(self, reservation: "Reservation") -> None:
         self.waiting.remove(reservation)
+        self.ledger.stops_small[self.slot] = False
         self.publish()
 
     def publish(self) -> None:
@@ -166,7 +199,7 @@ class Reservation:
         self._seen_high_bytes = self._peak_bytes = 0
         self._asked_bytes = self._allowed_bytes = self._least_lacking_bytes = 0
         self._released_high_bytes = 0
-        self._refused_at = -math.inf
+        self._refused_at = self._hoped_at = -math.inf
 
     @property
     def recent_high_bytes(self) -> int:
@@ -213,18 +246,36 @@ class Reservation:
         raise NoRoomYet
 
     def try_again(self) -> bool:
-        self._stuck_since = self._queue.now()
+        queue = self._queue
         if self._claim():
             self._stop_waiting()
+        elif not queue.ledger.stops_small[queue.slot]:
+            self._stuck_since = queue.now()
         return not self.is_waiting
 
     def consider_refusal(self, attainable_bytes: int) -> None:
         queue, lacking_bytes = self._queue, self.shortfall_bytes - attainable_bytes
+        queue.ledger.stops_small[queue.slot] = False
         if lacking_bytes < self._least_lacking_bytes - queue.small_bytes:
             self._least_lacking_bytes, self._stuck_since = lacking_bytes, queue.now()
-        elif queue.may_refuse(self._stuck_since):
+        elif queue.could_backlogs_free(
+            lacking_bytes, self._stuck_since + BUSY_PATIENCE_S - _DROP_S
+        ):
+            self._hoped_at = queue.now()
+        elif queue.now() - self._hoped_at >= _DROP_S and queue.may_refuse(self._stuck_since):
             self._refused_at = queue.now()
             self._stop_waiting()
+
+    def absorb(self, size_bytes: int) -> None:
+        """Take over bytes that the ledger has already, and that the session now counts as used.
+
+        They are a part of what it asks for, if it is waiting.
+        """
+        self.size_bytes += size_bytes
+        self._base_bytes += size_bytes
+        self.high_bytes += size_bytes
+        if self.is_waiting:
+            self._asked_bytes = max(self._asked_bytes - size_bytes, 0)
 
     def end_turn(self) -> None:
         self._has_run = self._has_worked_this_tick = True
@@ -239,12 +290,12 @@ class Reservation:
         if not self._is_claim or self._used_bytes() <= self.floor_bytes:
             self.release()
 
-    def tick(self, busy_bytes: int | None) -> None:
+    def tick(self, busy_bytes: int | None, backlog_since: float) -> None:
         """`busy_bytes` is for a session in a kernel or on the disk: what it asked for last."""
         is_working = self._has_worked_this_tick or busy_bytes is not None
         self._has_worked_this_tick = False
         if is_working:
-            self._queue.note_work()
+            self._queue.note_work(backlog_since)
         # A backward pass takes about twice as long as the growth before it.
         level_at = self._rose_at + _LEVEL_S + 3 * (self._rose_at - self._began_at)
         is_in_step = is_working and self._queue.now() < level_at
@@ -288,14 +339,20 @@ class Reservation:
         queue, used_bytes = self._queue, self._used_bytes()
         needed_bytes, attainable_bytes = used_bytes + self._asked_bytes, queue.attainable_bytes
         wanted_bytes = needed_bytes + queue.step_bytes
-        if not (is_small := self.is_small):
-            if queue.is_anyone_ahead(self.ticket, attainable_bytes):
-                return False
+        if is_small := self.is_small:
+            must_wait = queue.must_small_step_wait(self.ticket)
+        else:
+            must_wait = queue.is_anyone_ahead(self.ticket, attainable_bytes)
             wanted_bytes = self._expected_peak_bytes(needed_bytes)
+        if must_wait:
+            queue.ledger.stops_small[queue.slot] = False
+            return False
         # A sixteenth of the site is left to small steps, and to tensors from other sites.
         most_bytes = self._base_bytes + attainable_bytes - queue.ledger.limit_bytes // 16
         wanted_bytes = max(min(wanted_bytes, most_bytes, self._allowed_bytes), needed_bytes)
         if not self._resize(wanted_bytes, used_bytes):
+            lacking_bytes = wanted_bytes - self.size_bytes
+            queue.ledger.stops_small[queue.slot] = queue.would_small_steps_free(lacking_bytes)
             return False
         self._rise_to(needed_bytes)
         self._seen_high_bytes = self.high_bytes
