@@ -70,7 +70,7 @@ def test_with_no_checkpoint_the_same_trainer_goes_on(cluster, wards, make_traine
     assert list(trainer.losses) == list(range(1, last + 1))
 
 
-def test_another_import_resumes_only_with_as_many_records(cluster, wards, make_trainer, kept):
+def test_another_import_resumes_only_if_it_is_vouched_for(cluster, wards, make_trainer, kept):
     def import_again(records):
         Steward(cluster.config("site-01")).delete_dataset(wards)
         cluster.add_dataset("site-01", wards, scans_of("site-01", records))
@@ -84,7 +84,9 @@ def test_another_import_resumes_only_with_as_many_records(cluster, wards, make_t
     with pytest.raises(fp.SetupError, match="differs in records"):
         make_trainer(**kept)
     import_again(50)
-    resumed = make_trainer(**kept)
+    with pytest.raises(fp.SetupError, match="site-01 was imported again"):
+        make_trainer(**kept)
+    resumed = make_trainer(check_code=False, **kept)
     resumed.fit(6)
     assert_same(resumed, OneMachine().fit(6))
 

@@ -134,6 +134,18 @@ def test_a_metric_may_write_to_its_batch(trainer_on, name):
     trainer.fit(1)
 
 
+def test_values_that_depend_on_their_batch_are_of_all_the_records_or_an_error(trainer_on):
+    def ranks(model, batch):
+        found = model(batch["scans"].tanh())[:, 1]
+        return (found[None] >= found[:, None]).float().sum(1)
+
+    trainer = trainer_on("small")
+    expected = truth(ranks, trainer, "small").mean().item()
+    assert trainer.evaluate(ranks, summary=torch.mean)[SITE] == pytest.approx(expected)
+    with pytest.raises(fp.QuotaExceeded, match="may depend on the rest of its batch"):
+        trainer_on("large").evaluate(ranks, summary=torch.mean)
+
+
 def test_a_summary_needs_a_value_for_each_record(trainer_on):
     with pytest.raises(ValueError, match="a value for each record"):
         trainer_on("small").evaluate(cross_entropy, summary=torch.mean)

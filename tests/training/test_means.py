@@ -9,17 +9,17 @@ from monai.losses import DiceCELoss, DiceLoss
 from monai.networks.nets import UNet
 from torch import nn
 
-from farpoint.training.means import doubt_about
+from farpoint.training.means import doubt_about, doubt_about_alone, doubt_about_each
 
 MODEL = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.LayerNorm(8), nn.Linear(8, 2))
 
 
-def doubt(metric, model=MODEL, scans=(8,), labels=("int64",)):
+def doubt(metric, model=MODEL, scans=(8,), labels=("int64",), judge=doubt_about):
     layouts = {
         "scans": SimpleNamespace(dtype="float32", shape=(0, *scans)),
         "labels": SimpleNamespace(dtype=labels[0], shape=(0, *labels[1:])),
     }
-    return doubt_about(
+    return judge(
         lambda model, batch: metric(model(batch["scans"]), batch["labels"]), model, layouts, 5000
     )
 
@@ -57,6 +57,58 @@ def test_means_pass(metric):
 @pytest.mark.parametrize("metric", OTHERS.values(), ids=OTHERS)
 def test_what_only_looks_like_a_mean_on_small_batches_does_not(metric):
     assert doubt(metric)
+
+
+def weights(like):
+    return torch.tensor([1.0, 1.0], device=like.device)
+
+
+def cox_terms(x, y):
+    return (x[None, :, 0].exp() * (y[None] >= y[:, None])).sum(1).log() - x[:, 0]
+
+
+ALONE = MEANS | {
+    "weighted terms": lambda x, y: F.cross_entropy(x, y, weights(x), reduction="none").mean(),
+    "two views": lambda x, y: F.mse_loss(*torch.cat([x, 2 * x]).tanh().chunk(2)),
+}
+NOT_ALONE = OTHERS | {
+    "class weights": lambda x, y: F.cross_entropy(x, y, weights(x)),
+    "ignored labels": lambda x, y: F.cross_entropy(x, y, ignore_index=7),
+    "masked": lambda x, y: (x[:, 0] * (y == 5)).sum() / (y == 5).sum(),
+    "cox": lambda x, y: cox_terms(x, y).mean(),
+    "mixup": lambda x, y: (x * x[torch.randperm(len(x), device=x.device)]).mean(),
+    "rolled": lambda x, y: (x[:, 0] * y.roll(1)).mean(),
+    "normalised": lambda x, y: F.batch_norm(x, None, None, training=True).abs().mean(),
+}
+TRAINING = nn.Sequential(
+    nn.Unflatten(1, (2, 4)),
+    nn.InstanceNorm1d(2),
+    nn.GroupNorm(1, 2),
+    nn.Flatten(),
+    nn.Dropout(),
+    nn.Linear(8, 2),
+)
+
+
+@pytest.mark.parametrize("name", ALONE | NOT_ALONE)
+def test_a_loss_whose_records_could_not_run_alone_is_doubted(name):
+    found = doubt((ALONE | NOT_ALONE)[name], TRAINING, judge=doubt_about_alone)
+    assert (found is None) == (name in ALONE), found
+
+
+@pytest.mark.parametrize(
+    ("metric", "is_own"),
+    [
+        (lambda x, y: {"found": x.softmax(1)[:, 1], "true": y}, True),
+        (lambda x, y: F.cross_entropy(x, y, weights(x), reduction="none"), True),
+        (cox_terms, False),
+        (lambda x, y: x.softmax(0), False),
+        (lambda x, y: x.mean(0).expand_as(x), False),
+        (lambda x, y: torch.arange(len(y), device=y.device), False),
+    ],
+)
+def test_so_is_a_record_s_value_that_depends_on_its_batch(metric, is_own):
+    assert (doubt(metric, judge=doubt_about_each) is None) == is_own
 
 
 def test_a_segmentation_s_loss_passes_unless_it_is_over_the_batch():

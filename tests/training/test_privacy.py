@@ -271,6 +271,17 @@ def class_weighted(model, batch):
     return F.cross_entropy(model(batch["scans"]), batch["labels"], weight=weight)
 
 
+def rare_class_weighted(model, batch):
+    weight = torch.tensor([1.0, 1.0, 20.0], device=batch["labels"].device)
+    return F.cross_entropy(model(batch["scans"]), batch["labels"], weight=weight)
+
+
+def cox_of_rare_events(model, batch):
+    risk, days, died = model(batch["scans"])[:, 0], batch["scans"][:, 0], batch["scans"][:, 1] > 1
+    terms = risk - (risk.exp()[None] * (days[None] >= days[:, None])).sum(1).log()
+    return -(terms * died).sum() / died.sum().clamp(min=1)
+
+
 def cox(model, batch):
     risks = model(batch["scans"])[batch["scans"][:, 0].argsort(), 0]
     return (risks.logcumsumexp(0) - risks).mean()
@@ -289,6 +300,8 @@ def batch_dice(model, batch):
             "'1' is a BatchNorm1d.*GroupNorm",
         ),
         ({"loss": class_weighted}, "across a batch's records"),
+        ({"loss": rare_class_weighted, "model": nn.Linear(12, 3)}, "class weights"),
+        ({"loss": cox_of_rare_events}, "across a batch's records"),
         ({"loss": cox}, "across a batch's records"),
         ({"loss": batch_dice}, "across a batch's records"),
         ({"where": lambda data: data["labels"] > 0}, "where would reveal"),
@@ -298,6 +311,16 @@ def batch_dice(model, batch):
 def test_what_does_not_fit_is_named_before_anything_is_spent(make_trainer, settings, message):
     with pytest.raises((TypeError, ValueError), match=message):
         make_trainer(**settings)
+
+
+def test_a_loss_may_name_a_pointer(session, make_trainer):
+    def scaled(model, batch):
+        return F.cross_entropy(model(batch["scans"]) * scales, batch["labels"])
+
+    scales = torch.tensor([1.0, 2.0]).to(session.sites["site-00"].device)
+    trainer = make_trainer(loss=scaled, sites=["site-00"])
+    trainer.fit()
+    assert trainer.step == 3
 
 
 def test_frozen_batch_norm_fits(make_trainer):

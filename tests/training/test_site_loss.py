@@ -230,6 +230,20 @@ def test_a_silent_site_is_left_out_when_its_lease_ends(sites):
         assert_same(trainer, played(trainer))
 
 
+@pytest.mark.parametrize("on_site_loss", ["raise", "continue"])
+def test_a_site_outside_the_run_is_left_to_the_session(sites, on_site_loss):
+    members = ["site-00", "site-01"]
+    with sites.connect() as session:
+        outside = torch.ones(2).to(session.sites["site-02"].device)
+        trainer = trainer_on(session, sites=members, on_site_loss=on_site_loss)
+        sites.kill("site-02")
+        outside.add_(1)
+        trainer.fit(10)
+        assert_same(trainer, OneMachine(scheduler=cosine, sites=members).fit(10))
+        with pytest.raises(LOSSES, match="site-02"):
+            session.synchronize()
+
+
 def test_a_failed_operation_is_not_taken_for_a_lost_site(sites):
     def out_of_range(model, batch):
         return one_machine.loss(model, {**batch, "labels": batch["labels"] + 5})

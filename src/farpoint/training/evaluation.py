@@ -16,7 +16,7 @@ import farpoint as fp
 from farpoint.training.batches import batch_size_for
 from farpoint.training.generators import drawing_afresh
 from farpoint.training.learner import in_passes
-from farpoint.training.means import doubt_about
+from farpoint.training.means import doubt_about, doubt_about_each
 from farpoint.training.records import Records
 from farpoint.training.results import UNNAMED, as_numbers, named
 from farpoint.training.settings import Batch, Metric, Settings
@@ -50,12 +50,11 @@ class Evaluation:
             each.site.name: (model, each) for model, each in zip(models, datasets, strict=True)
         }
         if self._summary:
-            wholes = {name: self._issue(self._summarise, *pair) for name, pair in pairs.items()}
-        else:
-            wholes = self._each_at_once(pairs)
+            return self._summaries(pairs)
+        wholes = self._each_at_once(pairs)
         errors = {name: _failure_among(arrivals) for name, arrivals in wholes.items()}
         for error in filter(None, errors.values()):
-            if self._summary or not isinstance(error, fp.QuotaExceeded):
+            if not isinstance(error, fp.QuotaExceeded):
                 raise error
         too_large = [name for name in pairs if errors[name]]
         if too_large:
@@ -78,6 +77,36 @@ class Evaluation:
             )
             for name, (_, records) in pairs.items()
         }
+
+    def _summaries(self, pairs: Mapping[str, tuple[nn.Module, Records]]) -> dict[str, Any]:
+        """In batches if each record's values are shown to be its own, and otherwise as one."""
+        doubts = self._doubts_about_batches([records for _, records in pairs.values()])
+        arrivals = {
+            name: self._issue(functools.partial(self._summarise, bool(doubts[name])), *pair)
+            for name, pair in pairs.items()
+        }
+        for name, own in arrivals.items():
+            error = _failure_among(own)
+            if doubts[name] and isinstance(error, fp.QuotaExceeded):
+                raise fp.QuotaExceeded(
+                    f"{_too_large(pairs[name][1])}, and a record's value may depend on the rest of "
+                    f"its batch: {doubts[name]}. Move what compares records from metric to summary"
+                ) from error
+        return {
+            name: as_numbers({key: arrival.result() for key, arrival in own.items()})
+            for name, own in arrivals.items()
+        }
+
+    def _doubts_about_batches(self, datasets: Sequence[Records]) -> dict[str, str | None]:
+        """Sites whose records have the same shapes share one trace."""
+        count, by_shapes, doubts = max(each.count for each in datasets), {}, {}
+        for records in datasets:
+            fields = records.info.fields
+            shapes = repr([(name, each.dtype, each.shape[1:]) for name, each in fields.items()])
+            if shapes not in by_shapes:
+                by_shapes[shapes] = doubt_about_each(self._metric, self._template, fields, count)
+            doubts[records.site.name] = by_shapes[shapes]
+        return doubts
 
     def _issue(
         self, work: Callable[[nn.Module, Records], T], model: nn.Module, records: Records
@@ -124,9 +153,10 @@ class Evaluation:
             groups.append((len(rows), _fetched(plan(rows, small)), _fetched(plan(rows, 2 * small))))
         return groups
 
-    def _summarise(self, model: nn.Module, records: Records) -> _Arrivals:
+    def _summarise(self, is_one_batch: bool, model: nn.Module, records: Records) -> _Arrivals:
         assert self._summary
         size = self._settings.micro_batch_size or batch_size_for(records, self._settings.batch_size)
+        size = records.count if is_one_batch else size
         plan = fp.plan(functools.partial(_for_each_record, self._metric, model, records.source))
         parts = [plan(rows) for rows in records.rows(torch.arange(records.count)).split(size)]
         joined = {key: _joined([part[key] for part in parts]) for key in parts[0]}

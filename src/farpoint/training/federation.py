@@ -39,6 +39,8 @@ class Federation:
         """`steps_per_pass` is for a private run, whose passes use every record."""
         settings = self._settings = recipe.settings
         self.step = start.step if start else 0
+        self.paid_until = 0
+        """With privacy: the step at which the pass that is under way ends."""
         self._own_state = recipe.own_state
         self._own_state.go_back(start)
         with self._own_state.shared.edited_by_script():

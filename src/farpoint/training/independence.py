@@ -1,4 +1,7 @@
-"""Refuses what would mean something else if each record ran alone, as under the private grant."""
+"""Refuses what would mean something else if each record ran alone, as under the private grant.
+
+A function must pass a trace of its operations. Trials on made-up records can only add a refusal.
+"""
 
 from collections.abc import Sequence
 
@@ -8,12 +11,14 @@ from torch.nn.modules.batchnorm import _BatchNorm
 from torch.nn.modules.instancenorm import _InstanceNorm
 
 from farpoint.training.made_up import made_up_batch, tried
+from farpoint.training.means import doubt_about_alone
 from farpoint.training.records import Records
 from farpoint.training.replication import copy_on
 from farpoint.training.settings import Metric
 
 _CLASSES = (0, 0, 1, 0, 1, 0, 1, 1, 0, 1, 0, 1)
 """Four groups of three. The first two have fewer of class 1, which shows up class weights."""
+_BY_TRIAL = "made-up records show it"
 _ROUNDING = 1e-5
 _CPU = torch.device("cpu")
 
@@ -40,21 +45,29 @@ def check_layers(model: nn.Module) -> None:
 
 
 def check_loss(loss: Metric, model: nn.Module, records: Records) -> None:
-    if _couples_records(loss, model, records):
+    doubt = doubt_about_alone(loss, model, records.info.fields, records.count)
+    if doubt or _couples_records(loss, model, records):
         raise ValueError(
-            "loss computes across a batch's records, and with privacy each record runs alone. "
-            "Contrastive and Cox losses and Dice over a whole batch do not fit. With class "
-            "weights, use `F.cross_entropy(..., reduction='none').mean()`"
+            f"loss may compute across a batch's records: {doubt or _BY_TRIAL}. With privacy each "
+            "record runs alone, so contrastive and Cox losses and Dice over a whole batch do not "
+            "fit. With class weights or ignored labels, use "
+            "`F.cross_entropy(..., reduction='none').mean()`"
         )
 
 
 def check_metric(metric: Metric, model: nn.Module, records: Records) -> None:
     model = copy_on(model, _CPU).eval()
-    if _couples_records(metric, model, records) or _differs_from_mean(metric, model, records):
+    doubt = doubt_about_alone(metric, model, records.info.fields, records.count)
+    if (
+        doubt
+        or _couples_records(metric, model, records)
+        or _differs_from_mean(metric, model, records)
+    ):
         raise ValueError(
-            "metric is not a mean over the batch's records, and with privacy each record runs "
-            "alone. Measure means, such as the shares of true and false positives at a few "
-            "thresholds, and compute the rest from those"
+            f"metric is not a mean over the batch's records, as far as can be told: "
+            f"{doubt or _BY_TRIAL}. With privacy each record runs alone. Measure means, such as "
+            "the shares of true and false positives at a few thresholds, and compute the rest "
+            "from those"
         )
 
 

@@ -1,4 +1,4 @@
-"""Tells from its operations whether a metric is a mean over records.
+"""Tells from its operations whether a metric is a mean over records, or treats each alone.
 
 Comparing batches' values is only evidence: the precision among the top 100 is a plain mean on any
 batch of up to 100. So the metric is also traced, on tensors that have shapes and no memory, for a
@@ -8,13 +8,13 @@ a mean if it treats each record alone, sums over them, and from then on only add
 
 import enum
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from farpoint.training.generators import local_generators
 from farpoint.training.replication import copy_on
@@ -23,6 +23,8 @@ from farpoint.training.settings import Metric
 
 _META = torch.device("meta")
 _FEW = 2
+_MEAN, _NO_LABEL = 1, -100
+"""PyTorch's number for that reduction, and its default `ignore_index`."""
 _SUMS = {"sum", "mean", "binary_cross_entropy", "binary_cross_entropy_with_logits"}
 _COPIES = {"_to_copy", "clone", "_unsafe_view"}
 _SCALINGS = {"mul", "div"}
@@ -46,6 +48,20 @@ class _Traced(NamedTuple):
     def operands(self) -> list[Tensor]:
         return _tensors(self.arguments)
 
+    @property
+    def name(self) -> str:
+        return str(self.operation.overloadpacket.__name__).rstrip("_")
+
+    @property
+    def is_mean_of_labels(self) -> bool:
+        return self.name.startswith("nll_loss") and self.arguments["reduction"] == _MEAN
+
+
+class _Whole(NamedTuple):
+    batch: dict[str, Tensor]
+    calls: list[_Traced]
+    results: dict[str, Tensor]
+
 
 class _NoMean(Exception):
     pass
@@ -60,58 +76,106 @@ class _Trace(TorchDispatchMode):
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if len(self.calls) >= self._length_max:
             raise _NoMean("its operations depend on the number of records")
-        result = func(*args, **(kwargs or {}))
+        # A pointer that the metric names, such as class weights, is as good as a constant.
+        plain, options = tree_map_only(Tensor, _without_site, (args, kwargs or {}))
+        result = func(*plain, **options)
         arguments = {each.name: each.default_value for each in func._schema.arguments}
         arguments |= dict(zip(arguments, args, strict=False)) | (kwargs or {})
         self.calls.append(_Traced(func, arguments, _tensors(result)))
         return result
 
 
-@torch.no_grad()
 def doubt_about(
     metric: Metric, model: nn.Module, layouts: Mapping[str, Any], count: int
 ) -> str | None:
     """None if it is a mean over that many records, and otherwise why it may not be."""
     if count <= _FEW:
         return "there are too few records to tell"
-    model = copy_on(model, _META).eval()
+    return _doubt(metric, copy_on(model, _META).eval(), layouts, count, lambda *_: None)
+
+
+def doubt_about_alone(
+    function: Metric, model: nn.Module, layouts: Mapping[str, Any], count: int
+) -> str | None:
+    """Likewise, for a mean whose terms are what it gives for each record as a batch of one."""
+    return _doubt(function, copy_on(model, _META), layouts, count, _check_divisors)
+
+
+def doubt_about_each(
+    metric: Metric, model: nn.Module, layouts: Mapping[str, Any], count: int
+) -> str | None:
+    """None if what it gives for a record does not depend on the other records of its batch."""
+    return _doubt(metric, copy_on(model, _META).eval(), layouts, count, _check_results)
+
+
+@torch.no_grad()
+def _doubt(
+    metric: Metric,
+    model: nn.Module,
+    layouts: Mapping[str, Any],
+    count: int,
+    check: Callable[[_Whole, Mapping[int, _Kind]], None],
+) -> str | None:
+    count = max(count, _FEW + 1)
     try:
         # A first call may fill caches, and so differ from later ones.
         _traced(metric, model, layouts, _FEW, math.inf)
-        _, few = _traced(metric, model, layouts, _FEW, math.inf)
-        batch, whole = _traced(metric, model, layouts, count, len(few))
-        if [each.operation for each in few] != [each.operation for each in whole]:
+        few = _traced(metric, model, layouts, _FEW, math.inf).calls
+        whole = _traced(metric, model, layouts, count, len(few))
+        if [each.operation for each in few] != [each.operation for each in whole.calls]:
             raise _NoMean("its operations depend on the number of records")
-        kinds = {id(field): _Kind.EACH for field in batch.values()}
-        for small, large in zip(few, whole, strict=True):
+        kinds = {id(field): _Kind.EACH for field in whole.batch.values()}
+        for small, large in zip(few, whole.calls, strict=True):
             _follow(small, large, kinds, count)
+        check(whole, kinds)
     except _NoMean as reason:
         return str(reason)
     except Exception as error:
-        return f"it cannot be traced without values ({type(error).__name__})"
+        return f"it cannot be traced without values ({type(error).__name__}: {error})"
     return None
 
 
 def _traced(
     metric: Metric, model: nn.Module, layouts: Mapping[str, Any], count: int, length_max: float
-) -> tuple[dict[str, Tensor], list[_Traced]]:
+) -> _Whole:
     batch = {
         field: torch.empty(count, *each.shape[1:], dtype=getattr(torch, each.dtype), device=_META)
         for field, each in layouts.items()
     }
     with local_generators(0), _Trace(length_max) as trace:
-        named(metric(model, dict(batch)), "metric")
-    return batch, trace.calls
+        results = named(metric(model, dict(batch)), "metric")
+    return _Whole(batch, trace.calls, results)
+
+
+def _check_results(whole: _Whole, kinds: Mapping[int, _Kind]) -> None:
+    if {kinds.get(id(each)) for each in whole.results.values()} & {_Kind.POOLED, _Kind.POSITIONS}:
+        raise _NoMean("it gives a sum over the records, or their positions")
+
+
+def _check_divisors(whole: _Whole, kinds: Mapping[int, _Kind]) -> None:
+    """A count that depends on the records differs between a batch and each of them alone."""
+    means = [each for each in whole.calls if each.is_mean_of_labels]
+    if any(each.arguments["ignore_index"] != _NO_LABEL for each in means):
+        raise _NoMean("it divides by the number of the batch's labels that are not ignored")
+    divisions = [each for each in whole.calls if each.name == "div" and len(each.operands) > 1]
+    counts = sum(kinds.get(id(each.operands[-1])) is _Kind.POOLED for each in divisions)
+    # Smoothed labels bring one division, by the number of labels.
+    if counts > len(means):
+        raise _NoMean("it divides by a sum over the records")
 
 
 def _follow(small: _Traced, large: _Traced, kinds: dict[int, _Kind], count: int) -> None:
     """Give a call's results their kinds, or raise if no mean makes such a call."""
-    name, is_view = large.operation.overloadpacket.__name__.rstrip("_"), large.operation.is_view
+    name, is_view = large.name, large.operation.is_view
     given = [kinds.get(id(each), _Kind.CONSTANT) for each in large.operands]
     numbers = zip(tree_leaves(small.arguments), tree_leaves(large.arguments), strict=True)
     for one, other in numbers:
         if isinstance(one, int | float) and one != other and not _scales(one, other, count):
             raise _NoMean(f"{name} is given a number that does not keep step with the records")
+    if large.is_mean_of_labels and large.arguments["weight"] is not None:
+        raise _NoMean("it divides by the sum of the batch's class weights")
+    if _mixes_records(small, large, kinds, count):
+        raise _NoMean(f"{name} works across the records")
     if _Kind.POSITIONS in given and not (is_view or name in {"index", *_COPIES}):
         raise _NoMean(f"{name} uses the records' positions")
     if _Kind.POOLED in given:
@@ -144,6 +208,27 @@ def _follow(small: _Traced, large: _Traced, kinds: dict[int, _Kind], count: int)
         kinds[id(whole)] = kind
 
 
+def _mixes_records(small: _Traced, large: _Traced, kinds: Mapping[int, _Kind], count: int) -> bool:
+    """For the calls that do so with no argument that names the records' axis."""
+    name, arguments = large.name, large.arguments
+    if not large.operands or kinds.get(id(large.operands[0])) not in (_Kind.EACH, _Kind.POSITIONS):
+        return False
+    axis = _records_axis(small.operands[0], large.operands[0], count, name)
+    if "batch_norm" in name:
+        # InstanceNorm lays the records along the channels.
+        return bool(arguments.get("training", "with_update" in name)) and axis != 1
+    if name in ("index", "index_put"):
+        index = dict(enumerate(arguments["indices"])).get(-1 if axis is None else axis)
+        return index is not None and kinds.get(id(index)) is not _Kind.POSITIONS
+    return name in ("take", "embedding") or (name == "roll" and not arguments["dims"])
+
+
+def _without_site(tensor: Tensor) -> Tensor:
+    if tensor.is_cpu or tensor.is_meta:
+        return tensor
+    return torch.empty_strided(tensor.shape, tensor.stride(), dtype=tensor.dtype, device=_META)
+
+
 def _is_spare(call: _Traced, result: Tensor) -> bool:
     """Such as the statistics that a normalisation gives beside its output."""
     return "norm" in call.operation.__name__ and result is not call.results[0]
@@ -153,7 +238,9 @@ def _works_along_records(small: _Traced, large: _Traced, count: int, name: str) 
     first = large.operands[0]
     axis = _records_axis(small.operands[0], first, count, name)
     dims = tree_leaves([large.arguments.get(key) for key in ("dim", "dims")])
-    return name != "stack" and any(dim is not None and dim % first.dim() == axis for dim in dims)
+    return name not in ("stack", "cat") and any(
+        dim is not None and dim % first.dim() == axis for dim in dims
+    )
 
 
 def _records_axis(few: Tensor, whole: Tensor, count: int, name: str) -> int | None:

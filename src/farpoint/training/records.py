@@ -7,9 +7,11 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 import xxhash
-from torch import Tensor
+from torch import Tensor, nn
 
 import farpoint as fp
+from farpoint.training import means
+from farpoint.training.conditions import Condition
 from farpoint.training.generators import made_usable
 from farpoint.training.roster import log
 from farpoint.training.settings import Batch, Rows
@@ -78,6 +80,7 @@ class Records:
         self.has_withdrawals = left < len(is_left)
         self.chosen = self._chosen(len(is_left))
         """In the pin's numbering, or None for all."""
+        self.condition: Condition | None = None
         self._rows: Tensor | None = None
         if self.chosen is not None:
             self._rows = (is_left.cumsum(0) - 1)[self.chosen[is_left[self.chosen]]]
@@ -98,11 +101,27 @@ class Records:
 
     def reopened(self) -> "Records":
         """The same records, as far as they are still there, after the site was lost."""
-        selection = replace(self.selection, rows=self.chosen)
+        selection = replace(self.selection, rows=self.chosen, where=self.condition)
         records = Records(self.site, selection, self.pin, is_private=self._is_private)
         if records.pin != self.pin:
             raise fp.SetupError(f"{self.title} was imported again during this run: start another")
+        records.check_cohort_stays()
         return records
+
+    def check_cohort_stays(self) -> None:
+        """A condition that compares records, as with their median, moves if some are withdrawn."""
+        if self.has_withdrawals and (condition := self.condition):
+            doubt = means.doubt_about_each(
+                lambda _, batch: condition(batch), nn.Identity(), self.info.fields, self.pin.size
+            )
+            if doubt:
+                raise self._unrepeatable(doubt)
+
+    def _unrepeatable(self, reason: object) -> Exception:
+        return fp.SetupError(
+            f"where may not choose the same records of {self.title} again, since {reason}. Give "
+            "this run's `model()` to a new Trainer"
+        )
 
     def rows(self, positions: Tensor) -> Tensor:
         """What `source` takes for the records at these positions, from 0 to `count`."""
@@ -130,6 +149,8 @@ class Records:
                 f"{self.site.name} has no dataset {name!r} that you may open; it has "
                 f"{list(catalogue)}. Ask its steward for a grant, or leave it out of `sites`"
             )
+        if catalogue[name].is_lost:
+            raise fp.ObjectLost(f"{self.title} is lost: ask its steward to restore it")
         if len({layout.shape[0] for layout in catalogue[name].fields.values()}) != 1:
             raise ValueError(f"the fields of {self.title} differ in number of records")
         return catalogue[name]
@@ -154,7 +175,7 @@ class Records:
         return self.site.private(name, revision=revision)
 
     def _carried_over(self, pin: Pin) -> Pin:
-        """Ids mean nothing in another import, where only the number of records can be compared."""
+        """Ids mean nothing in another import, which gets a pin of its own."""
         now = _pin_of(self.info)
         if pin.import_id is None and now.record_ids and pin.size <= now.record_ids[-1][1]:
             if now.record_ids != pin.record_ids:
@@ -192,7 +213,7 @@ class Records:
         fields = _first(self.source.fields, left)
         cohort = None
         if self.selection.where:
-            is_kept = self.selection.where(dict(fields))
+            is_kept = self._met(self.selection.where, fields)
             is_mask = isinstance(is_kept, Tensor) and is_kept.dtype is torch.bool
             if not is_mask or is_kept.shape != (left,) or is_kept.device != self.site.device:
                 raise TypeError(
@@ -205,6 +226,16 @@ class Records:
             cohort = is_kept.nonzero()[:, 0]
             self._rows, self.count = None, len(cohort)
         self.source = Reader(fields, cohort)
+
+    def _met(self, where: Callable[[Batch], Tensor], fields: Batch) -> Any:
+        if not isinstance(where, Condition):
+            self.condition = Condition()
+            return self.condition.record(where, fields)
+        self.condition = where
+        try:
+            return where(fields)
+        except (ValueError, RuntimeError) as error:
+            raise self._unrepeatable(error) from error
 
 
 def _first(fields: Mapping[str, Tensor], count: int) -> dict[str, Tensor]:

@@ -18,8 +18,9 @@ log = logging.getLogger("farpoint.trainer")
 
 
 class Roster:
-    def __init__(self, session: "fp.Session") -> None:
-        self._session = session
+    def __init__(self, session: "fp.Session", names: Iterable[str]) -> None:
+        """The session's other sites are no concern of the run."""
+        self._session, self._names = session, list(names)
         self._calls: dict[str, tuple[float, Future[Tensor]]] = {}
         """When each absent site was last called, and its answer."""
         self._refusals: dict[str, type] = {}
@@ -64,9 +65,9 @@ class Roster:
         self.hang_up()
         while True:
             with contextlib.suppress(*kinds):
-                return self._session.synchronize()
+                return self._session.synchronize_at(self._names)
             # Raises if it is the session itself that has ended.
-            self._session.mark()
+            self._session.synchronize_at(())
 
     def _call(self, name: str) -> Future[Tensor]:
         try:

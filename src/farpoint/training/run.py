@@ -2,12 +2,10 @@
 
 import contextlib
 import dataclasses
-import gc
 import math
 import traceback
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NoReturn
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
 
 import farpoint as fp
 from farpoint.training.checkpoints import AtSites
@@ -22,8 +20,9 @@ from farpoint.training.reporting import Reporter, Stopped
 from farpoint.training.roster import LOSSES, Roster, log
 from farpoint.training.saving import Saving
 from farpoint.training.side_by_side import at_each
-from farpoint.training.snapshots import RestorePoint, Rounds, Unconfirmed
+from farpoint.training.snapshots import RestorePoint, Unconfirmed
 from farpoint.training.state import Snapshot
+from farpoint.training.timeline import Timeline
 
 ROUNDS_AHEAD_MAX = 4
 """Snapshots taken and not yet confirmed, beyond `delay`. Each is a copy of a site's state."""
@@ -43,39 +42,41 @@ class Run:
         *,
         outlives_sites: bool,
     ) -> None:
-        self.losses: dict[int, dict[str, float]] = {}
         self.events: list[SiteLost | SiteReturned] = []
-        self.datasets = dict(datasets)
-        self.roster = Roster(session)
+        self.roster = Roster(session, datasets)
         self.spending = spending
-        self._paid_until = 0
-        """With privacy: the step at which the pass that is under way ends."""
         self._session, self._recipe, self._saving = session, recipe, saving
         self._outlives_sites = outlives_sites
         model_bytes = sum(each.nbytes for each in recipe.model.parameters())
         self._keeps_one_copy = outlives_sites and model_bytes >= ONE_COPY_BYTES_MIN
-        self._unreported: deque[Issued] = deque()
         self._pace = Pace()
-        self._rounds = Rounds()
         self._reporter = Reporter()
         self._show: Callable[[Event], None] | None = None
-        self._is_torn = False
         self._own_state = recipe.own_state
         self._target = 0
         """The step that the newest `fit` was to reach."""
-        self.federation = self._federation_from(start, datasets)
+        self.timeline = Timeline(
+            recipe,
+            datasets,
+            start,
+            self.roster,
+            spending.steps_per_pass if spending else None,
+            outlives_sites=outlives_sites,
+            keeps_one_copy=self._keeps_one_copy,
+        )
         if start:
-            start = dataclasses.replace(start, own=self._own_state.capture())
             self._own_state.note_resumption(start.step, start.notes.get("target", start.step))
-        self._restore_point = RestorePoint(start)
-        self._finite_step = self.step
         if saving:
             saving.step = self.step
         if start is None and saving and isinstance(saving.keeper, AtSites):
             self._save()
         elif outlives_sites or saving:
             # For a checkpoint, this finds state that cannot be saved before any training is done.
-            self._confirm_now()
+            self.timeline.confirm_now()
+
+    @property
+    def federation(self) -> Federation:
+        return self.timeline.federation
 
     @property
     def step(self) -> int:
@@ -86,19 +87,21 @@ class Run:
     ) -> None:
         if self._reporter.step is not None:
             raise fp.OperationFailed("fit was called from its own report: raise to stop it first")
-        self._check_whole()
         self._reporter.start(report)
         self._own_state.note_report(report)
         self._show, self._target, reason = show, steps, None
         with self._tidied():
             try:
+                self._outliving(self._check_whole)
                 self._outliving(self._take_in_edits_of_script)
                 self._outliving(lambda: self._reach(steps))
             except Stopped as stopped:
                 last, reason = stopped.step, stopped.reason
+            if reason and self.timeline.is_torn:
+                raise reason
             if reason:
                 self._reporter.start(None)
-                self._outliving(lambda: self._go_back_to(last))
+                self._outliving(lambda: self.timeline.go_back_to(last))
                 self._outliving(lambda: self._reach(last))
         if reason:
             raise reason
@@ -111,7 +114,7 @@ class Run:
         else:
             self._take_in_edits_of_report(self._reporter.step)
             self._reporter.note_look(self._reporter.step)
-            self._go_back_to(self._reporter.step)
+            self.timeline.go_back_to(self._reporter.step)
             # The steps that were taken again changed this, and not the report.
             self._own_state.shared.note_changes()
             self.federation.generators.put_away()
@@ -121,15 +124,15 @@ class Run:
         """Gives its noise. The sites count the rest of a pass that it interrupts as another."""
         assert self.spending
         interrupts = any(
-            each.selection.dataset == self.datasets[each.site.name].selection.dataset
+            each.selection.dataset == self.timeline.datasets[each.site.name].selection.dataset
             for each in datasets
         )
         spending = self.spending.with_evaluation(self.step if interrupts else None)
         check_budgets(datasets, spending.evaluation_noise**-2, "an evaluation")
-        self._check_finite()
+        self.timeline.check_finite()
         self._spend(spending)
         if interrupts:
-            self._paid_until = 0
+            self.federation.paid_until = 0
         return spending.evaluation_noise
 
     @contextlib.contextmanager
@@ -140,13 +143,14 @@ class Run:
             self.federation.generators.put_away()
             self._salvage_checkpoint()
             if isinstance(error, fp.FarpointError):
-                self._dismiss_failures()
+                self.timeline.dismiss_failures()
             raise
         finally:
             if self._saving:
                 self._saving.give_up()
             self.federation.generators.put_away()
             self.roster.hang_up()
+            self.timeline.forget_steps_ahead()
             self._own_state.note_end_of_fit()
 
     def _salvage_checkpoint(self) -> None:
@@ -166,17 +170,19 @@ class Run:
         own = self._own_state.shared
         if edits := own.note_changes():
             self._reporter.note_look(step)
-            self._go_back_to(step)
+            self.timeline.go_back_to(step)
             own.note_changes()
             own.write(edits.values())
             self._start_afresh_here()
 
     def _start_afresh_here(self) -> None:
         """The steps so far cannot be taken again, since what `loss` reads has changed."""
+        self.timeline.check_whole()
+        self.timeline.forget_steps_ahead()
         if self._outlives_sites:
-            self._confirm_now()
+            self.timeline.confirm_now()
         if not self.spending and not self._keeps_one_copy:
-            self._restore_point.renew(self.federation)
+            self.timeline.restore_point.renew(self.federation)
 
     def _outliving(self, work: Callable[[], None]) -> None:
         """Do the work again whenever sites were lost on the way, and the others are set back."""
@@ -189,17 +195,20 @@ class Run:
                 if self._outlives_sites and self._leave_out_lost():
                     continue
                 if isinstance(loss, fp.ObjectLost):
-                    with contextlib.suppress(fp.FarpointError):
-                        self._recover_from_withdrawal()
+                    self._recover_from_withdrawal(loss)
                 raise
 
     def _reach(self, steps: int) -> None:
         self._take_back_returned()
         may_go_back = self._reporter.report and not self.spending
-        if may_go_back and self._restore_point.step < self.step < steps - 1:
+        # Of a large model, the only copy is of this step already.
+        is_behind = self.timeline.restore_point.step < self.step or (
+            self.step and not self._keeps_one_copy
+        )
+        if may_go_back and is_behind and self.step < steps - 1:
             # Between two fits, the researcher may have changed something that `loss` reads.
             self._catch_up()
-            self._restore_point.renew(self.federation)
+            self.timeline.restore_point.renew(self.federation)
         while True:
             while self.step < steps:
                 self._take_step()
@@ -212,18 +221,18 @@ class Run:
         if self._saving and self.step != self._saving.step:
             self._save()
         elif self._outlives_sites:
-            self._confirm_now()
+            self.timeline.confirm_now()
         self.federation.generators.put_away()
         self.roster.hang_up()
-        self._session.synchronize()
+        self._session.synchronize_at(self.federation.names)
 
     def _take_step(self) -> None:
-        if self.spending and self.step >= self._paid_until:
+        if self.spending and self.step >= self.federation.paid_until:
             self._pay_for_pass()
-        self._unreported.append(issued := self._issue())
+        self.timeline.unreported.append(issued := self.timeline.issue())
         # Losses that travel together fail together, and a lost site must not take earlier ones.
         if self._outlives_sites or self.step % self._pace.steps_together == 0:
-            fetch_losses(self._unreported)
+            fetch_losses(self.timeline.unreported)
         if saving := self._saving:
             saving.go_on()
         if saving and (self.step % saving.every == 0 or saving.is_owed):
@@ -233,14 +242,18 @@ class Run:
         elif self._keeps_one_copy and self.federation.is_between_rounds:
             self._catch_up()
             if self.step == issued.step:
-                self._confirm_now()
+                self.timeline.confirm_now()
         else:
-            if self._restore_point.is_old and not self.spending and not self._keeps_one_copy:
+            if (
+                self.timeline.restore_point.is_old
+                and not self.spending
+                and not self._keeps_one_copy
+            ):
                 issued.finiteness = self.federation.finiteness()
-                issued.restore_point = self._restore_point.successor(self.federation)
+                issued.restore_point = self.timeline.restore_point.successor(self.federation)
             if self._outlives_sites and self.federation.is_between_rounds:
-                self._rounds.waiting.append(Unconfirmed.of(self.federation.snapshot()))
-            self._rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
+                self.timeline.rounds.waiting.append(Unconfirmed.of(self.federation.snapshot()))
+            self.timeline.rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
             is_in_step = self._reporter.report and self._own_state.must_await_report()
             ahead = self._reporter.steps_ahead(self.step, self._pace.recent_steps)
             self._report_losses(0 if is_in_step else ahead)
@@ -250,12 +263,14 @@ class Run:
         self._catch_up()
         assert self.spending
         spending = self.spending.with_pass(self.step)
-        datasets = [self.datasets[name] for name in self.federation.names]
+        datasets = [self.timeline.datasets[name] for name in self.federation.names]
         check_budgets(datasets, spending.noise**-2, "the next pass")
         self._spend(spending)
         if not self._saving and not self._keeps_one_copy:
-            self._restore_point.renew(self.federation)
-        self._paid_until = (self.step // spending.steps_per_pass + 1) * spending.steps_per_pass
+            self.timeline.restore_point.renew(self.federation)
+        self.federation.paid_until = (
+            self.step // spending.steps_per_pass + 1
+        ) * spending.steps_per_pass
         self.federation.set_noise(spending.privacy.clip, spending.noise)
 
     def _spend(self, spending: Spending) -> None:
@@ -264,25 +279,17 @@ class Run:
             self._save(spending)
         self.spending = spending
 
-    def _issue(self) -> Issued:
-        self.federation.check_optimizers()
-        self._is_torn = True
-        losses = self.federation.advance()
-        issued = Issued(self.step, dict(zip(self.federation.names, losses, strict=True)))
-        self._is_torn = False
-        return issued
-
     def _catch_up(self) -> None:
         """Report every step that is issued, and see that the state is finite."""
-        if self._unreported and self._unreported[-1].step == self.step:
-            last = self._unreported[-1]
+        if self.timeline.unreported and self.timeline.unreported[-1].step == self.step:
+            last = self.timeline.unreported[-1]
             last.finiteness = last.finiteness or self.federation.finiteness()
         self._report_losses(ahead=0)
-        self._check_finite()
+        self.timeline.check_finite()
 
     def _report_losses(self, ahead: int) -> None:
         """Report the losses that have arrived, and wait for all but the newest `ahead` steps'."""
-        waiting = self._unreported
+        waiting = self.timeline.unreported
         while len(waiting) > ahead or (waiting and waiting[0].has_arrived):
             issued = waiting[0]
             if not ahead or not issued.arrivals:
@@ -290,94 +297,20 @@ class Run:
             losses = issued.loss_values()
             losses = {} if self.spending else losses
             if not_finite(issued.finiteness):
-                self._fail_not_finite(issued.step)
+                self.timeline.fail_not_finite(issued.step)
             if issued.finiteness:
-                self._finite_step = max(self._finite_step, issued.step)
+                self.timeline.finite_step = max(self.timeline.finite_step, issued.step)
             # Such a loss may be harmless, as when every label of a batch is ignored.
-            if issued.step > self._finite_step and not all(map(math.isfinite, losses.values())):
-                self._check_finite()
+            if issued.step > self.timeline.finite_step and not all(
+                map(math.isfinite, losses.values())
+            ):
+                self.timeline.check_finite()
+            self.timeline.record(issued.step, losses)
             if issued.restore_point:
-                self._restore_point.move_to(issued.restore_point)
-            self.losses[issued.step] = losses
+                self.timeline.restore_point.move_to(issued.restore_point)
             waiting.popleft()
             self._pace.note_step()
             self._tell(StepDone(issued.step, losses))
-
-    def _check_finite(self) -> None:
-        if self._finite_step < self.step and not_finite(self.federation.finiteness()):
-            self._fail_not_finite(self.step)
-        self._finite_step = self.step
-
-    def _fail_not_finite(self, last: int) -> NoReturn:
-        """Find the first step that left a value which is not finite, and go back to before it."""
-        if not self._own_state.can_go_back:
-            raise fp.OperationFailed(
-                f"by step {last}, updates had made weights NaN or infinite. Lower the learning "
-                "rate. No checkpoint was written from the bad values"
-            )
-        self._dismiss_failures()
-        self._restart_from_restore_point()
-        checks = {self._issue().step: self.federation.finiteness() for _ in range(self.step, last)}
-        step = next((step for step, answers in checks.items() if not_finite(answers)), last)
-        self._dismiss_failures()
-        self._go_back_to(step - 1)
-        sites = self.federation.sites_with_bad_gradients()
-        self._restart_from_restore_point()
-        self._advance_to(step - 1)
-        cause = (
-            f"the gradient at {', '.join(sites)} holds NaN or infinity. Look for such values in "
-            "the records there, for a division by zero in loss, or for too high a learning rate"
-            if sites
-            else "the update made weights NaN or infinite. Lower the learning rate"
-        )
-        raise fp.OperationFailed(
-            f"training stopped in step {step}: {cause}. The model is that of step {self.step}, "
-            "and no checkpoint was written from the bad values"
-        )
-
-    def _go_back_to(self, step: int) -> None:
-        """As nearly as can be: steps from before a site left or came back cannot be taken again."""
-        if self.step > max(step, self._restore_point.step) and self._own_state.can_go_back:
-            self._restart_from_restore_point()
-            self._advance_to(step)
-
-    def _restart_from_restore_point(self) -> None:
-        self._go_on_from(self._restore_point.snapshot, self.federation.names)
-        self._unreported.clear()
-        self._rounds.waiting.clear()
-        if self._outlives_sites:
-            self._confirm_now()
-
-    def _advance_to(self, step: int) -> None:
-        """Take steps again, without reporting them."""
-        self._forget_losses_after(step)
-        steps = []
-        while self.step < step:
-            steps.append(self._issue())
-            fetch_losses(steps)
-        for issued in steps:
-            self.losses[issued.step] = issued.loss_values()
-
-    def _forget_losses_after(self, step: int) -> None:
-        for later in [each for each in self.losses if each > step]:
-            del self.losses[later]
-
-    def _dismiss_failures(self) -> None:
-        """One cause fails many operations. The session must not raise the rest at a later fit."""
-        arrivals = [loss for issued in self._unreported for loss in issued.arrivals.values()]
-        for arrival in arrivals + [proof for each in self._rounds.waiting for proof in each.proofs]:
-            arrival.exception()
-        self.roster.settle((fp.FarpointError,))
-
-    def _confirm_now(self) -> Snapshot:
-        if self._keeps_one_copy:
-            return self._rounds.replace(self.federation, self._restore_point)
-        self._rounds.waiting.append(Unconfirmed.of(self.federation.snapshot()))
-        self._rounds.confirm(ahead=0)
-        snapshot = self._rounds.last
-        assert snapshot
-        self._rounds.restart(snapshot if self._outlives_sites else None)
-        return snapshot
 
     def _save(self, spending: Spending | None = None) -> None:
         assert self._saving
@@ -387,7 +320,7 @@ class Run:
     def _begin_saving(self, spending: Spending | None) -> None:
         assert self._saving
         self._saving.finish()
-        snapshot = self._confirm_now()
+        snapshot = self.timeline.confirm_now()
         terms = self._saving.terms()
         notes: dict[str, Any] = {
             "terms": terms,
@@ -395,7 +328,7 @@ class Run:
         }
         notes["target"] = self._target
         saved = self._own_state.for_checkpoint(snapshot)
-        self._restore_point = RestorePoint(snapshot)
+        self.timeline.restore_point = RestorePoint(snapshot)
         averaged_bytes = sum(each.nbytes for each in self.federation.members[0].averaged)
         mean_bytes = averaged_bytes / self._recipe.settings.average_every
         self._saving.begin(dataclasses.replace(saved, notes=notes), mean_bytes)
@@ -411,98 +344,87 @@ class Run:
             self._salvage_checkpoint()
             self.roster.settle()
             try:
-                self._rounds.confirm(ahead=0)
+                self.timeline.rounds.confirm(ahead=0)
             except LOSSES:
-                self._rounds.waiting.clear()
-            start = self._rounds.last
+                self.timeline.rounds.waiting.clear()
+            start = self.timeline.rounds.last
             assert start
             if start.parts.keys().isdisjoint(remaining):
                 return False
             try:
-                self._go_on_from(start, remaining)
+                self.timeline.go_on_from(start, remaining)
             except LOSSES:
                 continue
-            self._restore_point = RestorePoint(start)
+            self.timeline.restore_point = RestorePoint(start)
             kept = [
-                Issued(x.step, {}, x.arrivals) for x in self._unreported if x.step <= start.step
+                Issued(x.step, {}, x.arrivals)
+                for x in self.timeline.unreported
+                if x.step <= start.step
             ]
-            self._unreported.clear()
-            self._unreported.extend(kept)
-            self._forget_losses_after(start.step)
+            self.timeline.unreported.clear()
+            self.timeline.unreported.extend(kept)
+            self.timeline.forget_losses_after(start.step)
             events = [SiteLost(name, start.step, cause) for name, cause in sorted(causes.items())]
             self._announce(events)
             return True
         return False
 
-    def _recover_from_withdrawal(self) -> None:
+    def _recover_from_withdrawal(self, loss: Exception) -> None:
         """If the sites are there and records are not, get ready to go on with what is left."""
-        names = self.federation.names
-        if self.roster.lost_among(names):
-            return
-        reopened = at_each(names, lambda name: self.datasets[name].reopened())
-        if any(each.has_withdrawals for each in reopened.values()):
-            self._dismiss_failures()
-            self.datasets |= reopened
-            self._restart_from_restore_point()
-            self._forget_losses_after(self.step)
+        names, datasets = self.federation.names, self.timeline.datasets
+        try:
+            if self.roster.lost_among(names):
+                return
+            reopened = at_each(names, lambda name: datasets[name].reopened())
+            if any(each.has_withdrawals for each in reopened.values()):
+                self.timeline.dismiss_failures()
+                datasets |= reopened
+                self.timeline.restart()
+        except fp.FarpointError as error:
+            loss.add_note(f"Getting ready to go on failed too: {error}")
+            if self.timeline.is_torn:
+                self.timeline.tear(loss)
 
     def _take_back_returned(self) -> None:
         names = self.federation.names
-        if len(names) == len(self.datasets) or not self.federation.is_between_rounds:
+        if len(names) == len(self.timeline.datasets) or not self.federation.is_between_rounds:
             return
-        returned = self.roster.returned_among([name for name in self.datasets if name not in names])
+        returned = self.roster.returned_among(
+            [name for name in self.timeline.datasets if name not in names]
+        )
         if not returned:
             return
         self._catch_up()
         if not self.federation.is_between_rounds:
             # A report took training back. The site is called again at the round's end.
             return
-        start = self._confirm_now()
-        self._restore_point, without = RestorePoint(start), self.federation
+        start = self.timeline.confirm_now()
+        self.timeline.restore_point, without = RestorePoint(start), self.federation
         try:
             for name in returned:
-                self.datasets[name] = self.datasets[name].reopened()
-            self._go_on_from(start, [*names, *returned])
-            states = self._rounds.confirmed_states(self.federation)
+                self.timeline.datasets[name] = self.timeline.datasets[name].reopened()
+            self.timeline.go_on_from(start, [*names, *returned])
+            states = self.timeline.rounds.confirmed_states(self.federation)
         except LOSSES:
             # It has gone again. If another site has, the next attempt raises that.
             self.federation.generators.put_away()
             self.federation.release()
-            self.federation = without
+            self.timeline.federation = without
             self.roster.settle()
-            self._go_on_from(start, names)
+            self.timeline.go_on_from(start, names)
             return
         del start, without
         if self._keeps_one_copy:
-            self._rounds.forget(self._restore_point)
+            self.timeline.rounds.forget(self.timeline.restore_point)
         events = [SiteReturned(name, self.step) for name in returned]
         try:
             # The next loss goes back to this, so the newcomers must have their parts in it.
-            self._rounds.copy(states, self.federation, self._restore_point)
+            self.timeline.rounds.copy(states, self.federation, self.timeline.restore_point)
         except LOSSES:
             self._announce(events)
             raise
         del states
         self._announce(events)
-
-    def _go_on_from(self, start: Snapshot | None, names: Iterable[str]) -> None:
-        self.federation.generators.put_away()
-        self._is_torn = True
-        self.federation.release()
-        self._own_state.forget_models()
-        self.federation = self._federation_from(start, names)
-        if self._keeps_one_copy:
-            # The next step needs the room of what the old one still holds in cycles.
-            gc.collect()
-            self.roster.settle()
-        self._is_torn = False
-        self._finite_step = min(self._finite_step, self.step)
-        self._paid_until = 0
-
-    def _federation_from(self, start: Snapshot | None, names: Iterable[str]) -> Federation:
-        datasets = [self.datasets[name] for name in sorted(names)]
-        steps_per_pass = self.spending.steps_per_pass if self.spending else None
-        return Federation(self._recipe, datasets, start, steps_per_pass)
 
     def _announce(self, events: Sequence[SiteLost | SiteReturned]) -> None:
         """They are on record before any report can stop training."""
@@ -522,20 +444,19 @@ class Run:
             try:
                 self._reporter.tell(event)
             except Stopped:
-                self._take_in_edits_of_report(event.step)
+                if not self.timeline.is_torn:
+                    self._take_in_edits_of_report(event.step)
                 raise
+            # The report may have caught the failure of a look at the model.
+            self.timeline.check_whole()
             self._take_in_edits_of_report(event.step)
 
     def _check_whole(self) -> None:
-        if self._is_torn and self.spending:
+        if self.timeline.is_torn and self.spending:
             # What a private run has learnt cannot be had again, so it only loses the pass.
-            self._dismiss_failures()
-            self._restart_from_restore_point()
-        if self._is_torn:
-            raise fp.OperationFailed(
-                "a step was cut short, so the sites may disagree: make a new Trainer, which goes "
-                "on from the last checkpoint"
-            )
-        if self._keeps_one_copy and not self._rounds.last:
+            self.timeline.dismiss_failures()
+            self.timeline.restart()
+        self.timeline.check_whole()
+        if self._keeps_one_copy and not self.timeline.rounds.last:
             # Ctrl-C came between the last copy and the next.
-            self._confirm_now()
+            self.timeline.confirm_now()

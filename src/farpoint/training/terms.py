@@ -19,12 +19,13 @@ from farpoint.training.made_up import made_up_batch, tried
 from farpoint.training.own_state.holders import GENERATORS
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
+from farpoint.training.roster import log
 
 Terms = dict[str, Any]
 """In JSON's types. Where a term is a dict, only the keys that both runs have are compared."""
 
 _PINS = "pins"
-CODE = "code"
+CODE, CONDITION = "code", "what where computes"
 _TRIAL = "loss or forward"
 _TRIAL_ROUNDING = 1e-4
 """Another processor may resume the run."""
@@ -54,6 +55,7 @@ def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> T
         "dataset": lambda each: each.selection.dataset,
         "rows": lambda each: each.digest,
         "where": lambda each: each.selection.where is not None,
+        CONDITION: lambda each: each.condition and each.condition.digest,
         "records": lambda each: each.count,
         "batch sizes": lambda each: batch_size_for(each, asked),
         _PINS: lambda each: each.pin,
@@ -93,12 +95,29 @@ def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], sour
                 "start afresh, or give check_code=False if the change does not affect training"
             )
         if old != new:
-            is_shown = name not in (_TRIAL, "rows") and len(repr((old, new))) < 400
+            is_shown = name not in (_TRIAL, CONDITION, "rows") and len(repr((old, new))) < 400
             raise fp.SetupError(
                 f"{source} is of a run that differs in {name}"
                 f"{f': {old}, not {new}' if is_shown else ''}. Use the same settings to resume "
                 "it, or another checkpoint to start afresh"
             )
+
+
+def check_same_records(
+    pins: Mapping[str, Pin], datasets: Mapping[str, Records], *, is_strict: bool
+) -> None:
+    """`pins` are the checkpoint's. Unless strict, the researcher vouches for the records."""
+    for site, each in datasets.items():
+        if site in pins and pins[site].import_id not in (None, each.pin.import_id):
+            change = f"{each.title} was imported again since the checkpoint was written"
+            if is_strict:
+                raise fp.SetupError(
+                    f"{change}, so its rows may be other records. Use another checkpoint to start "
+                    "afresh, or give check_code=False if they are the same, in the same order"
+                )
+            log.warning("%s: its rows are taken to be the same records", change)
+        elif is_strict:
+            each.check_cohort_stays()
 
 
 def _optimization(recipe: Recipe) -> Terms:

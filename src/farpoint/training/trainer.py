@@ -129,7 +129,16 @@ class Trainer(Generic[M]):
             start = None
         spent = start.notes.get("spending") if start else None
         saved = start.notes["terms"] if start else {}
-        datasets = self._open(selections, terms.pins_in(saved, selections))
+        pins = terms.pins_in(saved, selections)
+        datasets = self._open(selections, pins)
+        outlives_sites = on_site_loss == "continue"
+        if (keeper or outlives_sites) and any(
+            each.condition and each.condition.draws for each in datasets.values()
+        ):
+            raise ValueError(
+                "where draws random numbers at the site, so a run that resumes or takes a site "
+                "back would get other records: draw them here with a seed, and give them as rows"
+            )
         check_agreement(datasets.values(), self._may_differ)
         own.shared.accept_edits()
         saving = None
@@ -143,12 +152,12 @@ class Trainer(Generic[M]):
             # Now, so that a term which cannot be written costs no training.
             json.dumps(run_terms)
             if start:
-                compared = {terms.CODE: code.at_start()} if check_code else {}
+                compared = {terms.CODE: code.at_start()} if check_code else {terms.CONDITION: {}}
                 terms.check_same(saved, run_terms | compared, datasets, keeper.title)
+                terms.check_same_records(pins, datasets, is_strict=check_code)
         spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
         self._saving, self._has_said_spending = saving, False
         self._link_watch = LinkWatch(settings, checkpoint_every if keeper else None)
-        outlives_sites = on_site_loss == "continue"
         self._run = Run(
             session, self._recipe, datasets, start, saving, spending, outlives_sites=outlives_sites
         )
@@ -166,7 +175,7 @@ class Trainer(Generic[M]):
     @property
     def losses(self) -> dict[int, dict[str, float]]:
         """By step, then by site."""
-        return self._run.losses
+        return self._run.timeline.losses
 
     @property
     def events(self) -> list[SiteLost | SiteReturned]:
@@ -314,7 +323,7 @@ class Trainer(Generic[M]):
         rows: Rows | Mapping[str, Rows] | None,
         where: Callable[[Batch], Tensor] | None,
     ) -> list[Records]:
-        trained = {site: self._run.datasets[site] for site in self.sites}
+        trained = {site: self._run.timeline.datasets[site] for site in self.sites}
         if dataset is None and rows is None and where is None:
             return list(trained.values())
         names = {site: each.selection.dataset for site, each in trained.items()}
