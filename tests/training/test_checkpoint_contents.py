@@ -1,6 +1,6 @@
 """A checkpoint gives back each site's state as it was, and those of format 1 still open."""
 
-import shutil
+import json
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +10,7 @@ import torch
 import torch.nn.functional as F
 from torch import nn
 
-from farpoint.training import digests
+from farpoint.training import checkpoints, digests
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine, network
 from tests.training.test_checkpoints import assert_goes_on, kept
@@ -109,6 +109,18 @@ def test_complex_weights_are_saved(make_trainer, kept):
     )
 
 
+def as_if_written_here(name, session, wards):
+    """A fixture's fields, with the ids of this cluster's imports of the same records."""
+    fields = safetensors.torch.load_file(FORMAT_1 / f"{name}.safetensors")
+    index = json.loads(fields["index"].numpy().tobytes())
+    for site, pin in index["terms"]["pins"].items():
+        pin[0] = session.sites[site].datasets()[wards].import_id
+    fields["index"] = torch.tensor(list(json.dumps(index).encode()), dtype=torch.uint8)
+    if fields.pop("checksum", None) is not None:
+        fields["checksum"] = checkpoints._checksum(fields)
+    return fields
+
+
 def outer(parameters):
     return torch.optim.SGD(parameters, 0.7, momentum=0.5)
 
@@ -118,21 +130,22 @@ def outer(parameters):
     [("delayed", {"delay": 2}), ("outer", {"average_every": 3, "outer_optimizer": outer})],
 )
 def test_a_file_of_format_1_resumes_and_says_once_what_is_unknown(
-    make_trainer, tmp_path, caplog, name, settings
+    session, wards, make_trainer, tmp_path, caplog, name, settings
 ):
     model = network()
     model[0].requires_grad_(False)
-    path = shutil.copy(FORMAT_1 / f"{name}.safetensors", tmp_path)
+    assert checkpoints.OnDisk(FORMAT_1 / f"{name}.safetensors").read().step == 7
+    caplog.clear()
+    safetensors.torch.save_file(as_if_written_here(name, session, wards), path := tmp_path / "run")
     given = {"model": model, **settings}
     assert_goes_on(make_trainer(scheduler=cosine, checkpoint=path, **given), **given)
     assert make_trainer(scheduler=cosine, checkpoint=path, **given).step == 12
     assert caplog.text.count("cannot be verified") == 1
 
 
-def test_saves_of_format_1_resume_and_are_replaced(session, make_trainer):
+def test_saves_of_format_1_resume_and_are_replaced(session, wards, make_trainer):
     for name, site in session.sites.items():
-        fields = safetensors.torch.load_file(FORMAT_1 / f"{name}.safetensors")
-        site.save("format-1@7-0123abcd", fields)
+        site.save("format-1@7-0123abcd", as_if_written_here(name, session, wards))
     given = {"checkpoint": "format-1", "checkpoint_at": "sites", "average_every": 3}
     assert_goes_on(make_trainer(scheduler=cosine, **given), average_every=3)
     assert make_trainer(scheduler=cosine, **given).step == 12

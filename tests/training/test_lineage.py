@@ -1,8 +1,11 @@
 """A checkpoint replaces only the one that its run went on from."""
 
+import shutil
+
 import pytest
 
 import farpoint as fp
+from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same
 from tests.training.test_checkpoints import kept, saves
 
@@ -54,6 +57,30 @@ def test_a_file_that_appears_at_the_path_is_left_alone(make_trainer, tmp_path):
     with pytest.raises(fp.SetupError, match="no checkpoint"):
         trainer.fit(1)
     assert (tmp_path / "run").read_text() == "my notes"
+
+
+def test_a_save_that_its_site_has_lost_is_no_reason_to_start_afresh(tmp_path):
+    def trainer(session):
+        given = {"loss": one_machine.loss, "optimizer": one_machine.adamw, "checkpoint_at": "sites"}
+        return fp.Trainer(session, one_machine.network(), "ward", checkpoint="run", **given)
+
+    with fp.LocalCluster(sites=1, rtt_ms=0) as cluster:
+        one_machine.add_wards(cluster)
+        stores = list(enumerate(cluster.config(A).stores))
+        for number, store in stores:
+            shutil.copytree(store, tmp_path / str(number))
+        with cluster.connect() as session:
+            trainer(session).fit(2)
+            written = saves(session, "run")
+        cluster.kill(A)
+        for number, store in stores:
+            shutil.rmtree(store)
+            shutil.copytree(tmp_path / str(number), store)
+        cluster.restart(A)
+        with cluster.connect() as session:
+            with pytest.raises(fp.ObjectLost, match="has lost its part 'run@2-"):
+                trainer(session)
+            assert saves(session, "run") == written
 
 
 def test_lines_that_have_parted_are_refused_until_one_is_chosen(session, make_trainer, at_sites):

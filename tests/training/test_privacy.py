@@ -133,7 +133,8 @@ def test_a_budget_spent_by_another_run_stops_training_and_keeps_the_model(make_t
 @pytest.mark.parametrize("where", ["researcher", "sites"])
 def test_resuming_after_crashes_never_overspends(cluster, dataset, make_trainer, tmp_path, where):
     def crashing(model, batch):
-        if not batch["scans"].is_cpu and next(calls_left) == 0:
+        is_at_site = batch["scans"].device.type not in ("cpu", "meta")
+        if is_at_site and next(calls_left) == 0:
             raise KeyboardInterrupt
         return loss(model, batch)
 

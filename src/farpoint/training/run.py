@@ -202,10 +202,8 @@ class Run:
         self._take_back_returned()
         may_go_back = self._reporter.report and not self.spending
         # Of a large model, the only copy is of this step already.
-        is_behind = self.timeline.restore_point.step < self.step or (
-            self.step and not self._keeps_one_copy
-        )
-        if may_go_back and is_behind and self.step < steps - 1:
+        is_renewed = self.step > (self.timeline.restore_point.step if self._keeps_one_copy else 0)
+        if may_go_back and is_renewed and self.step < steps - 1:
             # Between two fits, the researcher may have changed something that `loss` reads.
             self._catch_up()
             self.timeline.restore_point.renew(self.federation)
@@ -244,11 +242,8 @@ class Run:
             if self.step == issued.step:
                 self.timeline.confirm_now()
         else:
-            if (
-                self.timeline.restore_point.is_old
-                and not self.spending
-                and not self._keeps_one_copy
-            ):
+            is_old = self.timeline.restore_point.is_old
+            if is_old and not self.spending and not self._keeps_one_copy:
                 issued.finiteness = self.federation.finiteness()
                 issued.restore_point = self.timeline.restore_point.successor(self.federation)
             if self._outlives_sites and self.federation.is_between_rounds:
@@ -268,9 +263,8 @@ class Run:
         self._spend(spending)
         if not self._saving and not self._keeps_one_copy:
             self.timeline.restore_point.renew(self.federation)
-        self.federation.paid_until = (
-            self.step // spending.steps_per_pass + 1
-        ) * spending.steps_per_pass
+        passes = self.step // spending.steps_per_pass + 1
+        self.federation.paid_until = passes * spending.steps_per_pass
         self.federation.set_noise(spending.privacy.clip, spending.noise)
 
     def _spend(self, spending: Spending) -> None:
@@ -301,9 +295,8 @@ class Run:
             if issued.finiteness:
                 self.timeline.finite_step = max(self.timeline.finite_step, issued.step)
             # Such a loss may be harmless, as when every label of a batch is ignored.
-            if issued.step > self.timeline.finite_step and not all(
-                map(math.isfinite, losses.values())
-            ):
+            is_finite = all(map(math.isfinite, losses.values()))
+            if issued.step > self.timeline.finite_step and not is_finite:
                 self.timeline.check_finite()
             self.timeline.record(issued.step, losses)
             if issued.restore_point:
