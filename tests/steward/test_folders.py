@@ -89,10 +89,15 @@ def test_a_disk_of_another_site_in_format_1_is_refused(north, tmp_path):
     ],
     ids=["delete", "withdraw", "overwrite"],
 )
-def test_what_was_done_to_a_copy_of_the_site_never_reaches_it(north, tmp_path, rehearse):
+@pytest.mark.parametrize(
+    "meanwhile",
+    [start, lambda config: Steward(config).block("eve"), lambda config: None],
+    ids=["started", "changed", "untouched"],
+)
+def test_what_was_done_to_a_copy_of_the_site_never_reaches_it(north, tmp_path, rehearse, meanwhile):
     shutil.copytree(tmp_path / "north", tmp_path / "copy")
     rehearse(Steward(copy := config_in(tmp_path / "copy")))
-    start(north)
+    meanwhile(north)
     joined = replace(north, stores=[*north.stores, copy.stores[0]])
     with pytest.raises(SetupError, match="changed apart"):
         start(joined)
@@ -199,7 +204,7 @@ def test_an_upgrade_that_is_killed_at_any_point_loses_nothing(tmp_path, monkeypa
 
     def holdings(steward):
         names = [(each.name, each.version, each.fields) for each in steward.store.list()]
-        return names, steward.grants.list(), steward.catalogue.scan("budget")
+        return names, steward.grants.list(), steward.catalogue.scan("budgets/")
 
     # A kill loses nothing that was written, and these are many starts.
     monkeypatch.setattr(os, "fsync", lambda _: None)

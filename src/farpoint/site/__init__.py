@@ -7,6 +7,7 @@
 `policy/`    what may leave the site
 `catalogue/` the one record of what the site holds and allows, mirrored to every folder
 `folders`    whether `state` and the stores are this site's
+`locks`      waiting for the locks that processes share
 `memory/`    quotas, allocation and shared objects
 `store/`     datasets and saves on disk; `durable` has the file operations
 """

@@ -42,9 +42,9 @@ class Folders:
     def __init__(self, config: SiteConfig) -> None:
         self._name = config.name
         self._stamp = _STAMP + config.name
-        self._state = config.state.resolve()
+        self.state = config.state.resolve()
         self._stores = [store.resolve() for store in config.stores]
-        self.paths = list(dict.fromkeys([self._state, *self._stores]))
+        self.paths = list(dict.fromkeys([self.state, *self._stores]))
 
     def create(self) -> None:
         """Make a new site's folders. Any that is this site's already stays as it is."""
@@ -62,12 +62,12 @@ class Folders:
         """A store may be away: revoking and the stop switch must work without it."""
         if not any(self._stamp in each or _CONTENTS & each for each in map(_names_in, self.paths)):
             raise SetupError(
-                f"there is no site in {self._state} or its stores: use the site's own settings "
+                f"there is no site in {self.state} or its stores: use the site's own settings "
                 "file and not a copy, and mount its disks. To start a new site in empty folders, "
                 "name them all to `farpoint site claim`"
             )
         try:
-            self._check(self._state, lookup)
+            self._check(self.state, lookup)
         except Refused as error:
             raise SetupError(error.strerror) from None
         except OSError:

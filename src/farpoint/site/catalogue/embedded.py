@@ -5,7 +5,6 @@ has to be repaired before the answer is right. A writer first brings the others 
 """
 
 import contextlib
-import fcntl
 import logging
 import os
 import secrets
@@ -25,10 +24,13 @@ from farpoint.site.catalogue.mirror import Mirror, encode
 from farpoint.site.catalogue.state import Commit, State, epoch_key
 from farpoint.site.durable import inode_of
 from farpoint.site.folders import DISKS, Folders, Refused, file_system_of
+from farpoint.site.locks import file_lock
 
 T = TypeVar("T")
 _WRITTEN = "catalogue/written"
-"""The mirrors that the current epoch writes to."""
+"""The mirrors that the current epoch writes to, and on which machine."""
+_HOME = "catalogue/home"
+"""Where `state` was then. A copy of the whole site, made to rehearse on, has it elsewhere."""
 _Failures = dict[Mirror, OSError]
 _log = logging.getLogger(__name__)
 
@@ -39,6 +41,7 @@ class Embedded:
     def __init__(self, folders: Iterable[Path], site: Folders | None = None) -> None:
         """Without a `site` to vouch for them, all folders are believed, and missing ones made."""
         self._site = site
+        self._home = bytes(site.state) if site else None
         # Sorted, so that every process takes the locks in one order.
         self._mirrors = [Mirror(path) for path in sorted({each.resolve() for each in folders})]
         self._state = State()
@@ -156,9 +159,9 @@ class Embedded:
                 return
 
     def _compare(self, mirror: Mirror, found: State) -> None:
-        if self._state.precedes(found):
+        if self._leads_to(self._state, found):
             self._state, self._source = found, mirror
-        elif not found.precedes(self._state):
+        elif not self._leads_to(found, self._state):
             raise SetupError(
                 f"the catalogues in {self._source.folder} (generation {self._state.generation}) "
                 f"and {mirror.folder} (generation {found.generation}) were changed apart, or are "
@@ -166,6 +169,10 @@ class Embedded:
                 "not to be believed, whole, and put an empty one in its place, and then check "
                 "the datasets, grants, budgets and stop switch"
             )
+
+    def _leads_to(self, earlier: State, later: State) -> bool:
+        has_left_home = self._home and earlier.get(_HOME) == self._home != later.get(_HOME)
+        return earlier.precedes(later) and not has_left_home
 
     def _check_for_damage(self) -> None:
         for mirror in self._mirrors:
@@ -193,10 +200,8 @@ class Embedded:
                 with _noting(failures, mirror):
                     # One folder may have two names, and a second lock would wait for the first.
                     if (inode := inode_of(directory)) not in held:
-                        fcntl.flock(directory, fcntl.LOCK_EX)
+                        stack.enter_context(file_lock(directory))
                         held.add(inode)
-                    # Closing would not do: a child forked meanwhile shares the open file.
-                    stack.callback(fcntl.flock, directory, fcntl.LOCK_UN)
                     if stalls.is_marked(directory, stalls.STALLED):
                         raise stalls.stalled_error()
             self._locked = list(directories.values())
@@ -263,10 +268,13 @@ class Embedded:
             self._note_doubts(failures)
             mirrors = self._working(failures)
             written = bytes(mirror in mirrors for mirror in self._mirrors)
+            terms = {_WRITTEN: written + os.fsencode(os.uname().nodename)}
+            if self._home:
+                terms[_HOME] = self._home
             generation, parent = state.generation + 1, state.id
             ends = [mirror.end for mirror in mirrors]
-            if starts_epoch or state.get(_WRITTEN) != written:
-                changes = {**changes, _WRITTEN: written, epoch_key(generation): os.urandom(8)}
+            if starts_epoch or any(state.get(key) != value for key, value in terms.items()):
+                changes = {**changes, **terms, epoch_key(generation): os.urandom(8)}
         commit_id = secrets.randbits(63) | 1 << 63
         record = encode(Commit(generation, commit_id, parent, msgspec.msgpack.encode(changes)))
         # All are written before any is synced, so that a revocation waits for no slow disk.

@@ -1,7 +1,6 @@
 """A durable SQLite database that threads and processes share."""
 
 import contextlib
-import fcntl
 import os
 import sqlite3
 import threading
@@ -10,6 +9,7 @@ from pathlib import Path
 
 from farpoint.errors import OperationFailed, SetupError
 from farpoint.site.durable import make_directory, opened, sync_directory
+from farpoint.site.locks import file_lock
 
 SCHEMA_VERSION = 1
 BUSY_SECONDS_MAX = 30
@@ -46,12 +46,9 @@ class Database:
     @contextlib.contextmanager
     def _turn(self) -> Iterator[None]:
         # SQLite's own waiting polls with growing sleeps, which starves one writer among many.
-        with opened(self._path.with_suffix(".lock"), os.O_RDWR | os.O_CREAT) as descriptor:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-            try:
-                yield
-            finally:
-                fcntl.flock(descriptor, fcntl.LOCK_UN)
+        path = self._path.with_suffix(".lock")
+        with opened(path, os.O_RDWR | os.O_CREAT) as descriptor, file_lock(descriptor):
+            yield
 
     def _connect(self) -> sqlite3.Connection:
         if self._connection is None:

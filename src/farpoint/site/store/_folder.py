@@ -17,12 +17,12 @@ import fcntl
 import os
 import re
 import secrets
-import struct
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from farpoint.errors import SetupError
 from farpoint.site.durable import inode_of, make_directory, opened
+from farpoint.site.locks import byte_lock
 from farpoint.site.store._chunks import Chunk, bypass_cache, write_all
 
 FORMAT = "format-2"
@@ -98,15 +98,8 @@ class Folder:
                         "copy: take it out of `stores`, or put an empty folder in its place"
                     )
                 held.add(inode)
-            # Linux's struct flock: type, whence, start, length, pid.
-            request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, number, 1, 0)
-            fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, request)
-            try:
+            with byte_lock(descriptor, number):
                 yield
-            finally:
-                # Closing would not do: a child forked meanwhile shares the open file.
-                release = struct.pack("hhqqi4x", fcntl.F_UNLCK, os.SEEK_SET, number, 1, 0)
-                fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, release)
 
     def incoming(self, name: str | None = None) -> contextlib.closing[Incoming]:
         with self.lock(_INCOMING_LOCK):

@@ -1,0 +1,87 @@
+"""Waits for the locks that a site's processes and the steward's commands share.
+
+A lock cannot be taken from a holder that is stopped, as by Ctrl-Z: it might go on later, in the
+middle of a write. Killing it would lose a session or a command. So whoever has to wait for it
+sends it SIGCONT, and it finishes what it was doing.
+"""
+
+import contextlib
+import fcntl
+import logging
+import os
+import struct
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import psutil
+
+from farpoint.site.durable import inode_of
+
+PATIENCE_S = 0.5
+_LOOK_S_MAX = 2.0
+_BYTE = struct.Struct("hhqqi4x")
+"""Linux's struct flock: type, whence, start, length, pid."""
+_log = logging.getLogger(__name__)
+
+
+@contextlib.contextmanager
+def file_lock(descriptor: int) -> Iterator[None]:
+    def take(waits: bool) -> None:
+        fcntl.flock(descriptor, fcntl.LOCK_EX if waits else fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    _acquire(descriptor, take)
+    try:
+        yield
+    finally:
+        # Closing would not do: a child forked meanwhile shares the open file.
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+
+@contextlib.contextmanager
+def byte_lock(descriptor: int, byte: int) -> Iterator[None]:
+    def take(waits: bool, kind: int = fcntl.F_WRLCK) -> None:
+        command = fcntl.F_OFD_SETLKW if waits else fcntl.F_OFD_SETLK
+        fcntl.fcntl(descriptor, command, _BYTE.pack(kind, os.SEEK_SET, byte, 1, 0))
+
+    _acquire(descriptor, take)
+    try:
+        yield
+    finally:
+        take(False, fcntl.F_UNLCK)
+
+
+def _acquire(descriptor: int, take: Callable[[bool], None]) -> None:
+    with contextlib.suppress(BlockingIOError):
+        return take(False)
+    is_over = threading.Event()
+    watcher = threading.Thread(target=_watch, args=(inode_of(descriptor), is_over), daemon=True)
+    # While a kernel's memory is limited, an executor may have no room for another stack.
+    with contextlib.suppress(RuntimeError):
+        watcher.start()
+    try:
+        take(True)
+    finally:
+        is_over.set()
+
+
+def _watch(inode: tuple[int, int], is_over: threading.Event) -> None:
+    rest_s = PATIENCE_S
+    while not is_over.wait(rest_s):
+        rest_s = min(2 * rest_s, _LOOK_S_MAX)
+        for pid in psutil.pids():
+            with contextlib.suppress(psutil.Error, OSError):
+                process = psutil.Process(pid)
+                if process.status() == psutil.STATUS_STOPPED and _holds_a_lock(pid, inode):
+                    process.resume()
+                    _log.warning("resumed process %d, which was stopped inside a lock", pid)
+
+
+def _holds_a_lock(pid: int, inode: tuple[int, int]) -> bool:
+    """`/proc/locks` names no process for a lock that belongs to an open file."""
+    for about in Path(f"/proc/{pid}/fdinfo").iterdir():
+        if " WRITE " in about.read_text():
+            status = os.stat(f"/proc/{pid}/fd/{about.name}")
+            if (status.st_dev, status.st_ino) == inode:
+                return True
+    return False
