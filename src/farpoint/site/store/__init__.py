@@ -12,7 +12,7 @@ direct, derived          reading past the page cache; readers of casts and cohor
 """
 
 from farpoint.site.store._entries import Entry
-from farpoint.site.store._manifest import Description
+from farpoint.site.store._manifest import BESIDE, Description
 from farpoint.site.store._order import StaleStamp, Timing
 from farpoint.site.store._records import Batch, Records
 from farpoint.site.store._scrub import Scrubber
@@ -20,6 +20,7 @@ from farpoint.site.store._store import Store
 from farpoint.site.store._writer import Writer
 
 __all__ = [
+    "BESIDE",
     "Batch",
     "Description",
     "Entry",

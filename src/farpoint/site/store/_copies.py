@@ -54,11 +54,12 @@ from farpoint.site.store._folder import (
     pending_name,
     segment_name,
 )
-from farpoint.site.store._manifest import Description, Extent, Manifest, decode, encode
+from farpoint.site.store._manifest import BESIDE, Description, Extent, Manifest, decode, encode
 from farpoint.site.store._records import Records
 from farpoint.site.store._segment import Segment
 from farpoint.site.store._writer import SegmentWriter
 
+_LOCK_DIGITS = 15
 _GENERATION_GAP = 1 << 20
 """Erasures count up by one in between, so that repeating one on an old copy cannot promote it."""
 _log = logging.getLogger(__name__)
@@ -110,7 +111,7 @@ class Copies:
         held: set[tuple[int, int]] = set()
         with contextlib.ExitStack() as stack:
             for folder in self.folders:
-                stack.enter_context(folder.lock(int(self.key[:15], 16) * 4 + kind, held))
+                stack.enter_context(folder.lock(int(self.key[:_LOCK_DIGITS], 16) * 4 + kind, held))
             yield
 
     def entry(self) -> Entry | None:
@@ -118,6 +119,11 @@ class Copies:
 
     def paths_of(self, segment: str) -> list[Path]:
         return [directory / segment_name(segment) for directory in self._directories]
+
+    def has_data(self) -> bool:
+        earlier = (folder.earlier / "datasets" / self.key for folder in self.folders)
+        directories = (*self._directories, *earlier)
+        return any(name.endswith(".data") for each in directories for name in names_in(each))
 
     def newest(self) -> Manifest | None:
         """The newest manifest in the folders, unless a deletion is newer. It changes nothing."""
@@ -402,7 +408,11 @@ class Copies:
 
 
 def key_of(name: str) -> str:
-    return hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()
+    key = hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()
+    if name.endswith(BESIDE):
+        # It shares the locks of the name that it stands beside.
+        return key_of(name.removesuffix(BESIDE))[:_LOCK_DIGITS] + key[_LOCK_DIGITS:]
+    return key
 
 
 def _is_of(entry: Entry, manifest: Manifest | None) -> bool:

@@ -13,7 +13,7 @@ import msgspec
 from farpoint.site.store._blocks import place_fields
 from farpoint.site.store._copies import key_of
 from farpoint.site.store._folder import names_in
-from farpoint.site.store._manifest import Description
+from farpoint.site.store._manifest import BESIDE, Description
 
 _FILES_OVERHEAD_BYTES = 12 * 1024
 """A block each for a dataset's directory, and the ends of its manifest and its data."""
@@ -53,6 +53,7 @@ class Index:
 
 def charge_bytes(description: Description) -> int:
     """What a dataset takes of each folder."""
+    description = msgspec.structs.replace(description, name=description.name.removesuffix(BESIDE))
     erased = set(description.erased)
     fields = {key: each for key, each in description.fields.items() if key not in erased}
     runs, data_bytes = place_fields(description.version, fields)

@@ -15,6 +15,8 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.limits import FIELDS_MAX, NAME_CHARACTERS_MAX
 
 FIELD_CHARACTERS_MAX = 1024
+BESIDE = " (saved beside the import)"
+"""Ends the name of a save whose owner chose an import's name, and must not learn so."""
 
 
 class Description(msgspec.Struct, frozen=True):
@@ -134,7 +136,10 @@ def decode(content: bytes) -> Manifest | None:
 def check(description: Description) -> None:
     """Refuse what the store does not hold."""
     fields = description.fields
-    _check_name("dataset", description.name, NAME_CHARACTERS_MAX)
+    name = description.name if description.owner is None else description.name.removesuffix(BESIDE)
+    _check_name("dataset", name, NAME_CHARACTERS_MAX)
+    if name.endswith(BESIDE):
+        raise OperationFailed(f"names that end in {BESIDE!r} are reserved: choose another")
     if not fields:
         raise OperationFailed("a dataset needs at least one field")
     if len(fields) > FIELDS_MAX:

@@ -246,6 +246,11 @@ class Store:
         """What the catalogue has on a dataset. It is quick, and takes no lock."""
         return self._copies(name).entry()
 
+    def has_data(self, name: str) -> bool:
+        """Whether any folder holds bytes of a dataset. One that is lost may have left none."""
+        with _disk_errors("look up", name):
+            return self._copies(name).has_data()
+
     def delete(self, name: str, *, owner: str | None, timing: Timing | None = None) -> None:
         copies = self._copies(name)
         with _disk_errors("delete", name), copies.data_lock(), copies.manifest_lock():
