@@ -11,11 +11,11 @@ import os
 import re
 import secrets
 from collections import Counter
-from collections.abc import Iterator
 from pathlib import Path
 
 from farpoint.errors import QuotaExceeded
 from farpoint.site.durable import opened
+from farpoint.site.locks import file_lock
 from farpoint.site.memory.ledger import Ledger
 from farpoint.wire.limits import KIB
 
@@ -46,7 +46,7 @@ class ShareFolder:
         digest = hashlib.sha256(owner.encode()).hexdigest()[:16]
         token = f"{int(expires_at * 1000)}-{size_bytes}-{digest}-{secrets.token_hex(16)}"
         total = self._totals / digest
-        with self._locked(fcntl.LOCK_EX):
+        with opened(self._folder) as folder, file_lock(folder):
             total_bytes = charge_of(size_bytes) + (total.stat().st_size if total.exists() else 0)
             if total_bytes > self._owner_quota_bytes:
                 raise QuotaExceeded(
@@ -74,7 +74,8 @@ class ShareFolder:
             if not self.is_live(path.stem, now):
                 path.unlink(missing_ok=True)
         # A paused executor may hold the lock. The charge then stands until a later sweep.
-        with contextlib.suppress(BlockingIOError), self._locked(fcntl.LOCK_EX | fcntl.LOCK_NB):
+        with contextlib.suppress(BlockingIOError), opened(self._folder) as folder:
+            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
             totals: Counter[str] = Counter()
             for name in os.listdir(self._folder):
                 if name.endswith(".value"):
@@ -83,9 +84,3 @@ class ShareFolder:
             self._entries[_SLOT] = totals.total()
             for total in self._totals.iterdir():
                 os.truncate(total, totals[total.name]) if total.name in totals else total.unlink()
-
-    @contextlib.contextmanager
-    def _locked(self, operation: int) -> Iterator[None]:
-        with opened(self._folder) as descriptor:
-            fcntl.flock(descriptor, operation)
-            yield
