@@ -133,7 +133,7 @@ class Outflow:
 
 class Multiplexer:
     def __init__(
-        self, message_bytes_max: int, now: Callable[[], float], party: str = "", flows_max: int = 1
+        self, message_bytes_max: int, now: Callable[[], float], party: str, flows_max: int = 1
     ) -> None:
         """`party` is who is at the other end, and may have `flows_max` messages unfinished."""
         self.party = party

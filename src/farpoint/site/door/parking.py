@@ -7,7 +7,6 @@ outlasts the lease of the session that sent it by more than a moment.
 
 from collections import Counter
 from dataclasses import dataclass, field
-from typing import Any
 
 from farpoint import errors
 from farpoint.config import SiteConfig
@@ -47,11 +46,7 @@ class Parking:
         self._lots: dict[_Key, _Lot] = {}
 
     def park(
-        self,
-        parcel: frames.Parcel,
-        encoded: bytes | memoryview,
-        now: float,
-        expires_at: float = 1e18,
+        self, parcel: frames.Parcel, encoded: memoryview, now: float, expires_at: float
     ) -> None:
         """`expires_at` is the end of its sender's lease."""
         researcher = parcel.researcher
@@ -87,7 +82,7 @@ class Parking:
                 self._lots[key] = lot
                 self._charge(encoded, 1)
 
-    def tick(self, now: float) -> Any:
+    def tick(self, now: float) -> list[str]:
         """Gives the streams that came too late. They would wait for their parcels for ever."""
         late = [key for key, lot in self._lots.items() if lot.deadline <= now]
         for key in late:

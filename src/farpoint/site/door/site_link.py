@@ -120,9 +120,7 @@ class _Inflow:
 class Inflows:
     """One stream's requests for grants. A withdrawn one counts until its turn has come."""
 
-    def __init__(
-        self, write: Callable[[frames.Grant], None], party: str = "", flows_max: int = 4096
-    ) -> None:
+    def __init__(self, write: Callable[[frames.Grant], None], party: str, flows_max: int) -> None:
         self._party = party
         self._flows_max = flows_max
         self._write = write
