@@ -78,7 +78,7 @@ class Interpreter:
         self.datasets = OpenedDatasets(host, heap)
         self._conversions = Conversions(heap, self.datasets)
         self._site_name = host.config.name
-        self._lock, self._confine = host.lock, host.confine
+        self._lock = host.lock
         self._heap = heap
         self._threads = threads
         self._fail = fail
@@ -356,7 +356,7 @@ class Interpreter:
     ) -> Results:
         assert defined.workspace
         work = functools.partial(self.unlocked, defined.kernel.run, operands, scalars)
-        return defined.workspace.run(work, self._heap, self._threads, self._confine)
+        return defined.workspace.run(work, self._heap, self._threads)
 
     def _put_measured(
         self,

@@ -1,56 +1,44 @@
 """The memory that a kernel takes beside its results, such as a converted copy of an operand.
 
 PyTorch does not say how much that is, so the first call of a large signature finds out. It runs
-with the process's growth limited to what it has been charged. If an allocation fails, it is
-charged more and runs again. Later calls are charged what sufficed.
+metered, and may allocate what it has been charged. If it is refused more, it is charged more and
+runs again. Later calls are charged what it took. MKL's transforms allocate out of the meter's
+sight and survive no refusal, so they are charged by a formula.
 """
 
-import re
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager
 
 import torch
 
 from farpoint import errors
 from farpoint.site.executor.heap import Heap
-from farpoint.site.kernels.internals import HAS_TENSOR_MEMORY, headroom, trim_tensor_memory
+from farpoint.site.kernels.internals import trim_tensor_memory
 from farpoint.site.kernels.kernels import Kernel
-from farpoint.wire import allow_list
+from farpoint.site.memory.metering import Metered
 from farpoint.wire.limits import MIB
 
 Results = Sequence[torch.Tensor | None]
 
 _FREE_BYTES = 32 * MIB
 """An executor runs one kernel at a time, and this much workspace counts as its own overhead."""
-CODE_BYTES = 16 * MIB
-"""Kept from tensors. Short of memory for its code, oneDNN fails for good or gives other bits."""
 _THREAD_BYTES = 16 * MIB
 _ELEMENTS_MIN = 1 << 19
 _ELEMENTWISE_ELEMENTS_MIN = 1 << 22
 _TRIM_ELEMENTS_MIN = 1 << 23
-"""A kernel this large must not hide its workspace in memory that is kept for tensors to come."""
-_PARALLEL_ELEMENTS = 1 << 17
-_OUT_OF_MEMORY = re.compile(
-    r"bad_alloc|llocate memory|ot enough memory|could not (?:create|execute) a primitive$"
-)
-_WANTED = re.compile(r"tried to allocate (\d+) bytes")
+"""Before a kernel this large, the memory that is kept for tensors to come is given back."""
 _NEVER_CONVERT = ("copy_", "fill_", "masked_fill_")
 _PRODUCTS = ("mm", "addmm", "bmm", "baddbmm")
-_USE_ONEDNN = ("convolution", "mkldnn_rnn")
-_MAY_USE_MKL = allow_list.LINEAR_ALGEBRA | allow_list.LAYERS | {"linalg_lstsq"}
-"""Short of memory, MKL takes another algorithm with no error, and that gives other bits."""
+_SMALL_PRIMES = 2 * 3 * 5 * 7
+_TRANSFORM_COPIES, _PADDED_TRANSFORM_COPIES = 4, 26
+"""Numbers for each of a signal's samples. A length with a large prime factor is padded."""
 
 
 class Workspace:
-    """For one signature. The sessions of an executor share it."""
+    """For one signature."""
 
     def __init__(self, kernel: Kernel) -> None:
-        operation = kernel.operation
         self._kernel = kernel
-        self._can_repeat = not (kernel.written or operation.random)
-        self._may_use_mkl = operation.packet in _MAY_USE_MKL
-        # Only our allocator can keep room for oneDNN's code.
-        self._can_repeat &= HAS_TENSOR_MEMORY or not operation.packet.startswith(_USE_ONEDNN)
+        self._can_repeat = not (kernel.written or kernel.operation.random)
         self.size_bytes = _converted_bytes(kernel) if kernel.written else 0
         self.least_bytes = 0
         """Its largest allocation that has failed."""
@@ -71,13 +59,7 @@ class Workspace:
         least = _ELEMENTWISE_ELEMENTS_MIN if operation.elementwise else _ELEMENTS_MIN
         return cls(kernel) if sum(each.elements for each in layouts) >= least else None
 
-    def run(
-        self,
-        work: Callable[[], Results],
-        heap: Heap,
-        threads: int,
-        confine: Callable[[int], AbstractContextManager[object]],
-    ) -> Results:
+    def run(self, work: Callable[[], Results], heap: Heap, threads: int) -> Results:
         """Charge for the kernel and run it. It has changed nothing if it must wait for room."""
         result_bytes = self._kernel.result_bytes
         heap.make_room(result_bytes)
@@ -85,36 +67,32 @@ class Workspace:
         if threads in self.known_threads and self.size_bytes <= most_bytes:
             heap.make_room(result_bytes + self.size_bytes)
             return work()
-        free_bytes = _FREE_BYTES + _THREAD_BYTES * (threads - 1)
-        if self.least_bytes > result_bytes + most_bytes + free_bytes:
+        # What the meter allows beside the charge.
+        free_bytes = result_bytes + _FREE_BYTES + _THREAD_BYTES * (threads - 1)
+        free_bytes -= (unseen_bytes := _transform_bytes(self._kernel, threads))
+        if max(self.least_bytes, result_bytes) > most_bytes + free_bytes:
             raise self._refusal(heap)
         if sum(each.elements for each in self._kernel.operands) >= _TRIM_ELEMENTS_MIN:
             trim_tensor_memory()
         while True:
-            charged_bytes = min(max(self.size_bytes, self.least_bytes), most_bytes)
+            charged_bytes = min(max(self.size_bytes, unseen_bytes), most_bytes)
             heap.make_room(result_bytes + charged_bytes)
             limit_bytes = charged_bytes if self._can_repeat else most_bytes
-            if self._may_use_mkl and not self._can_repeat:
+            results: Results = ()
+            with Metered(limit_bytes + free_bytes) as metered:
                 results = work()
+            needed_bytes = metered.peak_bytes - free_bytes
+            self.least_bytes = max(self.least_bytes, metered.refused_bytes)
+            if not metered.refused_bytes:
                 break
-            _start_threads(threads)
-            try:
-                with (
-                    confine(result_bytes + limit_bytes + free_bytes + CODE_BYTES),
-                    headroom(CODE_BYTES),
-                ):
-                    results = work()
-            except (MemoryError, RuntimeError) as error:
-                self.least_bytes = max(self.least_bytes, _wanted_bytes(error))
-                if limit_bytes == most_bytes:
-                    raise self._refusal(heap) from None
-                self.size_bytes = max(charged_bytes * 3 // 2, _FREE_BYTES)
-                continue
-            if self._may_use_mkl:
-                del results
-                results = work()
-            break
-        self.size_bytes = max(self.size_bytes, self.least_bytes)
+            del results
+            if limit_bytes == most_bytes:
+                raise self._refusal(heap)
+            self.size_bytes = max(needed_bytes, charged_bytes * 3 // 2, _FREE_BYTES)
+        if needed_bytes > most_bytes:
+            # A library took it, which cannot be refused. The next call can.
+            self.least_bytes = metered.peak_bytes
+        self.size_bytes = max(needed_bytes, self.size_bytes)
         self.known_threads.add(threads)
         self._forget_if_values_decide()
         return results
@@ -140,16 +118,18 @@ def _converted_bytes(kernel: Kernel) -> int:
     return sum(each.elements * widest.item_bytes for each in layouts if each.dtype != widest.dtype)
 
 
-def _wanted_bytes(error: Exception) -> int:
-    """The size of the allocation that failed, or 0 if it is not known. Other errors are raised."""
-    if isinstance(error, MemoryError):
+def _transform_bytes(kernel: Kernel, threads: int) -> int:
+    """A little more than the most that MKL was seen to take for a Fourier transform."""
+    if not kernel.operation.packet.startswith("_fft_") or not kernel.results:
         return 0
-    if isinstance(error, errors.FarpointError) or not _OUT_OF_MEMORY.search(str(error)):
-        raise error
-    return int(match[1]) if (match := _WANTED.search(str(error))) else 0
-
-
-def _start_threads(threads: int) -> None:
-    """OpenMP ends the process if it has no memory for a thread's stack."""
-    if threads > 1:
-        torch.zeros(_PARALLEL_ELEMENTS).add_(1)
+    signal = max(kernel.operands[0], kernel.results[0], key=lambda each: each.elements)
+    number_bytes = signal.item_bytes // (2 if "complex" in signal.dtype else 1)
+    axes, most_bytes = kernel.signature.arguments.get("dim"), 0
+    for axis, length in enumerate(signal.shape):
+        is_named = not isinstance(axes, tuple) or axis in axes or axis - len(signal.shape) in axes
+        if is_named and length:
+            is_padded = pow(_SMALL_PRIMES, length.bit_length(), length)
+            copies = _PADDED_TRANSFORM_COPIES if is_padded else _TRANSFORM_COPIES
+            workers = min(threads, signal.elements // length)
+            most_bytes += length * number_bytes * copies * (workers + 1) // 2
+    return most_bytes

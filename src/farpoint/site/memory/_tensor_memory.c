@@ -12,6 +12,7 @@
 #include <string.h>
 
 #include "../_import_slot.h"
+#include "_meter.h"
 #include "_small_blocks.h"
 
 /* Middling blocks are left to glibc, and so are larger ones, which it unmaps when they are freed. */
@@ -86,12 +87,20 @@ static void zero_share(void *argument) {
     memset(block->start + from, 0, own + 1 < count ? block->bytes / count : block->bytes - from);
 }
 
-static size_t headroom_bytes;
-static void release(void *pointer);
+static int is_in_region(const void *pointer) {
+    return is_in_use && (uintptr_t)pointer - (uintptr_t)region < REGION_BYTES;
+}
+
+/* Tiny tensors are not metered. */
+static int64_t metered_bytes(char *start) {
+    if (is_small(start)) return 0;
+    return is_in_region(start) ? ((Block *)(start - HEADER_BYTES))->bytes : malloc_usable_size(start);
+}
 
 static int allocate(void **result, size_t alignment, size_t bytes) {
     char *start = 0;
     if (!is_in_use) has_allocated = 1;
+    if (is_counted() && is_refused(bytes)) return ENOMEM;
     const int is_ours = is_in_use && alignment <= LINE_BYTES;
     if (is_ours && bytes && bytes <= SMALL_BYTES_MAX) {
         pthread_mutex_lock(&lock);
@@ -111,11 +120,7 @@ static int allocate(void **result, size_t alignment, size_t bytes) {
         const int error = posix_memalign((void **)&start, alignment, bytes);
         if (error) return error;
     }
-    if (headroom_bytes && bytes > SMALL_BYTES_MAX) {
-        void *probe = mmap(0, headroom_bytes, PROT_READ | PROT_WRITE, UNBACKED, -1, 0);
-        if (probe == MAP_FAILED) return release(start), ENOMEM;
-        munmap(probe, headroom_bytes);
-    }
+    if (is_counted()) count(metered_bytes(start));
     if (zeroes) {
         if (bytes >= SHARED_BYTES_MIN && parallel && pthread_equal(pthread_self(), kernel_thread))
             parallel(zero_share, &(Block){start, bytes}, 0, 0);
@@ -128,13 +133,14 @@ static int allocate(void **result, size_t alignment, size_t bytes) {
 
 static void release(void *pointer) {
     if (!is_in_use) has_freed = 1;
+    if (is_counted()) used_bytes -= metered_bytes(pointer);
     if (is_small(pointer)) {
         pthread_mutex_lock(&lock);
         give_back_small(pointer);
         pthread_mutex_unlock(&lock);
         return;
     }
-    if (!is_in_use || (uintptr_t)pointer - (uintptr_t)region >= REGION_BYTES) {
+    if (!is_in_region(pointer)) {
         free(pointer);
         return;
     }
@@ -152,6 +158,7 @@ static PyObject *install(PyObject *module, PyObject *arguments) {
     thread_number = dlsym((void *)kernels, "omp_get_thread_num");
     thread_count = dlsym((void *)kernels, "omp_get_num_threads");
     parallel = thread_number && thread_count ? dlsym((void *)kernels, "GOMP_parallel") : 0;
+    find_allocations((void *)kernels);
     void **allocating = import_slot((void *)c10, "posix_memalign");
     void **freeing = import_slot((void *)c10, "free");
     if (allocating && freeing && sysconf(_SC_PAGESIZE) == PAGE_BYTES) {
@@ -182,13 +189,23 @@ static PyObject *trim(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-static PyObject *leave(PyObject *module, PyObject *size) {
-    headroom_bytes = PyLong_AsSize_t(size);
+static PyObject *start_meter(PyObject *module, PyObject *limit) {
+    limit_bytes = PyLong_AsLongLong(limit);
+    if (PyErr_Occurred()) return NULL;
+    used_bytes = peak_bytes = refused_bytes = object_bytes = 0;
+    parallel ? parallel(mark_thread, 0, 0, 0) : mark_thread(0);
+    switch_meter(1);
     Py_RETURN_NONE;
 }
 
+static PyObject *stop_meter(PyObject *module, PyObject *unused) {
+    switch_meter(0);
+    return Py_BuildValue("LL", (long long)peak_bytes, (long long)refused_bytes);
+}
+
 static PyMethodDef methods[] = {
-    {"leave", leave, METH_O, "Makes an allocation fail unless that many bytes can still be had."},
+    {"start_meter", start_meter, METH_O, "Limits this thread and its OpenMP team to so many bytes."},
+    {"stop_meter", stop_meter, METH_NOARGS, "Gives the peak, and the largest refused allocation."},
     {"install", install, METH_VARARGS, "Takes the handles of libc10 and libtorch_cpu."},
     {"begin", begin, METH_NOARGS, "The address of `zeroes`, or 0 if no tensor came and went here."},
     {"trim", trim, METH_NOARGS, "Gives the pages that no block uses back to the system."},
