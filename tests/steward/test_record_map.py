@@ -6,6 +6,7 @@ import unicodedata
 from pathlib import Path
 from shlex import split
 
+import numpy as np
 import pytest
 import torch
 
@@ -105,6 +106,18 @@ def test_a_withdrawal_does_not_guess_whether_two_spellings_are_one_patient(site)
     assert "both" in site("withdraw d p1 --yes", 1)
     site("withdraw d p1 P1 Zoë a/1 --yes")
     assert left() == [5]
+
+
+def test_values_without_names_are_not_appended_twice_by_accident(site):
+    for name, values in {"first": [1, 2], "more": [3, 4], "other": [3, 5]}.items():
+        np.save(f"{name}.npy", np.array(values, "float32"))
+    site("import d v=first.npy")
+    site("import d v=more.npy --append")
+    site("withdraw d --id 2 --yes")
+    assert "as records 2 to 3" in site("import d v=more.npy --append", 1)
+    site("import d v=other.npy --append")
+    site("import d v=more.npy --append --yes")
+    assert left() == [1, 2, 4, 3, 5, 3, 4]
 
 
 def test_no_name_is_a_formula_and_each_can_be_withdrawn(site):

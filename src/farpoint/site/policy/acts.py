@@ -59,12 +59,13 @@ class Acts:
 
     def resume(self, act: Act) -> bool:
         """Finish an earlier try at this act, and say whether there was one that took effect."""
-        found = [
-            self._take_up(each)
-            for each in self._intents.abandoned()
-            if (each.event, each.dataset) == (act.event, act.dataset)
-            and act.researcher in (each.researcher, "")
-        ]
+        with contextlib.closing(self._intents.abandoned()) as abandoned:
+            found = [
+                self._take_up(each)
+                for each in abandoned
+                if (each.event, each.dataset) == (act.event, act.dataset)
+                and act.researcher in (each.researcher, "")
+            ]
         return any(found)
 
     def finish(self, *, switches_only: bool = False) -> None:

@@ -6,7 +6,7 @@ import os
 import secrets
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 
 import msgspec
@@ -74,8 +74,8 @@ class Intents:
                     raise
             yield
 
-    def abandoned(self) -> Iterator[Act]:
-        """Oldest first. Each is the caller's until it asks for the next."""
+    def abandoned(self) -> Generator[Act, None, None]:
+        """Oldest first. Each is the caller's until it asks for the next, or closes this."""
         stored = self._catalogue.scan(_PREFIX).values()
         acts = [msgspec.json.decode(each, type=Act) for each in stored]
         for act in sorted(acts, key=lambda each: each.began):

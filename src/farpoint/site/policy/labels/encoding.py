@@ -15,17 +15,18 @@ from farpoint.site.policy.labels.label import (
     Tiling,
     interned,
 )
-from farpoint.site.policy.labels.rows import Entry, Rows, holding
+from farpoint.site.policy.labels.rows import Entry, Ids, Rows, holding
 from farpoint.site.policy.labels.trace import Trace
 from farpoint.site.policy.labels.view import read
 from farpoint.site.policy.labels.write import Destination, write
 from farpoint.wire.layout import Layout
 
 
-class _Range(msgspec.Struct):
+class _Range(msgspec.Struct, omit_defaults=True):
     start: int
     stop: int
     step: int
+    without: frozenset[int] = frozenset()
 
 
 class _Encoded(msgspec.Struct, omit_defaults=True):
@@ -74,7 +75,11 @@ def _encoded(label: Label) -> _Encoded:
     entries, also = label.rows.entries, label.rows.also
     if isinstance(entries, range):
         return _Encoded(label.form, _Range(entries.start, entries.stop, entries.step), also)
-    return _Encoded(label.form, tuple(entries), also)
+    if isinstance(entries, Ids):
+        start, stop = entries[0], entries[-1] + 1
+        withdrawn = frozenset(range(start, stop)).difference(entries)
+        return _Encoded(label.form, _Range(start, stop, 1, withdrawn), also)
+    return _Encoded(label.form, entries, also)
 
 
 def decode(data: bytes) -> dict[str, Label]:
@@ -94,7 +99,9 @@ def decode(data: bytes) -> dict[str, Label]:
 
 def _rows(entries: _Range | tuple[Entry, ...] | None, also: frozenset[int]) -> Rows | None:
     if isinstance(entries, _Range):
-        return Rows(range(entries.start, entries.stop, entries.step), also)
+        every, without = range(entries.start, entries.stop, entries.step), entries.without
+        kept = Ids(each for each in every if each not in without) if without else every
+        return Rows(kept, also, distinct=True)
     return None if entries is None else Rows(entries, also)
 
 

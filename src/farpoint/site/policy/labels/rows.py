@@ -21,7 +21,7 @@ RESULTS_CACHED_MAX = 64
 
 
 class Ids(tuple[int, ...]):
-    """The records of an import that has had withdrawals. As in a range, none comes twice."""
+    """The records of an import that has had withdrawals: a range with gaps."""
 
 
 class Rows:
