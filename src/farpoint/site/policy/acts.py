@@ -109,7 +109,7 @@ class Acts:
         withdrawals = Withdrawals(self._store())
 
         def erase(save: "Description") -> None:
-            if save.is_lost:
+            if save.is_lost and self._store().has_data(save.name):
                 raise ObjectLost(
                     f"the records are out of use, but {save.owner}'s save {save.name!r} cannot be "
                     "read, so it may still hold them: restore or delete it, and run this again"

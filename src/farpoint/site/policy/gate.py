@@ -25,6 +25,7 @@ from farpoint.site.policy.labels.label import (
     of_field,
 )
 from farpoint.site.policy.labels.rows import Ids
+from farpoint.site.policy.save_names import SaveNames, as_asked
 from farpoint.site.policy.withdrawals import Withdrawals, lost
 from farpoint.site.store import Description, Records, Store, Timing
 from farpoint.site.store.reader import Stored, StoredView
@@ -56,6 +57,7 @@ class Gate:
         self._audit = audit
         self._budgets = budgets
         self._store = store
+        self._names = SaveNames(researcher, grants, store)
 
     def try_release(self, label: Label, size_bytes: int, destination: str) -> bool:
         """Let a value go if that needs no disk. Otherwise `release` must decide."""
@@ -100,12 +102,13 @@ class Gate:
     def open(self, name: str, revision: str | None = None) -> tuple[Stored, dict[str, Label]]:
         """A saved field that held records since withdrawn has no label."""
         try:
-            # Opening may copy the dataset to an empty folder, so a stranger is turned away first.
-            found = self._store.describe(name)
-            if found.owner != self._researcher and not self._grant_on(found):
-                raise Store.unavailable(name)
-            stored = self._store.open(name, revision)
-            labels = self._labels(stored.description)
+            with self._names.finding(name) as name:
+                # Opening may copy the dataset to an empty folder, so strangers are refused first.
+                found = self._store.describe(name)
+                if found.owner != self._researcher and not self._grant_on(found):
+                    raise Store.unavailable(name)
+                stored = self._store.open(name, revision)
+                labels = self._labels(stored.description)
         except AccessDenied as error:
             self.refuse(error, [name], 0, "")
         size_bytes = sum(each.layout.span_bytes for each in stored.readers.values())
@@ -130,17 +133,23 @@ class Gate:
         self.require_records(labels.values())
         sources = self._require_grants(labels.values(), "")
         check = functools.partial(self.require_records, labels.values())
+
+        def is_wanted() -> bool:
+            self._names.check_place(name)
+            return still_wanted()
+
         try:
-            saved = self._store.save(
-                name,
-                tensors,
-                owner=self._researcher,
-                provenance=encoding.encode(labels),
-                overwrite=overwrite,
-                still_wanted=still_wanted,
-                timing=timing,
-                on_start=check,
-            )
+            with self._names.placing(name) as name:
+                saved = self._store.save(
+                    name,
+                    tensors,
+                    owner=self._researcher,
+                    provenance=encoding.encode(labels),
+                    overwrite=overwrite,
+                    still_wanted=is_wanted,
+                    timing=timing,
+                    on_start=check,
+                )
         except OperationFailed:
             # A withdrawal may have cancelled it.
             check()
@@ -158,25 +167,29 @@ class Gate:
 
     def delete(self, name: str, timing: Timing | None = None) -> None:
         try:
-            self._store.delete(name, owner=self._researcher, timing=timing)
+            with self._names.finding(name) as name:
+                self._store.delete(name, owner=self._researcher, timing=timing)
         except AccessDenied as error:
             self.refuse(error, [name], 0, "")
         self._record_done("delete", [name], 0)
 
     def catalogue(self) -> list[DatasetInfo]:
         """The researcher's own saves, and the imports on which they have a grant."""
-        found = []
+        found = {}
+        # In name order, so a save comes after the import that it stands beside, and hides it.
         for item in self._store.list_for(self._researcher, self._grants.datasets(self._researcher)):
             if item.owner == self._researcher:
-                found.append(self._info(item, None))
+                name = as_asked(item.name)
+                found[name] = self._info(replace(item, name=name), None)
             elif grant := self._grant_on(item):
-                found.append(self._info(item, grant))
-        return found
+                found[item.name] = self._info(item, grant)
+        return [found[name] for name in sorted(found)]
 
     def open_for_sums(self, name: str, revision: str | None) -> tuple[Stored, Source, DatasetInfo]:
         """Any grant allows it, since the records stay out of the session's objects."""
         try:
-            found = self._store.describe(name)
+            with self._names.finding(name) as stored_name:
+                found = self._store.describe(stored_name)
             if found.owner == self._researcher:
                 raise AccessDenied(f"{name!r} is your own save: open it with `site.dataset`")
             grant = self._grant_on(found)
