@@ -195,7 +195,7 @@ def test_a_cut_never_makes_a_save_look_older_than_the_one_before(world, ada, cut
     assert saved(ada) == 1
 
 
-def test_a_parcel_for_a_session_that_a_restart_ended_goes_within_one_lease():
+def test_a_parcel_for_a_session_that_a_restart_ended_is_gone_after_close():
     with World(memory_bytes=4 * MB, session_memory_bytes=4 * MB) as world:
         ada, bob, site = world.connect("ada"), world.connect("bob"), world.sites["b"]
         sent = ones(ada, "a", MB // 2)
@@ -207,8 +207,7 @@ def test_a_parcel_for_a_session_that_a_restart_ended_goes_within_one_lease():
         site.start()
         world.run(4)
         ada.session.close()
-        assert site.door.parking.size_bytes > 2 * MB and not site.door.sessions
-        assert world.run(30, lambda: not site.door.parking.size_bytes)
+        assert not site.door.parking.size_bytes and not site.door.sessions
         ones(bob, "b", 3 * MB // 4)
 
 

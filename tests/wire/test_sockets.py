@@ -15,7 +15,7 @@ from farpoint.config import Address, Credentials
 from farpoint.sockets import network, secure
 from farpoint.sockets.loop import Loop
 from farpoint.trust import tls
-from farpoint.trust.authority import Authority, make_request
+from farpoint.trust.authority import CERTIFICATE_DAYS, Authority, make_request
 from farpoint.trust.tls import Identity
 from farpoint.wire.limits import MIB
 
@@ -264,3 +264,45 @@ def test_a_paced_connection_keeps_to_its_limit_and_accounts_for_its_bytes(bench)
     near.abort()
     throttle.limit(MIB)
     assert not any(throttle.flow())
+
+
+@pytest.mark.parametrize("size_bytes", [10, MIB])
+def test_a_connection_whose_other_end_never_reads_breaks(bench, size_bytes):
+    near, far = bench.pair()
+    bench.loop.forget(near._socket.fileno())
+    far.write(bytes(16 * MIB))
+    data = bytes(size_bytes)
+    for _ in range(min(64 * MIB // size_bytes, 20_000)):
+        far.write(data)
+    bench.run(lambda: far in bench.served.endings)
+    near.abort()
+
+
+def test_a_connection_ends_before_its_key_has_sealed_too_many_records(bench, monkeypatch):
+    assert secure._RECORDS_MAX < 2**24.5
+    monkeypatch.setattr(secure, "_RECORDS_MAX", 10)
+    near, far = bench.pair()
+    for count in range(1, 11):
+        near.write(b"x")
+        bench.run(lambda count=count: len(bench.served.data[far]) == count)
+    near.write(b"x")
+    bench.run(lambda: bench.dialled.endings and bench.served.endings)
+    assert (bench.served.data[far], bench.dialled.endings) == (b"x" * 10, {near: None})
+
+
+def test_a_dialled_connection_ends_with_the_sites_certificate(bench, monkeypatch):
+    near, far = bench.pair()
+    expires_at = near.identity().expires_at
+    assert expires_at == pytest.approx(time.time() + CERTIFICATE_DAYS * 86_400, abs=3600)
+    monkeypatch.setattr(time, "time", lambda: expires_at + 1)
+    far.write(b"late")
+    bench.run(lambda: bench.dialled.endings)
+    assert bench.dialled.data[near] == b""
+
+
+def test_unfinished_handshakes_give_way_to_later_ones(bench, monkeypatch):
+    monkeypatch.setattr(network, "_HANDSHAKES_MAX", 1)
+    monkeypatch.setattr(secure, "_HANDSHAKE_TIMEOUT_S", 2 * PATIENCE_S)
+    with socket.create_connection((HOST, bench.port), PATIENCE_S) as stranger:
+        bench.pair()
+        assert stranger.recv(1) == b""
