@@ -213,6 +213,17 @@ def test_a_finite_result_is_clipped_however_large(clinic):
         assert total.tolist() == pytest.approx(expected, abs=1e-3)
 
 
+def test_a_function_may_take_the_gradient_of_digamma(clinic):
+    def gradient(record):
+        x = record["x"].requires_grad_()
+        return torch.autograd.grad(x.digamma().sum(), x)[0]
+
+    total = clinic.open({"x": torch.ones(1, 1)}, epsilon=AMPLE).sum(
+        gradient, [0], clip=9, noise=1e-5
+    )
+    assert total.item() == pytest.approx(math.pi**2 / 6, abs=1e-2)
+
+
 def test_a_field_of_no_bytes_and_a_result_of_none(clinic):
     data = clinic.open({"x": torch.zeros(20, 0)}, epsilon=AMPLE)
     count = data.sum(lambda record: record["x"].sum() + 1, range(20), clip=1, noise=1e-5)

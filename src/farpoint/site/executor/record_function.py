@@ -107,7 +107,7 @@ def storage_bytes(tensor: Tensor) -> Tensor:
 def _step(call: ins.Call, kernel: Kernel, layouts: dict[int, Layout]) -> Step:
     """Adds the call's results to `layouts`."""
     name = kernel.operation.name
-    if kernel.results is None or kernel.operation.packet in allow_list.UNBOUNDED_TIME:
+    if kernel.results is None or _is_unbounded(kernel):
         raise errors.PlanError(
             f"a function of one record may not use {name}, whose "
             f"{'shape' if kernel.results is None else 'time'} depends on values"
@@ -126,6 +126,14 @@ def _step(call: ins.Call, kernel: Kernel, layouts: dict[int, Layout]) -> Step:
         raise errors.OperationFailed("a view lies outside its storage")
     layouts.update(zip(call.results, kernel.results, strict=True))
     return Step(kernel, tuple(call.operands), offsets, tuple(call.scalars), tuple(call.results))
+
+
+def _is_unbounded(kernel: Kernel) -> bool:
+    """The first two orders of `polygamma`, which gradients need, do not go through `zeta`."""
+    packet = kernel.operation.packet
+    if packet.startswith("polygamma") and kernel.signature.arguments["n"] in (0, 1):
+        return False
+    return packet in allow_list.UNBOUNDED_TIME
 
 
 def _vector(layouts: Mapping[int, Layout], slot: int, input_count: int) -> Layout:
