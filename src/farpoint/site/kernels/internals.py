@@ -1,11 +1,10 @@
 """The private parts of PyTorch that running kernels needs."""
 
-import contextlib
 import ctypes
 import functools
 import importlib
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -85,17 +84,6 @@ def adopt_tensor_memory() -> None:
     torch.empty(1)
     if address := _tensor_memory.begin():
         zeroed_allocations.flag = ctypes.c_bool.from_address(address)
-
-
-@contextlib.contextmanager
-def headroom(size_bytes: int) -> Iterator[None]:
-    """Inside it, no tensor takes the last of the memory that this process may have."""
-    leave = _tensor_memory.leave if _tensor_memory else int
-    leave(size_bytes)
-    try:
-        yield
-    finally:
-        leave(0)
 
 
 def trim_tensor_memory() -> None:
