@@ -169,19 +169,14 @@ def _neighbour(cluster: "fp.LocalCluster") -> Iterator[Callable[[], str]]:
 
 
 @app.command()
-def cold(
-    gigabytes: float = 6, rounds: int = 3, shared: bool = False, only: str = "", train: bool = True
-) -> None:
+def cold(gigabytes: float = 6, rounds: int = 3, only: str = "", train: bool = True) -> None:
     """Steps a second on random batches, each record once, with the page cache emptied first.
 
-    The site's cache is under a quarter of the dataset. With --shared, the neighbour is in
-    the same executor.
+    The site's cache is under a quarter of the dataset.
     Without training, a step only finds its batch's largest value, so the disk sets the rate.
     """
     for name in (each for each in ("slices", "volumes") if only in each):
         settings = {"cache_bytes": int(gigabytes * GB / 4.2), "executors_max": 2}
-        if shared:
-            settings |= {"executors_max": 1, "sessions_per_executor": 2}
         with fp.LocalCluster(1, rtt_ms=0, **settings) as cluster, _neighbour(cluster) as trips:
             _cold(cluster, name, int(gigabytes * GB), rounds, trips, trainer if train else _reader)
 

@@ -306,9 +306,6 @@ def run(folder, seed, seconds, schedule="leases", clients=3, sites=3):
     records = Path(folder).resolve() / "history"
     records.mkdir(parents=True)
     settings = {"rtt_ms": 20, "mbit_s": 400, "executors_max": 2}
-    if seed % 2:
-        # As at a site that is short of memory, where an executor's fault hits bystanders.
-        settings["sessions_per_executor"] = 2
     if schedule == "disks":
         # So that every gather reads the disk.
         settings["cache_bytes"] = 1
@@ -352,9 +349,7 @@ def is_empty(cluster, site):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="a new folder, for histories and logs")
-    parser.add_argument(
-        "--seed", type=int, default=1, help="with odd ones, sessions share executors"
-    )
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--schedules", nargs="+", choices=SCHEDULES, default=list(SCHEDULES))
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--clients", type=int, default=4)

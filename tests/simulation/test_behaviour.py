@@ -84,8 +84,8 @@ def test_a_drop_is_reclaimed_behind_a_long_upload(world, ada):
     assert uploaded.sum().item() == MIB // 2
 
 
-def test_a_session_that_waits_gives_up_its_executor():
-    with World(sessions_per_executor=64) as world:
+def test_a_session_that_waits_holds_up_no_other():
+    with World() as world:
         ada, bob = world.connect("ada"), world.connect("bob")
         remote = ones(ada, "b")
         world.cut("a", "b", 20)
@@ -93,8 +93,8 @@ def test_a_session_that_waits_gives_up_its_executor():
         assert ((ones(bob) + 1).tolist(), waiting.done()) == ([2] * 4, False)
 
 
-def test_a_deep_backlog_takes_only_its_share_of_the_executor():
-    with World(sessions_per_executor=64) as world:
+def test_a_deep_backlog_takes_only_its_share_of_the_site():
+    with World() as world:
         greedy, modest = ones(world.connect("ada")), ones(world.connect("bob"))
         world.sites["a"].kernel_s = lambda: 0.005
         for _ in range(2000):
@@ -159,7 +159,7 @@ def test_an_unadopted_token_expires(world, ada):
 
 @pytest.mark.parametrize("way", ["call", "upload", "transfer", "adoption", "share"])
 def test_only_the_session_that_passes_its_quota_notices(way):
-    with World(session_memory_bytes=MIB, sessions_per_executor=64) as world:
+    with World(session_memory_bytes=MIB) as world:
         ada, bob = world.connect("ada"), world.connect("bob")
         elements = 150_000
         kept, bystander = ones(ada, elements=elements), ones(bob, elements=elements)
@@ -248,7 +248,7 @@ MALFORMED = {
 
 @pytest.mark.parametrize("case", MALFORMED)
 def test_a_malformed_message_ends_only_its_own_connection(case):
-    with World(sessions_per_executor=64) as world:
+    with World() as world:
         bystander, raw = ones(world.connect("ada")), RawConnection(world, "a")
         raw.say(*MALFORMED[case])
         assert (raw.refusal.kind, raw.is_closed) == ("ProtocolError", True)

@@ -16,7 +16,7 @@ SITE = "site-00"
 
 @pytest.fixture(scope="module")
 def cluster():
-    with fp.LocalCluster(2, rtt_ms=0, sessions_per_executor=64) as cluster:
+    with fp.LocalCluster(2, rtt_ms=0) as cluster:
         cluster.add_dataset(SITE, "chest", {"x": torch.ones(64, 4)})
         yield cluster
 

@@ -107,9 +107,7 @@ def test_sigterm_tells_clients(make_cluster):
 
 
 def test_only_the_session_that_passes_its_quota_notices(make_cluster):
-    cluster = make_cluster(
-        sites=1, rtt_ms=0, session_memory_bytes=64 * MB, sessions_per_executor=64
-    )
+    cluster = make_cluster(sites=1, rtt_ms=0, session_memory_bytes=64 * MB)
     with cluster.connect() as hoarder, cluster.connect() as neighbour:
         mine = torch.ones(8 * MB, device=neighbour.sites["site-00"].device)
         device = hoarder.sites["site-00"].device

@@ -98,3 +98,13 @@ def test_a_close_passes_an_upload_on_a_thin_link(make_cluster):
     session.close()
     assert within(5, lambda: cluster.stats(SITE).sessions == 0)
     del uploading
+
+
+def test_a_door_with_no_descriptor_left_still_kills_a_stopped_executor(make_cluster):
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    with cluster.connect() as session:
+        assert torch.ones(1, device=session.sites[SITE].device).item() == 1
+        door, stopped = psutil.Process(cluster.pids(SITE)[0]), executor_of(cluster)
+        stopped.suspend()
+        door.rlimit(psutil.RLIMIT_NOFILE, (3, door.rlimit(psutil.RLIMIT_NOFILE)[1]))
+    assert within(5, lambda: not stopped.is_running())

@@ -36,7 +36,7 @@ def on_this_machine(mix: Mix, site_cores: int, costs_folder: Path) -> outcomes.E
     other_cores = all_cores[len(names) * site_cores :]
     if not other_cores:
         raise SystemExit(f"{len(all_cores)} cores leave the researchers none: give sites fewer")
-    settings = {"executors_max": site_cores, "sessions_per_executor": 1} if site_cores else {}
+    settings = {"executors_max": site_cores} if site_cores else {}
     # Release 0.1.0 takes only one cap for all.
     links = mix.mbit_s if len(set(mix.mbit_s)) > 1 else mix.mbit_s[0]
     known = costs.costs_in(costs_folder, mix.researchers)

@@ -3,7 +3,9 @@
 import contextlib
 import logging
 import math
+import os
 import pickle
+import signal
 import socket
 import subprocess
 import threading
@@ -86,20 +88,20 @@ class ExecutorPipe:
 
     def started(self, pid: int) -> None:
         self.pid = pid
-        with contextlib.suppress(psutil.Error):
-            self._process = psutil.Process(pid)
 
     def is_computing(self) -> bool:
-        with contextlib.suppress(psutil.Error):
-            if process := self._process:
+        with contextlib.suppress(psutil.Error, OSError):
+            if self.pid:
+                process = self._process = self._process or psutil.Process(self.pid)
                 is_busy = process.cpu_percent() >= _COMPUTING_PERCENT_MIN
                 return is_busy or process.status() == psutil.STATUS_RUNNING
         return False
 
     def kill(self) -> None:
-        with contextlib.suppress(psutil.Error):
-            if self._process:
-                self._process.kill()
+        """It needs no descriptor. The id is the executor's own for as long as its pipe is open."""
+        with contextlib.suppress(ProcessLookupError):
+            if self.pid:
+                os.kill(self.pid, signal.SIGKILL)
 
     def send(self, order: orders.Order) -> None:
         if type(order) is orders.Arrive:

@@ -1,8 +1,10 @@
 """An executor process, in the order in which an instruction passes.
 
 Process     the `fork_server` does its `warm_up`, and forks each `process`, which gives the
-            `executor` its `host`, a `processor_clock` and a `doorbell`
-A session   `session` runs the stream, with `arrivals`, `requests`, `replies` and a `meter`
+            `executor` its `host`, a `processor_clock` and a `doorbell`; the `keeper`, forked
+            too, recovers and scrubs the disks
+A session   `session` runs the stream, with `arrivals`, `requests`, `replies`, `urgent_frees`
+            and a `meter`
 Plans       `plans` have a `program`, whose blocks `fusing` makes within the `compile_budget`;
             a `binding` keeps a block's cells, and `frugal` replays near the quota
 A call      `definitions`, then the `interpreter`, with the `generator` and a `workspace`

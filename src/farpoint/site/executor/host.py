@@ -39,7 +39,7 @@ class Host:
     offload: Callable[[Callable[[], Any]], Future[Any]]
     """Runs disk work on another thread, and wakes the executor when it is done."""
     lock: Lock
-    """Guards all sessions. It is let go around a kernel, so that frees and teardown go on."""
+    """Guards the session. It is let go around a kernel, so that frees and teardown go on."""
     room: RoomQueue
     confine: Callable[[int], AbstractContextManager[object]]
     """Inside it, allocations fail once the process has grown by that many bytes."""

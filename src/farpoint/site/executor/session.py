@@ -1,7 +1,7 @@
 """One session in an executor: its stream of instructions, run in order.
 
 The stream is a generator. It yields when its time is up, or when it must wait for an arrival, the
-disk or the door, so a session that waits gives up its executor.
+disk or the door, so a session that waits gives up its core.
 """
 
 import functools

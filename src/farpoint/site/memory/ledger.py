@@ -11,9 +11,7 @@ from pathlib import Path
 from farpoint.site.durable import opened
 
 SLOTS = 4096
-PLACES = 4
-"""How many of one executor's waiting sessions the others can see."""
-_NUMBERS_A_SLOT = 7 + 3 * PLACES
+_NUMBERS_A_SLOT = 10
 
 
 class Ledger:
@@ -24,23 +22,24 @@ class Ledger:
         numbers = (memory or memoryview(bytearray(8 * _NUMBERS_A_SLOT * 64))).cast("q")
         slots = len(numbers) // _NUMBERS_A_SLOT
         self.limit_bytes = limit_bytes
-        self.reserved = numbers[:slots]
+        columns = (numbers[at * slots : (at + 1) * slots] for at in range(_NUMBERS_A_SLOT))
+        self.reserved = next(columns)
         """In bytes."""
-        self.returnable = numbers[slots : 2 * slots]
+        self.returnable = next(columns)
         """The part of that which a session has taken for a step, and will give back after it."""
-        self.worked_ms = numbers[2 * slots : 3 * slots]
-        self.refused_ms = numbers[3 * slots : 4 * slots]
-        self.tickets = numbers[4 * slots : (4 + PLACES) * slots]
-        """When each waiting session began to wait, in microseconds."""
-        self.shortfalls = numbers[(4 + PLACES) * slots : (4 + 2 * PLACES) * slots]
-        """The bytes that each waiting session lacks, or 0 for an empty place."""
-        self.confirmed_ms = numbers[(4 + 2 * PLACES) * slots : (4 + 3 * PLACES) * slots]
+        self.worked_ms = next(columns)
+        self.backlog_ms = next(columns)
+        """When the oldest instruction that the session was then working on was issued."""
+        self.refused_ms = next(columns)
+        self.tickets = next(columns)
+        """When a waiting session began to wait, in microseconds."""
+        self.shortfalls = next(columns)
+        """The bytes that it lacks, or 0 if it does not wait."""
+        self.confirmed_ms = next(columns)
         """When its executor last said so."""
-        self.backlog_ms = numbers[-3 * slots : -2 * slots]
-        """When the oldest instruction that the session is working on was issued."""
-        self.stops_small = numbers[-2 * slots : -slots]
-        """Whether only small steps are in the way of the waiting session."""
-        self.cached = numbers[-slots:]
+        self.stops_small = next(columns)
+        """Whether only small steps are in its way."""
+        self.cached = next(columns)
         """Freed bytes that an executor keeps for its next step. They hold up no reservation."""
 
     @classmethod
@@ -59,6 +58,4 @@ class Ledger:
     def clear(self, slot: int) -> None:
         """For an executor that has exited."""
         self.reserved[slot] = self.returnable[slot] = self.cached[slot] = 0
-        self.stops_small[slot] = 0
-        for place in range(slot * PLACES, (slot + 1) * PLACES):
-            self.shortfalls[place] = 0
+        self.shortfalls[slot] = self.stops_small[slot] = 0

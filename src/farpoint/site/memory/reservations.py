@@ -13,13 +13,12 @@ for a whole step like its own. Beyond that:
 """
 
 import math
-import operator
 import sys
 from collections.abc import Callable
 
 import numpy as np
 
-from farpoint.site.memory.ledger import PLACES, Ledger
+from farpoint.site.memory.ledger import Ledger
 from farpoint.wire.limits import MIB, TICK_S
 
 PATIENCE_S = 10.0
@@ -38,8 +37,6 @@ _LEVEL_S = 1.0
 _PLACE_KEPT_S = 3.0
 """Each tick confirms a place in the queue, so that a stopped executor holds up nobody for long."""
 
-_ticket = operator.attrgetter("ticket")
-
 
 class NoRoomYet(BaseException):
     """The session is in the queue. The instruction changed nothing, and is to be tried again.
@@ -49,11 +46,11 @@ class NoRoomYet(BaseException):
 
 
 class RoomQueue:
-    """One executor's side of the ledger, with its sessions that wait for room."""
+    """One executor's side of the ledger."""
 
     def __init__(self, ledger: Ledger, slot: int, now: Callable[[], float]) -> None:
         self.ledger, self.now = ledger, now
-        self.waiting: list[Reservation] = []
+        self.waiting: Reservation | None = None
         self.step_bytes = min(_STEP_BYTES_MAX, ledger.limit_bytes // 4096)
         """Room is reserved this far ahead, so that most operations need not read the ledger."""
         self.small_bytes = min(4 * _STEP_BYTES_MAX, ledger.limit_bytes // 256)
@@ -112,10 +109,10 @@ class RoomQueue:
     def must_small_step_wait(self, ticket: int) -> bool:
         if not self._stops_small.any():
             return False
-        firsts = np.flatnonzero(self._stops_small) * PLACES
-        is_fresh = self._confirmed_ms[firsts] > (self.now() - _PLACE_KEPT_S) * 1000
+        slots = np.flatnonzero(self._stops_small)
+        is_fresh = self._confirmed_ms[slots] > (self.now() - _PLACE_KEPT_S) * 1000
         return bool(
-            (is_fresh & (self._shortfalls[firsts] > 0) & (self._tickets[firsts] < ticket)).any()
+            (is_fresh & (self._shortfalls[slots] > 0) & (self._tickets[slots] < ticket)).any()
         )
 
     def would_small_steps_free(self, size_bytes: int) -> bool:
@@ -153,31 +150,23 @@ class RoomQueue:
         return True
 
     def serve(self) -> None:
-        """Give each waiting session its room, or its refusal, if that is due."""
-        attainable_bytes, is_blocked = self.attainable_bytes, False
-        for reservation in list(self.waiting):
-            if reservation.shortfall_bytes > attainable_bytes:
+        """Give the session its room, or its refusal, if it waits and that is due."""
+        if reservation := self.waiting:
+            if reservation.shortfall_bytes > (attainable_bytes := self.attainable_bytes):
                 reservation.consider_refusal(attainable_bytes)
-            elif not is_blocked or reservation.is_small:
-                is_blocked |= not reservation.try_again()
+            else:
+                reservation.try_again()
 
     def join(self, reservation: "Reservation") -> None:
-        self.waiting.append(reservation)
-        self.waiting.sort(key=_ticket)
-        self.publish()
+        """Or confirm its place."""
+        ledger, slot, self.waiting = self.ledger, self.slot, reservation
+        ledger.tickets[slot] = reservation.ticket
+        ledger.confirmed_ms[slot] = int(self.now() * 1000)
+        ledger.shortfalls[slot] = max(reservation.shortfall_bytes, 1)
 
-    def leave(self, reservation: "Reservation") -> None:
-        self.waiting.remove(reservation)
-        self.ledger.stops_small[self.slot] = False
-        self.publish()
-
-    def publish(self) -> None:
-        first, shown = self.slot * PLACES, self.waiting[:PLACES]
-        for place, reservation in enumerate(shown, first):
-            self.ledger.tickets[place] = reservation.ticket
-            self.ledger.confirmed_ms[place] = int(self.now() * 1000)
-            self.ledger.shortfalls[place] = max(reservation.shortfall_bytes, 1)
-        self._shortfalls[first + len(shown) : first + PLACES] = 0
+    def leave(self) -> None:
+        self.waiting = None
+        self.ledger.shortfalls[self.slot] = self.ledger.stops_small[self.slot] = 0
 
 
 class Reservation:
@@ -245,13 +234,12 @@ class Reservation:
         queue.join(self)
         raise NoRoomYet
 
-    def try_again(self) -> bool:
+    def try_again(self) -> None:
         queue = self._queue
         if self._claim():
             self._stop_waiting()
         elif not queue.ledger.stops_small[queue.slot]:
             self._stuck_since = queue.now()
-        return not self.is_waiting
 
     def consider_refusal(self, attainable_bytes: int) -> None:
         queue, lacking_bytes = self._queue, self.shortfall_bytes - attainable_bytes
@@ -303,7 +291,7 @@ class Reservation:
         if not (self._is_claim and (is_in_step or is_unused)):
             self.release(busy_bytes or 0)
         if self.is_waiting:
-            self._queue.publish()
+            self._queue.join(self)
         self._released_high_bytes = 0
 
     def release(self, busy_bytes: int = 0) -> None:
@@ -380,4 +368,4 @@ class Reservation:
     def _stop_waiting(self) -> None:
         if self.is_waiting:
             self.is_waiting = False
-            self._queue.leave(self)
+            self._queue.leave()
