@@ -1,6 +1,5 @@
 """A site in the simulation: the production door and executors, with no process and no socket."""
 
-import contextlib
 import functools
 import shutil
 import types
@@ -87,7 +86,6 @@ class ExecutorProcess(Process):
                 offload=self._offload,
                 lock=self,
                 room=RoomQueue(site.ledger, worker.slot, self.clock.now),
-                confine=contextlib.nullcontext,
                 catalogue=_Lazy(lambda: site.catalogue),
                 grants=site.policy.grants,
                 budgets=site.policy.budgets,

@@ -30,6 +30,7 @@ class Channel:
         delivered: Callable[[], None] = lambda: None,
         cleared: Callable[[], None] = lambda: None,
         unfinished_bytes_max: int | None = None,
+        window: Window | None = None,
     ) -> None:
         """`delivered` is called for each sent message, in order, once the other end has it all.
 
@@ -47,7 +48,7 @@ class Channel:
         self._flying_bytes = 0
         self._acknowledged = 0
         self._acknowledged_at_attach = 0
-        self._window = Window()
+        self._window = window or Window()
         self._parts: dict[int, list[bytes | memoryview]] = {}
         self._parts_bytes: dict[int, int] = {}
         self.unfinished_bytes = 0

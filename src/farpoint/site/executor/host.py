@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -41,8 +40,6 @@ class Host:
     lock: Lock
     """Guards the session. It is let go around a kernel, so that frees and teardown go on."""
     room: RoomQueue
-    confine: Callable[[int], AbstractContextManager[object]]
-    """Inside it, allocations fail once the process has grown by that many bytes."""
     catalogue: Catalogue
     grants: Grants
     budgets: Budgets

@@ -94,7 +94,6 @@ class _Process:
             offload=self._offload,
             lock=self._lock,
             room=RoomQueue(ledger, slot, time.monotonic),
-            confine=self._growth.confined,
             catalogue=catalogue,
             grants=Grants(catalogue),
             budgets=Budgets(catalogue),
@@ -242,9 +241,8 @@ class _Process:
             self._late_tick.wait()
             if self._lock.acquire(False):
                 try:
-                    with self._growth.lifted():
-                        self._read_orders()
-                        self._tick()
+                    self._read_orders()
+                    self._tick()
                 except BaseException:
                     _log.exception("executor failed")
                     self._exit()
