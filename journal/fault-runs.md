@@ -399,9 +399,9 @@ Single trials, with no violation:
     The other schedules' 23 lost sites showed nothing. `lost-sites`, which kills an executor every second, gave three wrong runs and one such error in 101.
     A return now confirms every site's state and copies it before it is announced. Taking an ordinary confirmed copy would have been shorter, but a large model has no room for
     two. `test_a_site_that_has_just_returned_outlives_the_one_that_it_copied` has both cases.
-20. **Open: a stopped executor can hold up other researchers until the door kills it.** One read of a save took 21 s, and ended, with the right value, 0.15 s after that kill.
+20. **A stopped executor could hold up other researchers until the door kills it.** One read of a save took 21 s, and ended, with the right value, 0.15 s after that kill.
     The executor was opening and summing a dataset, so it probably held the lock of the audit log or the catalogue. I did not find out which. Killing it sooner would break the promise that
-    25 s of silence lose nothing, so a cure must take the lock out of executors or let others work around it. The rule is unchanged, so `long-stops` can report this again.
+    25 s of silence lose nothing, so a cure must take the lock out of executors or let others work around it. [A waiter now resumes it](stopped-lock-holders.md).
 
 The runs at 40d1905 did not meet a deadlock of large exchanges that this commit had, which 2c43bef fixed.
 

@@ -87,6 +87,20 @@ def test_a_store_is_restored_file_by_file_in_any_order(store, folders, tmp_path,
         assert torch.equal(site.open("d").fields["x"], expected)
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_backup_from_before_a_withdrawal_is_restored_file_by_file(
+    store, folders, tmp_path, order
+):
+    store.save("d", {"x": VALUES[:8]}, owner=None)
+    shutil.copytree(folders[0], backup := tmp_path / "backup")
+    expected = withdraw(store)
+    for folder in folders:
+        shutil.rmtree(folder)
+    arrive(store, "d", files(backup)[::order], backup, folders[0])
+    assert torch.equal(store.open("d").fields["x"], expected)
+    assert not any(files_holding(folder, VALUES[2]) for folder in folders)
+
+
 @pytest.mark.parametrize("is_data_first", [False, True])
 def test_a_store_in_format_1_is_restored_file_by_file(tmp_path, is_data_first):
     backup, _ = unpack(tmp_path / "backup")

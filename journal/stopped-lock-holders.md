@@ -1,0 +1,16 @@
+# A stopped process held up the site
+
+**How it showed.** `store/stopped_executor_holds_up_other_researchers`, `store/suspended_steward_command_hangs_the_site` and
+`store/suspended_command_hangs_the_stop_switch`. It is finding 20 of the fault runs.
+
+**Cause.** Executors and commands take the locks of the audit log, the catalogue, the datasets and the shares, and waited without limit.
+
+**Fix.** After half a second, a waiter looks in `/proc` for a stopped holder of that file's lock, and sends it SIGCONT (`site/locks.py`).
+Nothing is killed, and no lock is broken, so no write can come late. One process that does all the writes would be a larger change, and
+commands must work without a running site.
+
+**Test.** `tests/steward/test_stopped_holders.py`.
+
+**Cost.** A wait for a lock starts a thread. A command that was suspended inside a lock goes on in the background.
+
+**Open.** A holder that a debugger or a cgroup has frozen, or that is in another container, still holds the others up.
