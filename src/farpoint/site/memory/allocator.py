@@ -1,11 +1,10 @@
 """Keeps freed memory for reuse while sessions need it, and gives it back when they do not."""
 
-import contextlib
 import ctypes
 import os
 import resource
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from farpoint.wire.limits import GIB, MIB
 
@@ -16,7 +15,6 @@ _SLACK_BYTES = 4 * MIB
 _RECENT_TICKS = 2
 _TRIM_EVERY_S = 2.0
 _WORKSPACE_BYTES = 4 * GIB
-_SIDE_WORK_BYTES = 256 * MIB
 
 _libc = ctypes.CDLL(None)
 
@@ -69,36 +67,10 @@ class GrowthLimit:
 
     def __init__(self, quota_bytes: int) -> None:
         self._standing_bytes = quota_bytes + _WORKSPACE_BYTES
-        self._confined_to_bytes: int | None = None
 
     def renew(self) -> None:
         """Until the next call, let this process grow by one session's quota and some workspace."""
-        if self._confined_to_bytes is None:
-            _limit_data(_data_bytes() + self._standing_bytes)
-
-    @contextlib.contextmanager
-    def confined(self, growth_bytes: int) -> Iterator[None]:
-        self._confined_to_bytes = _data_bytes() + growth_bytes
-        _limit_data(self._confined_to_bytes)
-        try:
-            yield
-        finally:
-            _limit_data(self._confined_to_bytes + self._standing_bytes)
-            self._confined_to_bytes = None
-
-    @contextlib.contextmanager
-    def lifted(self) -> Iterator[None]:
-        """For another thread's work beside a confined kernel. What it keeps does not count."""
-        if self._confined_to_bytes is None:
-            yield
-            return
-        _limit_data(self._confined_to_bytes + _SIDE_WORK_BYTES)
-        before_bytes = _data_bytes()
-        try:
-            yield
-        finally:
-            self._confined_to_bytes += max(_data_bytes() - before_bytes, 0)
-            _limit_data(self._confined_to_bytes)
+        _limit_data(_data_bytes() + self._standing_bytes)
 
 
 def _limit_data(size_bytes: int) -> None:
