@@ -122,6 +122,29 @@ def test_race_15_a_long_upload_and_fetch_on_a_thin_link_do_not_starve_renewal(wo
     world.calm_at = world.now
 
 
+@pytest.mark.parametrize("was_fast", [False, True])
+@pytest.mark.parametrize("kbit_s", [2000, 1000, 250])
+def test_race_15_a_busy_thin_link_leaves_the_lease_enough_for_a_silence(
+    world, ada, kbit_s, was_fast
+):
+    local = torch.arange(kbit_s * 125 * 60 // 4, dtype=torch.int32)
+    there = (
+        local.to(ada.device("a")) if was_fast else local[:1].to(ada.device("a")).repeat(len(local))
+    )
+    assert there[0].item() == 0
+    world.run(2)
+    world.network.bytes_per_s[pair("ada", "a")] = kbit_s * 125
+    world.expect_delay(200)
+    fetched, uploaded = fp.fetch(there), local.to(there.device)
+    (session,), left_s = world.sites["a"].door.sessions.values(), []
+    world.run(20 if was_fast else 0)
+    world.run(15, lambda: left_s.append(session.lease.expires_at - world.now))
+    assert min(left_s) > 25.5
+    world.cut("ada", "a", 25)
+    assert len(world.result(fetched)) == len(local) and uploaded[-1].item() == local[-1]
+    world.calm_at = world.now
+
+
 @pytest.mark.parametrize("is_upload", [True, False])
 @pytest.mark.parametrize("carried_bytes", [1, MIB])
 def test_race_15_a_link_that_turns_thin_under_a_full_window_costs_no_lease(

@@ -150,3 +150,20 @@ def test_an_absurd_shape_has_a_contiguous_layout_that_stays_too_large():
 def test_an_empty_layout_whose_elements_pytorch_could_not_count_is_refused(shape):
     with pytest.raises(ProtocolError):
         frames.Decoder(Layout)(frames.encode(["float32", shape, [1, 1, 1]]))
+
+
+def test_a_frame_that_trickles_in_is_kept_in_few_parts():
+    data = bytes(frames.framed(frames.Urgent(bytes(100_000))))
+    reader = frames.FrameReader(frames.decode_caller_frame, len(data))
+    for at in range(len(data) - 1):
+        assert not reader.feed(data[at : at + 1])
+    assert len(reader._parts) < 50
+    assert reader.feed(data[-1:]) == [frames.Urgent(bytes(100_000))]
+
+
+def test_a_failures_strings_are_bounded():
+    decode = frames.Decoder(Failure)
+    assert len(decode(frames.encode(["ObjectLost", "m" * 100_000])).message) < 10_000
+    for fields in (["k" * 1000, ""], ["", "", "o" * 1000], ["", "", "", None, [""] * 1000]):
+        with pytest.raises(ProtocolError):
+            decode(frames.encode(fields))

@@ -306,3 +306,17 @@ def test_unfinished_handshakes_give_way_to_later_ones(bench, monkeypatch):
     with socket.create_connection((HOST, bench.port), PATIENCE_S) as stranger:
         bench.pair()
         assert stranger.recv(1) == b""
+
+
+def test_part_of_a_record_shows_that_the_connection_lives(bench):
+    near, far = bench.pair()
+    heard = []
+    bench.dialled.received = lambda _, data: heard.append(data)
+    far._queue.append(bytes(10_000))
+    sealed = far._encrypt()
+    far._socket.sendall(sealed[:100])
+    bench.run(lambda: heard)
+    far._socket.sendall(sealed[100:])
+    bench.run(lambda: any(heard))
+    assert (heard[0], b"".join(heard), bench.dialled.endings) == (b"", bytes(10_000), {})
+    near.abort()

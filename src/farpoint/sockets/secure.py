@@ -106,7 +106,8 @@ class TlsConnection(Endpoint):
         if not self._is_announced and self._is_secure and self._handler:
             self._is_announced = True
             self._handler.opened(self)
-        if self._handler and data:
+        # With no data, part of a record has come. On a thin link a whole one takes seconds.
+        if self._handler and self._is_secure:
             self._handler.received(self, data)
 
     def _detach(self) -> None:

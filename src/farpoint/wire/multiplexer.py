@@ -16,6 +16,7 @@ from farpoint.wire.channel import Channel
 from farpoint.wire.delays import DelayMeter
 from farpoint.wire.limits import CHUNK_BYTES, KIB
 from farpoint.wire.network import Connection
+from farpoint.wire.window import UNPROVEN_BYTES, Window
 
 _ALLOWANCES_UNGRANTED_MAX = 4
 """A mean at every step sends about three messages before the first one's grant is back."""
@@ -66,8 +67,9 @@ class Outflow:
         """The whole length of the first message, part of which may have gone."""
 
     @property
-    def party(self) -> str:
-        return self._owner.party
+    def party(self) -> str | None:
+        """None for a receiver whose own link is full, since that explains any queue it reports."""
+        return self._owner.party if self._owner.allowance_bytes is None else None
 
     @property
     def ready_bytes(self) -> int:
@@ -139,7 +141,11 @@ class Multiplexer:
         self.party = party
         self.gauge: Gauge | None = None
         self.channel = Channel(
-            message_bytes_max, self._delivered, self._write_backlog, flows_max * message_bytes_max
+            message_bytes_max,
+            self._delivered,
+            self._write_backlog,
+            flows_max * message_bytes_max,
+            Window(UNPROVEN_BYTES),
         )
         self._clocks = DelayMeter()
         """Unlike the meter, it outlasts a connection."""

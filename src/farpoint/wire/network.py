@@ -36,7 +36,8 @@ class Connection(Protocol):
 class Handler(Protocol):
     def opened(self, connection: Connection) -> None: ...
 
-    def received(self, connection: Connection, data: bytes) -> None: ...
+    def received(self, connection: Connection, data: bytes) -> None:
+        """`data` is empty if bytes have come that cannot be read yet."""
 
     def closed(self, connection: Connection, failure: Failure | None) -> None:
         """`failure` is given if dialling again is no use: a refused port or a bad certificate."""

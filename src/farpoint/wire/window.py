@@ -1,7 +1,8 @@
 """How much a channel may have on its way.
 
 It is what the link has shown that it carries in half a second, so that a renewal written next
-waits little, however thin the link.
+waits little, however thin the link. After a pause it is back at its floor, which is 256 KiB on a
+link that has proved fast enough for that, and otherwise what the link last carried in that time.
 """
 
 from farpoint.wire.limits import CHUNK_BYTES, FRAME_BYTES_MAX, KIB, MIB
@@ -10,7 +11,11 @@ ACKS_A_WINDOW = 4
 _BYTES_MIN = 256 * KIB
 WINDOW_BYTES_MAX = 32 * MIB
 _THIN_BYTES = 4 * KIB
-"""The window and the chunk after a connection that got nothing through."""
+"""The least window and chunk, as after a connection that got nothing through."""
+UNPROVEN_BYTES = 32 * KIB
+"""A new stream's floor. TCP's own window starts smaller still."""
+_STARVED_S = 1.0
+"""A window that is full and twice too wide for this long lowers its floor."""
 _PERIOD_S = 0.5
 _FORECAST_MAX = 8
 """How far a period's start is trusted for the whole of it. A thin link may let a burst pass."""
@@ -22,9 +27,10 @@ assert _CHUNK_GROWTH_MAX * CHUNK_BYTES + KIB < FRAME_BYTES_MAX, "a chunk fits in
 
 
 class Window:
-    def __init__(self) -> None:
-        self.size_bytes = self._floor_bytes = _BYTES_MIN
-        self.chunk_bytes = CHUNK_BYTES
+    def __init__(self, floor_bytes: int = WINDOW_BYTES_MAX) -> None:
+        self._floor_bytes = min(floor_bytes, _BYTES_MIN)
+        self._resize(self._floor_bytes)
+        self._starved_s = 0.0
         self.period_end = 0.0
         """The channel begins another before it writes after this time."""
         self.was_full = False
@@ -51,7 +57,12 @@ class Window:
 
     def begin_period(self, now: float, *, is_idle: bool) -> None:
         periods = max((now - self._period_start) / _PERIOD_S, 1)
-        recent_bytes = int(self._period_bytes / periods) if periods < 2 else 0
+        carried_bytes = int(self._period_bytes / periods)
+        is_starved = self.was_full and not is_idle and 2 * carried_bytes < self.size_bytes
+        self._starved_s = (self._starved_s + periods * _PERIOD_S) * is_starved
+        if self._starved_s >= _STARVED_S:
+            self._floor_bytes = min(self._floor_bytes, max(carried_bytes, _THIN_BYTES))
+        recent_bytes = carried_bytes if periods < 2 else 0
         kept_bytes = int(self.size_bytes * _UNFILLED_KEPT) if periods < 2 else 0
         self._resize(max(recent_bytes, 0 if self.was_full else kept_bytes, self._floor_bytes))
         self._period_start, self.period_end, self._period_bytes = now, now + _PERIOD_S, 0
@@ -60,17 +71,23 @@ class Window:
     def carried(self, size_bytes: int, now: float) -> None:
         """This much more has been acknowledged."""
         self._period_bytes += size_bytes
-        expected_bytes = self._period_bytes
-        if self._floor_bytes < _BYTES_MIN:
-            self._floor_bytes = min(max(self._floor_bytes, self._period_bytes), _BYTES_MIN)
-        elif self._began_idle and self._period_start < now < self.period_end:
+        expected_bytes, elapsed_s = self._period_bytes, now - self._period_start
+        if self._began_idle and self._period_start < now < self.period_end:
             # All of it was also sent in this period, so the link is at least this fast.
-            forecast = min(_PERIOD_S / (now - self._period_start), _FORECAST_MAX)
-            expected_bytes = int(expected_bytes * forecast)
-        self._resize(max(self.size_bytes, self._floor_bytes + expected_bytes))
+            expected_bytes = int(expected_bytes * min(_PERIOD_S / elapsed_s, _FORECAST_MAX))
+        if (spare_bytes := self._floor_bytes) < _BYTES_MIN:
+            expected_bytes = int(expected_bytes / max(elapsed_s / _PERIOD_S, 1))
+            self._floor_bytes = min(max(self._floor_bytes, expected_bytes), _BYTES_MIN)
+            spare_bytes = _THIN_BYTES
+        self._resize(max(self.size_bytes, spare_bytes + expected_bytes))
 
     def _resize(self, size_bytes: int) -> None:
         self.size_bytes = min(size_bytes, WINDOW_BYTES_MAX)
         # Each chunk costs a fixed time at both ends, so a fast link gets longer ones.
         long_bytes = min(self.size_bytes // ACKS_A_WINDOW, _CHUNK_GROWTH_MAX * CHUNK_BYTES)
-        self.chunk_bytes = min(max(long_bytes, CHUNK_BYTES), self._floor_bytes)
+        if self._floor_bytes < _BYTES_MIN:
+            self.chunk_bytes = max(
+                self._floor_bytes // ACKS_A_WINDOW, min(_THIN_BYTES, CHUNK_BYTES)
+            )
+        else:
+            self.chunk_bytes = max(long_bytes, CHUNK_BYTES)

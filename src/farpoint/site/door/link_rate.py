@@ -133,7 +133,7 @@ class LinkRate:
         """The most that it has lately carried with no long queue."""
         self._rise = _RISE
 
-    def binds(self, party: str) -> bool:
+    def binds(self, party: str | None) -> bool:
         """Whether the rate holds for the bytes of this researcher's client, or of this site."""
         return (
             self.bytes_s >= _AGREED_GAIN_MIN * self._agreed_bytes_s

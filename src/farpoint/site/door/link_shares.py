@@ -35,8 +35,8 @@ class Claim(Protocol):
     waiting_bytes: int
 
     @property
-    def party(self) -> str:
-        """Who is at the other end."""
+    def party(self) -> str | None:
+        """Who is at the other end, if their word alone may hold it back."""
 
     @property
     def ready_bytes(self) -> int:
@@ -88,7 +88,7 @@ class LinkShares:
     def bytes_s(self) -> float:
         return self.rate.bytes_s if self.rate.is_applied else math.inf
 
-    def limits(self, party: str) -> bool:
+    def limits(self, party: str | None) -> bool:
         return self.bytes_s < math.inf and self.rate.binds(party)
 
     def defers(self, share: ResearcherShare, claim: Claim) -> bool:
