@@ -1,0 +1,21 @@
+# Measuring a kernel's workspace harmed other work
+
+**Showed:** `liveness/arrival_during_first_large_kernel_ends_session`, `liveness/neighbours_kernel_ends_receiving_session`,
+`liveness/neighbours_kernel_makes_a_save_fail`, `liveness/long_fft_crashes_the_executor` and
+`liveness/long_fft_fails_with_a_false_error`.
+
+**Cause.** [The first call](workspace.md) ran under `RLIMIT_DATA`, which every thread and library feels.
+
+**Fix.** `site/memory/_meter.h` counts what the kernel's thread and its OpenMP team allocate, and nothing else. It refuses only
+tensors and C++'s `new`, which throw. It counts `malloc` and never refuses it. A result is void if anything was refused, and
+oneDNN is switched back on in case a product that failed switched it off. MKL is never short of memory, so its second run is gone.
+
+MKL's transforms are charged by a formula: 4 numbers a sample, or 26 if the length has a prime factor over 7, and half as much
+again for each further thread at work. The most that 13 shapes took, on 1 and 3 threads, was 3.1 and 22.3.
+
+**Not built:** a trial in a forked process. It would survive any crash, but sees no paged operand and copies what a kernel writes.
+
+**Tests:** `tests/system/test_metering.py`, and `tests/system/test_memory_quota.py` unchanged.
+
+**Costs.** Without the native module, only converted operands and transforms are charged. What oneDNN or NNPACK take with `malloc`
+is charged from the second call on, and MKL's other buffers never are. A transform that would just fit may be refused.
