@@ -38,6 +38,7 @@ either can be rebuilt from the other. It costs one catalogue commit a save.
 Ids only grow, and rows are in id order. So an earlier revision is a prefix of today's rows unless one of its records has gone,
 and its name needs only two counts. No history of manifests is kept. Labels go on holding row numbers, with the number of
 withdrawals that their source had seen. Ids in labels would have cost a tuple of 2 million at every open after the first withdrawal.
+That [proved wrong](older-aggregate-took-new-values.md), and labels now hold ids.
 
 Saves are erased field by field, so weights that were saved beside a batch stay. A save that commits during the purge checks
 itself afterwards, so one of the two sees the other with no lock between them.
