@@ -28,10 +28,13 @@ class Taught(nn.Module):
         self.student, self.teacher = network(), network().requires_grad_(False)
 
     def forward(self, scans):
-        if self.training:
-            for mean, own in zip(self.teacher.parameters(), self.student.parameters(), strict=True):
-                mean.data.lerp_(own.data, 0.1)
         return self.student(scans) + self.teacher(scans)
+
+
+def teaching(model, batch):
+    for mean, own in zip(model.teacher.parameters(), model.student.parameters(), strict=True):
+        mean.data.lerp_(own.data, 0.1)
+    return one_machine.loss(model, batch)
 
 
 def clamping(model, batch):
@@ -42,7 +45,7 @@ def clamping(model, batch):
 
 @pytest.mark.parametrize(
     ("make", "settings"),
-    [(Taught, {"average_every": 3}), (network, {"loss": clamping})],
+    [(Taught, {"average_every": 3, "loss": teaching}), (network, {"loss": clamping})],
     ids=["teacher", "written weights"],
 )
 def test_parameters_that_differ_between_sites_are_not_spliced(make_trainer, kept, make, settings):

@@ -181,11 +181,12 @@ def assert_goes_on(trainer, **settings):
     torch.testing.assert_close(trainer.model()[4].weight, expected.model()[4].weight)
 
 
-def test_a_file_of_the_first_release_resumes(make_trainer, tmp_path):
+def test_a_file_of_the_first_release_resumes(make_trainer, tmp_path, caplog):
     path = shutil.copy(FIRST_RELEASE / "delayed.safetensors", tmp_path)
     settings = {"scheduler": cosine, "delay": 2, "checkpoint": path}
     assert_goes_on(make_trainer(**settings), delay=2)
     assert make_trainer(**settings).step == 12
+    assert caplog.text.count("this run's code, optimizer's settings and records") == 1
 
 
 def test_saves_of_the_first_release_resume(session, make_trainer):

@@ -65,11 +65,10 @@ def index_of(fields: Mapping[str, Tensor], source: str) -> Any:
 
 def snapshot_of(index: Any, parts: dict[str, dict[str, Frozen]], source: str) -> Snapshot:
     if index["format"] == 1 and index["step"]:
-        log.warning(
-            "%s is of an earlier release, so it cannot be verified that no other run replaced it, "
-            "nor that a file holds each site's own values of frozen parameters that loss changes",
-            source,
-        )
+        unknown = "that no other run replaced it, or that it has each site's own frozen parameters"
+        if "pins" not in index["terms"]:
+            unknown += ", or that it had this run's code, optimizer's settings and records"
+        log.warning("%s is of an earlier release: it cannot be verified %s", source, unknown)
     notes = {name: value for name, value in index.items() if name not in _LAYOUT}
     return Snapshot(index["step"], parts, notes)
 
