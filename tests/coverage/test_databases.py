@@ -26,6 +26,10 @@ PARTLY_REFUSED = {
     "nn.functional.bilinear",
     "torch._scaled_mm",
     "torch._scaled_mm_v2",
+    # These are in the samples from PyTorch 2.14 on.
+    "linalg.matrix_sqrth",
+    "linalg.polar",
+    "torch.ops.aten._scaled_dot_product_flash_attention_for_cpu",
 }
 
 

@@ -1,5 +1,7 @@
 """A program that ends normally finishes its callbacks, and frees what its workers held."""
 
+import concurrent.futures
+import queue
 import subprocess
 import sys
 import time
@@ -72,6 +74,18 @@ def test_a_block_ends_after_callbacks_that_use_its_session(cluster):
         for _ in range(3):
             fp.fetch(ones).add_done_callback(fetch_more)
     assert seen == [2, 2, 2]
+
+
+def test_a_callback_that_waits_holds_up_no_future(make_cluster):
+    outcomes = queue.SimpleQueue()
+
+    def wait_for_more(_):
+        outcomes.put(concurrent.futures.wait([fp.fetch(ones * 2)], timeout=20).not_done)
+
+    with make_cluster(sites=1, rtt_ms=100).connect() as session:
+        ones = torch.ones(1, device=session.sites["site-00"].device)
+        fp.fetch(ones).add_done_callback(wait_for_more)
+        assert not outcomes.get(timeout=60)
 
 
 def test_a_forked_worker_runs_backward_and_frees_its_session_when_it_ends(make_cluster):

@@ -73,6 +73,20 @@ def test_fork_rng_undoes_seeds_and_draws(matches):
     matches(program)
 
 
+def test_fork_rng_undoes_the_draws_of_skipped_calls(session):
+    site = session.sites["site-00"]
+    ones = torch.ones(2, device=site.device)
+    noise = fp.plan(lambda: torch.rand_like(ones))
+    for _ in range(8):
+        noise()
+    site.manual_seed(3)
+    skips = noise.skips
+    with torch.random.fork_rng():
+        noise()
+    assert noise.skips == skips + 1
+    assert draw(site) == seeded(3)
+
+
 def test_sites_that_are_not_dialled_keep_their_seeds_and_stay_so(session):
     sites = list(session.sites.values())
     for number, site in enumerate(sites):
@@ -131,3 +145,27 @@ def test_a_reopened_site_s_generator_stays_unusable(session):
         assert draw(site) == seeded(1)
     with pytest.raises(fp.ObjectLost, match="manual_seed"):
         draw(site)
+
+
+def test_later_sessions_draw_other_numbers_that_the_seed_fixes(cluster):
+    def rounds():
+        torch.manual_seed(11)
+        drawn = []
+        for _ in range(3):
+            with torch.random.fork_rng():
+                torch.manual_seed(0)
+            with cluster.connect() as session:
+                drawn.append(tuple(draw(session.sites["site-00"])))
+        return drawn
+
+    cluster.connect().close()
+    first = rounds()
+    assert list(first[0]) == seeded(11) and len(set(first)) == 3
+    assert rounds() == first
+
+
+def test_a_session_does_not_repeat_one_that_was_seeded_while_open(cluster, session):
+    torch.manual_seed(12)
+    first = draw(session.sites["site-00"])
+    with cluster.connect() as second:
+        assert draw(second.sites["site-00"]) != first == seeded(12)

@@ -1,10 +1,15 @@
 """Kernels whose path depends on their operands' layouts, identity or values."""
 
+import itertools
+import subprocess
+import sys
+
 import pytest
 import torch
 from torch import nn
 
 import farpoint as fp
+from tests.coverage.comparison import gradients
 
 LAYOUTS = [torch.contiguous_format, torch.channels_last]
 
@@ -64,3 +69,87 @@ def test_attention_knows_which_of_its_inputs_are_one_object(matches, dtype):
         return [run(torch.randn(10, 64, 16, dtype=dtype).to(device)) for _ in range(6)]
 
     matches(program)
+
+
+@pytest.mark.parametrize("learns", [False, True])
+def test_max_pool1d_of_a_transposed_input(matches, learns):
+    def program(device):
+        x = torch.randn(4, 30, 16).to(device).requires_grad_(learns)
+        return torch.max_pool1d(x.transpose(1, 2), 2)
+
+    matches(program)
+
+
+def test_the_gradient_of_masked_select_keeps_channels_last(matches):
+    def program(device):
+        x = torch.randn(2, 4, 3, 3).to(device, memory_format=torch.channels_last).requires_grad_()
+        return torch.autograd.grad(x.masked_select(x[:, :1] > 0).square().sum(), x)
+
+    matches(program)
+
+
+def test_a_multiple_of_a_known_zero_stays_one(matches):
+    def program(device):
+        x = torch.tensor([0.0, 1.0, 4.0]).to(device).requires_grad_()
+        losses = [torch.add(x.detach(), x.sqrt(), alpha=2) for _ in range(2)]
+        return [torch.autograd.grad(each.sum(), x) for each in (losses[0], losses[1].sgn())]
+
+    matches(program)
+
+
+@pytest.mark.parametrize(
+    "search", [torch.isin, torch.searchsorted, lambda values, it: torch.bucketize(it, values)]
+)
+def test_a_search_that_would_promote_to_another_default_dtype_is_refused(device, search):
+    torch.set_default_dtype(torch.bfloat16)
+    try:
+        with pytest.raises(fp.OperationFailed, match="default dtype"):
+            search(torch.arange(1000, 1008, device=device), 1004.5)
+    finally:
+        torch.set_default_dtype(torch.float32)
+
+
+def test_a_failed_factorisation_is_a_linalg_error(device):
+    with pytest.raises(torch.linalg.LinAlgError) as caught:
+        torch.linalg.cholesky(-torch.eye(2, device=device))
+    assert isinstance(caught.value, fp.OperationFailed)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("is_transposed", [False, True])
+@pytest.mark.parametrize("axes", [1, 2, 3])
+def test_a_convolution_s_layouts_are_known_without_running_it(matches, axes, is_transposed, dtype):
+    def program(device):
+        kind = getattr(nn, f"Conv{'Transpose' * is_transposed}{axes}d")
+        results = []
+        for channels, size, is_last, learns in itertools.product((1, 4), (3, 5), *[(0, 1)] * 2):
+            layer = kind(channels, 4, 3, groups=channels).to(device, dtype)
+            layer.weight.requires_grad_(bool(learns))
+            x = torch.randn(2, *[size] * axes, channels).to(device, dtype).movedim(-1, 1)
+            x = (x if is_last else x.contiguous()).detach().requires_grad_()
+            results += [y := layer(x), gradients(y, [x, *layer.parameters()])]
+        return results
+
+    matches(program)
+
+
+FAULTY = """
+import contextlib, sys, torch, farpoint as fp
+torch.set_num_threads(1)
+with contextlib.closing(fp.connect(sys.argv[1])) as session:
+    for shapes, dtype, options in [
+        ([(1, 16, 130, 16), (64, 16, 1, 16)], torch.bfloat16,
+         dict(stride=(40, 16), padding=(1, 0))),
+        ([(3, 4, 64, 64), (2, 4, 1, 1)], torch.float32, dict(stride=(2, 1), dilation=(3, 1))),
+    ]:
+        at = dict(device=session.sites["site-00"].device, memory_format=torch.channels_last)
+        x, weight = (torch.ones(it, dtype=dtype).to(**at).requires_grad_() for it in shapes)
+        with contextlib.suppress(fp.OperationFailed):
+            y = torch.conv2d(x, weight, **options)
+            y.backward(torch.ones_like(y))
+            weight.grad.cpu()
+"""
+
+
+def test_a_convolution_that_leaves_its_buffers_does_not_harm_the_client(cluster):
+    subprocess.run([sys.executable, "-c", FAULTY, cluster.profile()], check=True, timeout=120)

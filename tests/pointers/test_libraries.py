@@ -6,6 +6,8 @@ import monai
 import pytest
 import torch
 from monai import metrics, transforms
+from torchmetrics.functional import pearson_corrcoef
+from torchmetrics.utilities.compute import normalize_logits_if_needed
 
 import farpoint as fp
 
@@ -82,3 +84,31 @@ def test_percentiles_of_a_large_scan(matches, dtype):
         return [torch.as_tensor(each).nan_to_num(-1) for each in found]
 
     matches(program)
+
+
+def test_an_averaged_model(matches):
+    def program(device):
+        model = torch.nn.Linear(20, 20).to(device)
+        averaged = torch.optim.swa_utils.AveragedModel(model)
+        for _ in range(7):
+            model.weight.detach().add_(torch.randn(20, 20).to(device))
+            averaged.update_parameters(model)
+        return averaged.module.weight
+
+    matches(program)
+
+
+@pytest.mark.parametrize("odd", [0.5, math.nan, math.inf, -1])
+@pytest.mark.parametrize("normalization", ["sigmoid", "softmax", None])
+def test_torchmetrics_tells_scores_from_probabilities(matches, normalization, odd):
+    def program(device):
+        scores = torch.rand(20, 3)
+        scores[3, 1] = odd
+        return normalize_logits_if_needed(scores.to(device), normalization).nan_to_num(-7)
+
+    matches(program)
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.float32])
+def test_torchmetrics_correlation(matches, dtype):
+    matches(lambda device: pearson_corrcoef(*torch.randn(2, 50, 8).to(device, dtype)))

@@ -188,3 +188,10 @@ def test_a_closed_session_s_device_reaches_no_other_site(cluster, monkeypatch):
         assert str(session.sites["site-00"].device) == name
         with pytest.raises(fp.ObjectLost):
             torch.ones(1).to(site.device)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_tensor_without_memory_is_not_uploaded(device):
+    masked = torch.masked.masked_tensor(torch.ones(3), torch.ones(3, dtype=torch.bool))
+    with pytest.raises(fp.OperationFailed, match="no memory of its own"):
+        torch.zeros(3, device=device).copy_(masked)

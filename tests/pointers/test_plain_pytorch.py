@@ -40,6 +40,12 @@ def forked():
         torch.rand(1)
     return torch.rand(1).item()
 
+def process_group():
+    torch.distributed.init_process_group(store=torch.distributed.HashStore(), rank=0, world_size=1)
+    torch.distributed.all_reduce(total := torch.ones(1))
+    torch.distributed.destroy_process_group()
+    return total
+
 class Casting(nn.Module):
     def forward(self, x):
         with torch.autocast("cpu", dtype=torch.bfloat16):
@@ -62,6 +68,7 @@ checks = {
     "non_blocking": lambda: torch.ones(1).to(torch.half, non_blocking=True),
     "default device": torch.get_default_device,
     "device module": lambda: torch.get_device_module().__name__,
+    "process group": process_group,
     "seed": lambda: torch.seed() > 0,
 }
 warnings.simplefilter("ignore")

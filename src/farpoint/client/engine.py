@@ -89,7 +89,8 @@ def _raise_what_was_set_aside() -> None:
 def holding_interrupts(is_unsafe: Callable[[FrameType], bool] | None = None) -> Iterator[list[int]]:
     """Ctrl-C and other signals take effect at the end of the block. Gives those that wait.
 
-    With `is_unsafe`, only a signal that lands in such a frame waits.
+    With `is_unsafe`, only a signal that lands in such a frame waits. As in the kernel, a signal
+    that comes again while it waits is delivered once.
     """
     held: list[int] = []
     handlers: dict[int, Any] = {}
@@ -99,10 +100,16 @@ def holding_interrupts(is_unsafe: Callable[[FrameType], bool] | None = None) -> 
         handlers = {number: _signal.getsignal(number) for number in numbers}
 
     def hold_or_handle(handler: Any, number: int, frame: FrameType | None) -> None:
-        if is_holding and (is_unsafe is None or (frame and is_unsafe(frame))):
-            held.append(number)
-        else:
+        # A signal can land in this very function, which runs wherever the one before it landed.
+        landed = frame
+        while landed and landed.f_code in own_code:
+            landed = landed.f_back
+        if not (is_holding and (is_unsafe is None or (landed and is_unsafe(landed)))):
             handler(number, frame)
+        elif number not in held:
+            held.append(number)
+
+    own_code = hold_or_handle.__code__, is_unsafe and is_unsafe.__code__
 
     # One for each signal, so that a stand-in that stays keeps no other's handler alive.
     stand_ins = {key: functools.partial(hold_or_handle, each) for key, each in handlers.items()}

@@ -26,6 +26,7 @@ DEVICE_KEY = "PrivateUse1"
 AUTOGRAD_KEY = "AutogradPrivateUse1"
 AUTOCAST_KEY = "AutocastPrivateUse1"
 
+LinAlgError: Any = vars(torch.linalg)["LinAlgError"]
 STRIDED = torch.strided
 TENSOR_GRAD: Any = vars(torch._C.TensorBase)["grad"]
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
@@ -141,6 +142,22 @@ def looks_channels_last(tensor: torch.Tensor) -> bool:
         return False
     outline = torch.empty_strided(tensor.shape, tensor.stride(), device="meta")
     return outline.to(outline.dtype, memory_format=torch.contiguous_format) is not outline
+
+
+def onednn_convolution_format(arguments: dict[str, Any]) -> torch.memory_format | None:
+    """That of a convolution's results, forward or backward, if oneDNN would run it."""
+    names = "stride", "padding", "dilation", "transposed", "output_padding", "groups"
+    images, weight, options = arguments["input"], arguments["weight"], map(arguments.get, names)
+    backend = _C._select_conv_backend(
+        images, weight, arguments.get("bias"), *options, arguments.get("bias_sizes")
+    )
+    # The next after it is the transposed one, which has no name in Python.
+    if int(backend) - int(_C._ConvBackend.Mkldnn) not in (0, 1):
+        return None
+    if images.dim() == 3:
+        images, weight = images.contiguous().unsqueeze(2), weight.unsqueeze(2)
+    form: torch.memory_format = _C._conv_determine_backend_memory_format(images, weight, backend)
+    return form
 
 
 def is_view(tensor: torch.Tensor) -> bool:
@@ -433,7 +450,7 @@ def redefine(function: Any, replacement: Callable[..., Any]) -> None:
 
 def register_backend(name: str, module: object) -> None:
     """Make `name` a device type."""
-    _keep_the_default_device_module()
+    _keep_the_default_accelerator()
     _start_autograd_without_threads()
     # In the class itself: a lookup that goes on to a base class clears a pending exception.
     methods = {"type_": engine.giving(_C._autograd.DeviceType.PrivateUse1)}
@@ -445,6 +462,7 @@ def register_backend(name: str, module: object) -> None:
     autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)
     _tune_linear_cross_entropy_as_on_the_cpu(name)
     _interpolate_as_on_the_cpu(name)
+    _average_weights_as_on_the_cpu(name)
     _refuse_storages(name)
     _refuse_script_files(name)
 
@@ -504,16 +522,17 @@ def _interpolate_as_on_the_cpu(name: str) -> None:
     module._upsample_linear_vec = upsample
 
 
-def _keep_the_default_device_module() -> None:
-    """With no argument, `get_device_module` would look for the new backend, and fail."""
-    find = torch.get_device_module
-    default = find()
+def _keep_the_default_accelerator() -> None:
+    """`get_device_module` and `init_process_group` would look for the new backend, and fail."""
+    default = _C._get_accelerator()
+    _C._get_accelerator = lambda *args, **kwargs: default
 
-    @functools.wraps(find)
-    def find_module(device: torch.device | str | None = None) -> Any:
-        return default if device is None else find(device)
 
-    vars(torch)["get_device_module"] = find_module
+def _average_weights_as_on_the_cpu(name: str) -> None:
+    """`AveragedModel` has another formula for devices with `foreach` kernels."""
+    module: Any = importlib.import_module("torch.optim.swa_utils")
+    others = [each for each in module._get_foreach_kernels_supported_devices() if each != name]
+    module._get_foreach_kernels_supported_devices = others.copy
 
 
 def _tune_linear_cross_entropy_as_on_the_cpu(name: str) -> None:

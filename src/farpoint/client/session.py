@@ -40,7 +40,7 @@ class Session:
         # Cut short, it could be neither used nor repeated.
         with engine.holding_interrupts(), open_sessions.lock:
             backend.register()
-            seed = torch.initial_seed()
+            seed = generators.seed_for_a_session()
         self._courier = Courier(loop, threads)
         self._courier.on_builds = BuildWarner()
         self._handle = open_sessions.Handle()

@@ -9,6 +9,7 @@ import torch
 from farpoint.client import pytorch
 from farpoint.client.device import facades
 from farpoint.client.dispatch.dispatch import replaces
+from farpoint.client.pointer import Pointer
 from farpoint.wire.operations import MEAN
 
 aten = torch.ops.aten
@@ -41,6 +42,20 @@ def _one_hot(classes: torch.Tensor, num_classes: int = -1) -> Any:
         return _on_facades(aten.one_hot.default, classes, num_classes)
     count = int(classes.max()) + 1 if num_classes == -1 else num_classes
     return classes.new_zeros((*classes.shape, count)).scatter_(-1, classes.unsqueeze(-1), 1)
+
+
+def _masked_select_backward(*args: torch.Tensor) -> Any:
+    """Only the CPU's path keeps the input's strides. `torch.func` takes the other on any device."""
+    run: Any = _on_facades if all(type(each) is Pointer for each in args) else pytorch.run_composite
+    return run(aten.masked_select_backward.default, *args)
+
+
+def _max_pool1d(values: torch.Tensor, *args: Any) -> Any:
+    """With no gradient to record, the CPU has a kernel of its own, whose result is contiguous."""
+    result = pytorch.run_composite(aten.max_pool1d.default, values, *args)
+    if result.requires_grad or pytorch.count_dispatch_modes():
+        return result
+    return result.clone(memory_format=torch.contiguous_format)
 
 
 def _is_nonzero(value: torch.Tensor) -> Any:
@@ -83,6 +98,8 @@ def register_kernels() -> None:
         for overload in map(pytorch.overload_named, _ON_FACADES)
     }
     kernels[aten.matmul.default] = _matmul
+    kernels[aten.max_pool1d.default] = _max_pool1d
+    kernels[aten.masked_select_backward.default] = _masked_select_backward
     kernels[aten.one_hot.default] = _one_hot
     kernels[aten.is_nonzero.default] = _is_nonzero
     kernels[aten.cross_entropy_loss.default] = _cross_entropy

@@ -17,6 +17,8 @@ import torch
 import wrapt
 
 from farpoint import errors
+from farpoint.client import pytorch
+from farpoint.client.device import facades
 from farpoint.client.pointer import Pointer
 
 Function = Callable[..., Any]
@@ -141,6 +143,22 @@ def _searchsorted(original: Function, ordered: Any, values: Any, right: bool = F
     return original(ordered, values, right)
 
 
+def _normalize_logits(original: Function, tensor: Any, normalization: Any) -> Any:
+    """On the CPU alone, TorchMetrics takes a NaN to show that the scores are no probabilities."""
+    if not (isinstance(tensor, Pointer) and tensor.is_floating_point() and normalization):
+        return original(tensor, normalization)
+    missing = tensor.isnan()
+    result = original(tensor.masked_fill(missing, 2), normalization)
+    spoilt = missing if normalization == "sigmoid" else missing.any(1, keepdim=True)
+    return result.masked_fill(spoilt, math.nan)
+
+
+def _pearson(original: Function, *args: Any) -> Any:
+    """On the CPU alone, TorchMetrics turns float16 into bfloat16."""
+    is_half = any(isinstance(each, Pointer) and each.dtype is torch.float16 for each in args)
+    return facades.run(original, *args) if is_half else original(*args)
+
+
 _REPLACEMENTS: list[tuple[str, str, Function]] = [
     ("monai.metrics.rocauc", "_calculate", functools.partial(_scoring, _roc_auc)),
     (
@@ -154,6 +172,8 @@ _REPLACEMENTS: list[tuple[str, str, Function]] = [
     ("monai.transforms.intensity.array", "AdjustContrast.__call__", _adjust_contrast),
     ("monai.transforms.intensity.array", "RandBiasField.__call__", _bias_field),
     ("monai.transforms.spatial.array", "Resample.__call__", _resample),
+    ("torchmetrics.utilities.compute", "normalize_logits_if_needed", _normalize_logits),
+    ("torchmetrics.functional.regression.pearson", "_pearson_corrcoef_compute", _pearson),
     ("torchsurv.loss.cox", "_searchsorted", _searchsorted),
 ]
 
@@ -168,6 +188,11 @@ def _replace(name: str, replacement: Function, module: ModuleType) -> None:
     try:
         owner, attribute, original = wrapt.resolve_path(module, name)
     except AttributeError:
+        return
+
+    if module.__name__.startswith("torchmetrics"):
+        # Its other modules import these by name.
+        pytorch.redefine(original, replacement)
         return
 
     @functools.wraps(original)

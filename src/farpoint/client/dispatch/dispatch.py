@@ -12,6 +12,7 @@ from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.dispatch import calls, views
 from farpoint.client.dispatch.traits import traits_of
 from farpoint.client.pointer import Handler
+from farpoint.wire import tensors
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -29,6 +30,30 @@ def replaces(*overloads: Any) -> Callable[[F], F]:
 
 
 def handler_for(overload: Any) -> Handler:
+    handler = _plain_handler_for(overload)
+    parameters = pytorch.schema_of(overload).arguments
+    written = [
+        (at, it.name)
+        for at, it in enumerate(parameters)
+        if it.alias_info and it.alias_info.is_write
+    ]
+    if not written:
+        return handler
+
+    def write(kind: Any, called: Any, types: Any, args: tuple[Any, ...], kwargs: Any) -> Any:
+        given = [args[at] if at < len(args) else (kwargs or {}).get(name) for at, name in written]
+        targets = [each for each in tensors.flatten(given) if each is not None]
+        try:
+            return handler(kind, called, types, args, kwargs)
+        except BaseException:
+            # PyTorch counts a write once it returns, but a signal may have come after it was sent.
+            pytorch.increment_versions(targets)
+            raise
+
+    return write
+
+
+def _plain_handler_for(overload: Any) -> Handler:
     replacement = _replacements.get(overload)
     if pytorch.is_composite(overload):
         body = replacement or functools.partial(pytorch.run_composite, overload)
@@ -37,8 +62,18 @@ def handler_for(overload: Any) -> Handler:
         return _spread(replacement)
     if overload.namespace != "aten":
         return _spread(functools.partial(_run_custom, overload))
+    if overload is torch.ops.aten.mul.Scalar:
+        return _scale
     traits = traits_of(overload)
     return views.handler_for(traits) if traits.is_view else calls.handler_for(overload)
+
+
+def _scale(kind: Any, called: Any, types: Any, args: tuple[Any, ...], kwargs: Any) -> Any:
+    """As on the CPU, a multiple of what PyTorch knows to be zero is known to be zero."""
+    if pytorch.is_known_zero(args[0]):
+        options = {"dtype": torch.result_type(*args), "device": args[0].device}
+        return torch.ops.aten._efficientzerotensor.default(args[0].shape, **options)
+    return calls.handler_for(torch.ops.aten.mul.Scalar)(kind, called, types, args, kwargs)
 
 
 def _split(overload: Any, body: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:

@@ -20,7 +20,7 @@ from farpoint.wire.signature import Argument, Complex, Constant, Operand, Scalar
 
 RECIPES_MAX = 16_384
 """Cached for each operation."""
-_COMPARISONS = frozenset({"eq", "ne", "lt", "le", "gt", "ge"})
+_COMPARISONS = frozenset({"eq", "ne", "lt", "le", "gt", "ge", "isin", "bucketize", "searchsorted"})
 _numbers = itertools.count(1)
 _definitions: WeakValueDictionary[bytes, Definition] = WeakValueDictionary()
 """A signature keeps its number while any cache has it, or equal calls of a plan would not match."""

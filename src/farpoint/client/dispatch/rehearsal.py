@@ -13,6 +13,7 @@ from typing import Any
 import torch
 
 from farpoint.client import engine, pytorch
+from farpoint.client.dispatch import convolutions
 from farpoint.wire import allow_list, tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB
@@ -167,6 +168,11 @@ def _run(operation: Operation, given: dict[str, Any], stand_ins: list[torch.Tens
             stand_ins[0], dtype=torch.bool, memory_format=torch.contiguous_format
         )
         return stand_ins, (stand_ins[0] * mask, mask)
+    is_convolution = operation.packet in ("convolution", "convolution_backward")
+    if is_convolution and type(stand_ins[0]) is torch.Tensor:
+        results = convolutions.unfilled_results(arguments)
+        if results is not None:
+            return stand_ins, results
     function = operation.overload
     if operation.random and operation.packet != "native_dropout":
         # The process's own generator must not move, even for a moment: other threads draw from it.

@@ -126,7 +126,12 @@ def _allclose(*args: Any, **kwargs: Any) -> bool:
 @replaces(aten._linalg_check_errors.default)
 def _check_errors(info: Pointer, *args: Any, **kwargs: Any) -> None:
     """It waits, as on a GPU: the failure of a call that writes nothing would poison nothing."""
-    calls.run_and_wait(aten._linalg_check_errors.default, info, *args, **kwargs)
+    try:
+        calls.run_and_wait(aten._linalg_check_errors.default, info, *args, **kwargs)
+    except errors.OperationFailed as error:
+        if not str(error).startswith("_linalg_check_errors"):
+            raise
+        raise errors.error_of((type(error), pytorch.LinAlgError), str(error)) from None
 
 
 @replaces(aten.is_same_size.default)

@@ -1,7 +1,7 @@
 """Values and completions that arrive later."""
 
 import contextlib
-import queue
+import functools
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -10,7 +10,7 @@ from typing import NoReturn, TypeVar
 import torch
 
 from farpoint import errors
-from farpoint.client.transport import issue
+from farpoint.client.transport import issue, loop
 from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.storage import Storage
 from farpoint.client.transport.stream import Waiter
@@ -20,9 +20,6 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.replies import Answer, Failure
 
 T = TypeVar("T")
-
-_completing = threading.local()
-"""`courier` is that of the future whose callbacks this thread is running."""
 
 
 class SiteFuture(Future[T]):
@@ -35,13 +32,10 @@ class SiteFuture(Future[T]):
         self._failure: Failure | None = None
         self._is_open = threading.Lock()
         """Taken by the first outcome, which alone counts."""
-        self._outcome: queue.SimpleQueue[tuple[Failure | None, Callable[[], T]]]
-        self._outcome = queue.SimpleQueue()
 
     def settle(self, failure: Failure | None, value: Callable[[], T]) -> None:
         """Called on the loop. The user's callbacks run elsewhere, so they cannot stop renewals."""
-        self._outcome.put((failure, value))
-        self._courier.loop.notify(self._complete)
+        self._courier.loop.notify(functools.partial(self._complete, failure, value))
 
     def guard(self) -> None:
         """Call once its work is issued, so that it fails if the loop exits without an answer."""
@@ -59,10 +53,6 @@ class SiteFuture(Future[T]):
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if not self.done():
             self._courier.loop.post(self._courier.flush)
-            if getattr(_completing, "courier", None) is self._courier:
-                # A callback would otherwise wait for the very thread that runs it.
-                self._complete(timeout)
-                timeout = 0
         super().exception(timeout)
         # A new exception each time: a stored one would keep its traceback's pointers alive.
         return self._courier.error(self._failure) if self._failure else None
@@ -72,22 +62,14 @@ class SiteFuture(Future[T]):
             raise self._courier.error(self._failure)
         return super().result()
 
-    def _complete(self, timeout_s: float | None = 0) -> None:
-        """Does nothing if the outcome was taken already, or does not come in that time."""
-        try:
-            failure, value = self._outcome.get(timeout=timeout_s)
-        except queue.Empty:
-            return
-        # A thread takes up `set_num_threads` only when it asks, which MKL's routines do not.
-        torch.get_num_threads()
-        outer, _completing.courier = getattr(_completing, "courier", None), self._courier
-        try:
-            if failure:
-                self.fail(failure)
-            else:
-                self._succeed(value)
-        finally:
-            _completing.courier = outer
+    def add_done_callback(self, fn: Callable[[Future[T]], object]) -> None:
+        super().add_done_callback(lambda done: loop.call_back(functools.partial(fn, done)))
+
+    def _complete(self, failure: Failure | None, value: Callable[[], T]) -> None:
+        if failure:
+            self.fail(failure)
+        else:
+            self._succeed(value)
 
     def _succeed(self, value: Callable[[], T]) -> None:
         try:
@@ -102,9 +84,9 @@ class SiteFuture(Future[T]):
 
 def wait_for_callbacks(courier: Courier) -> None:
     """Those of the futures that have been answered so far. A callback does not wait for itself."""
-    if getattr(_completing, "courier", None) is not courier:
+    if not loop.is_calling_back():
         waiter = Waiter()
-        courier.loop.notify(lambda: waiter.finish(Answer(0)))
+        courier.loop.notify(lambda: loop.call_back(lambda: waiter.finish(Answer(0))))
         # A loop that has ended runs what is left by itself, and `close` waits for that.
         with contextlib.suppress(errors.ObjectLost):
             courier.loop.wait(waiter)

@@ -123,6 +123,10 @@ def outcome(place: Place, waiter: Waiter) -> Answer:
 
 def upload(place: Place, tensor: torch.Tensor) -> tuple[Storage, Layout]:
     """A new storage with the value that a CPU tensor has now."""
+    if tensor.numel() and not (tensor._is_zerotensor() or tensor.data_ptr()):
+        raise errors.OperationFailed(
+            f"this {type(tensor).__name__} has no memory of its own: move a plain tensor"
+        )
     source_layout = tensors.layout_of(tensor)
     layout = tensors.packed(source_layout)
     data = tensors.value_bytes(tensor, source_layout)

@@ -1,4 +1,4 @@
-"""A session's I/O thread."""
+"""A session's I/O thread, and the two that complete its futures and run their callbacks."""
 
 import logging
 import os
@@ -7,6 +7,8 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
+
+import torch
 
 from farpoint import errors
 from farpoint.client.transport.stream import Waiter
@@ -22,7 +24,13 @@ _TURN_S = 0.0004
 _BURST_S_MAX = 0.1
 """A thread that has not waited for this long is what limits the speed, and gives way no more."""
 _GIVING_WAY_S_MAX = 0.002
+_CALLING_BACK = "farpoint-callbacks"
 
+Actions = queue.SimpleQueue[Callable[[], object] | None]
+"""None ends them."""
+
+_role = threading.local()
+"""On a thread that completes futures, `callbacks` is the queue for theirs."""
 _log = logging.getLogger(__name__)
 _loops: "weakref.WeakSet[ThreadLoop]" = weakref.WeakSet()
 
@@ -33,6 +41,31 @@ def stop_all() -> None:
         loop.stop()
 
 
+def call_back(action: Callable[[], object]) -> None:
+    """Run a future's callback, but not where futures are completed, since it may wait for one."""
+    if (callbacks := getattr(_role, "callbacks", None)) is not None:
+        callbacks.put(action)
+    else:
+        action()
+
+
+def is_calling_back() -> bool:
+    return threading.current_thread().name == _CALLING_BACK
+
+
+def _run_each(actions: Actions) -> None:
+    while action := actions.get():
+        try:
+            # A thread takes up `set_num_threads` only when it asks, which MKL's routines do not.
+            torch.get_num_threads()
+            action()
+        except BaseException:
+            # Even `SystemExit`, since without this thread no later one would run.
+            _log.exception("a future's callback failed")
+        # The future, and any pointer that its callbacks hold, must not wait for the next one.
+        del action
+
+
 class ThreadLoop(TlsNetwork):
     def __init__(self, profile: Profile) -> None:
         context = tls.client_context(profile.credentials)
@@ -41,13 +74,15 @@ class ThreadLoop(TlsNetwork):
         self._crash: BaseException | None = None
         self._on_exit: Callable[[Failure], None] = lambda _: None
         self._woken_at = self._turn_ends_at = 0.0
-        self._notices: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._notices: Actions = queue.SimpleQueue()
+        self._callbacks: Actions = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._run, name="farpoint-io", daemon=True)
         self._thread.start()
-        self._notifier = threading.Thread(
-            target=self._run_notices, name="farpoint-futures", daemon=True
+        threading.Thread(target=self._run_notices, name="farpoint-futures", daemon=True).start()
+        self._caller = threading.Thread(
+            target=_run_each, name=_CALLING_BACK, args=[self._callbacks], daemon=True
         )
-        self._notifier.start()
+        self._caller.start()
         _loops.add(self)
 
     @staticmethod
@@ -75,11 +110,11 @@ class ThreadLoop(TlsNetwork):
     def give_way(self) -> None:
         now = time.monotonic()
         if self._turn_ends_at < now < self._woken_at + _BURST_S_MAX:
-            if self._loop.has_work() or not self._notices.empty():
+            if self._loop.has_work() or not (self._notices.empty() and self._callbacks.empty()):
                 # Python would make each of the other threads' system calls wait 5 ms for a turn.
                 served = threading.Lock()
                 served.acquire()
-                self.post(lambda: self.notify(served.release))
+                self.post(lambda: self.notify(lambda: call_back(served.release)))
                 served.acquire(timeout=_GIVING_WAY_S_MAX)
             self._turn_ends_at = time.monotonic() + _TURN_S
 
@@ -93,8 +128,8 @@ class ThreadLoop(TlsNetwork):
         self.post(self._loop.stop)
         self._thread.join(_POLL_S)
         # A callback that closes a session must wait neither for itself nor for one that closes its.
-        if threading.current_thread().name != self._notifier.name:
-            self._notifier.join()
+        if not is_calling_back():
+            self._caller.join()
 
     def _ending(self) -> Failure:
         if self._crash is None:
@@ -116,11 +151,6 @@ class ThreadLoop(TlsNetwork):
             self._notices.put(None)
 
     def _run_notices(self) -> None:
-        while action := self._notices.get():
-            try:
-                action()
-            except BaseException:
-                # A future lets `SystemExit` through, and without this thread no other completes.
-                _log.exception("a future's callback failed")
-            # The future, and any pointer that its callbacks hold, must not wait for the next one.
-            del action
+        _role.callbacks = self._callbacks
+        _run_each(self._notices)
+        self._callbacks.put(None)

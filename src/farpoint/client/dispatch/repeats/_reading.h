@@ -60,11 +60,9 @@ struct Reading {
         for (const Parameter &parameter : operation->parameters)
             if (!add(*arguments++, parameter)) return false;
         if (!place) return false;
-        if (operation->is_view) {
-            // The dispatch keys tell whether it is an inference tensor.
-            key.push_back(pytorch::keys_of(operands[0].impl));
-            return operands.size() == 1;
-        }
+        // The dispatch keys tell whether it is an inference tensor, or known to be zero.
+        key.push_back(pytorch::keys_of(operands[0].impl));
+        if (operation->is_view) return operands.size() == 1;
         Owned threads = GET(courier(), threads);
         if (threads) key.push_back(PyLong_AsLong(threads));
         return threads;
