@@ -297,7 +297,7 @@ class Peers:
         failure = Failure.of(errors.SiteUnreachable, message).also(errors.ObjectLost)
         streams = {delivery.destination.stream for delivery in lost if delivery.counted_bytes}
         if has_waited and streams and not is_retried:
-            self._silences.setdefault(link.site, Silence(failure)).streams |= streams
+            self._silences.setdefault(link.site, Silence(failure)).add(streams)
         for delivery in lost:
             if is_retried:
                 self._deliver(delivery, link.is_paced)

@@ -15,6 +15,7 @@ from farpoint.wire.replies import Failure
 T = TypeVar("T")
 GRACE_S = 2.0
 _KEPT_S = 2 * LEASE_S
+_STREAMS_MAX = 4096
 _BACKLOG_BYTES_MIN, _BACKLOG_GAP_S = 2 * MIB, 1.0
 """A parcel that follows a failed backlog this closely is the rest of it, and gets no grace."""
 
@@ -29,6 +30,10 @@ class Silence(Generic[T]):
     """Parcels for those streams, during their grace."""
     _failed_at: float = -math.inf
     _failed_bytes: int = 0
+
+    def add(self, streams: set[str]) -> None:
+        """A client may invent streams, so earlier ones give way."""
+        self.streams = streams if len(self.streams) > _STREAMS_MAX else self.streams | streams
 
     def note_failure(self, size_bytes: int, now: float) -> None:
         is_continued = now - self._failed_at < _BACKLOG_GAP_S
