@@ -14,9 +14,11 @@
 | Tiny commands, replies and parcels | Each counts 512 bytes more against credit |
 | Failures of one batch, and reports of undelivered parcels | They wait for credit, or hold it |
 | A command once decoded | Its values are counted first, in `wire/weight.py` |
+| Cancellations, failed transfers, parcels' headers and marks in a session | Twice its quota and 128 MiB at most |
+| A plan's held slots and long lists of operands | Charged to the plan |
 | Signatures | 4 MiB each. They are charged past 128 MiB, while a table, a plan or a cache keeps them |
 
-**Tests:** `tests/races/test_bounds.py`, `tests/wire/test_sockets.py` and `tests/wire/test_executor_pipe.py`.
+**Tests:** `tests/races/test_bounds.py`, `tests/races/test_kept_failures.py`, `tests/wire/test_sockets.py` and `tests/wire/test_executor_pipe.py`.
 
 Parcels now travel in an envelope, so the first half of `peer_fills_the_doors_memory` is refused as malformed and shows nothing.
 `test_parcels_with_no_data_are_bounded_under_any_number_of_names` and `test_a_parcel_with_a_long_header_is_refused` stand in for it.

@@ -163,3 +163,12 @@ def test_a_stream_ends_when_its_certificate_expires(world, holder):
     for each in (raw, silent):
         assert each.refusal.kind == "AccessDenied" and "expired" in each.refusal.message
     assert not door.sessions
+
+
+def test_a_plan_is_charged_for_the_operands_of_its_calls():
+    with World(session_memory_bytes=MIB) as world:
+        world.patch(limits, "BACKLOG_BYTES_MAX", 4 * MIB)
+        raw, call = RawStream(world, "a"), ins.Call(0, [0] * 50_000, [], [], [])
+        raw.send(ins.Define(0, b""), ins.Register(1, 1, 0, [], [call]))
+        world.wait(lambda: raw.failure)
+        assert "plans pass" in raw.failure.message

@@ -18,6 +18,8 @@ from farpoint.wire.tensors import allocate, interned, memory, packed
 
 _KEPT_UPLOADS_MAX, _KEPT_BYTES_MAX = 8, 4 * KIB
 _INSTRUCTION_BYTES = 512
+_NUMBER_BYTES, _NUMBERS_AN_INSTRUCTION = 128, 16
+"""A call's slots and scalars beyond that many are charged apart, as are the held slots."""
 
 
 class Landing:
@@ -147,6 +149,9 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         for index, layout in enumerate(register.uploads)
     ]
     uploaded_bytes += sum(landing.tensor.nbytes for landing in uploads)
+    lengths = (len(c.operands) + len(c.offsets) + len(c.scalars) + len(c.results) for c in calls)
+    numbers = register.held + sum(max(each - _NUMBERS_AN_INSTRUCTION, 0) for each in lengths)
+    extra_bytes = uploaded_bytes + _NUMBER_BYTES * numbers
     kinds = _value_kinds(body, definitions)
     runnables = (each for each in definitions.values() if isinstance(each, Runnable))
     return Plan(
@@ -164,7 +169,7 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         outputs=outputs,
         value_indices=list(kinds),
         value_kinds=list(kinds.values()),
-        size_bytes=_INSTRUCTION_BYTES * (len(body) + len(uploads) + 1) + uploaded_bytes,
+        size_bytes=_INSTRUCTION_BYTES * (len(body) + len(uploads) + 1) + extra_bytes,
     )
 
 
