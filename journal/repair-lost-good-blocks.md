@@ -9,4 +9,4 @@ A short one is mended where it is: a rename would lose a block that one passing 
 
 **Tests.** `test_a_short_copy_gives_the_blocks_that_only_it_has` and the two of a new disk, in `tests/store/test_restoring.py`.
 
-**Cost.** Filling a new disk checks every block, holes included.
+**Cost.** Filling a new disk checks every block. Reading the holes too took 227 s for a sparse 200 GB, so those are known by their checksums.

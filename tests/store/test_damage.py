@@ -4,17 +4,16 @@ import errno
 import json
 import os
 import shutil
-import signal
 
 import pytest
 import torch
 
 import farpoint as fp
-from farpoint.site.door.admin import query
 from farpoint.site.store import Scrubber, _scrub, _segment
 from tests.simulation.conftest import ada, world
 from tests.store.helpers import data_files, flip_byte, read_version, store_on, version
 from tests.system.helpers import within
+from tests.system.test_keeper import keepers
 
 __all__ = ["ada", "world"]
 VALUE = torch.arange(1.0, 101.0)
@@ -197,7 +196,7 @@ def test_a_real_site_reads_on_when_an_open_copy_is_cut_short():
         assert torch.equal(x.cpu(), value)
 
 
-def test_a_real_sites_executor_takes_up_the_scrub():
+def test_a_real_sites_next_keeper_takes_up_the_scrub():
     with fp.LocalCluster(1, rtt_ms=0) as cluster:
         cluster.add_dataset("site-00", "d", {"x": VALUE})
         config = cluster.config("site-00")
@@ -206,10 +205,10 @@ def test_a_real_sites_executor_takes_up_the_scrub():
         progress = config.run_dir / "scrub"
         assert within(60, progress.exists)
         progress.write_text('{"due_at": 0}')
-        # The executor that has the turn is resting, and its successor reads the note afresh.
-        session = cluster.connect()
-        session.sites["site-00"].status()
-        os.kill(query(config).sessions[0].executor, signal.SIGKILL)
-        session.close()
+        # The keeper that has the turn is resting, and its successor reads the note afresh.
+        with cluster.connect() as session:
+            session.sites["site-00"].status()
+            (keeper,) = keepers(cluster)
+        keeper.kill()
         assert within(60, lambda: json.loads(progress.read_text())["due_at"] > 0)
         assert bad.read_bytes() == good.read_bytes()

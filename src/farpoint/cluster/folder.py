@@ -62,11 +62,13 @@ class Folder:
     ) -> SiteConfig:
         home = self.root / name
         stores = [home / f"store-{index}" for index in range(STORES_PER_SITE)]
-        for folder in (home / "state", *stores):
-            make_directory(folder)
+        folders = [home / "state", *stores]
+        for folder in folders:
+            if not folder.exists():
+                make_directory(folder)
         credentials = self.credentials(Identity("site", name))
         site = SiteConfig(name, listen, credentials, stores, home / "state", peers, **settings)
-        if not any(any(folder.iterdir()) for folder in (site.state, *stores)):
+        if all(each.is_dir() and not os.listdir(each) for each in folders):
             Folders(site).create()
         config.write_site_config(site, self.config_path(name))
         # Reading it back checks the caller's settings just as the site will.

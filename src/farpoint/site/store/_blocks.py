@@ -99,6 +99,13 @@ def _digest_of_zeros(size_bytes: int) -> int:
     return xxhash.xxh3_64_intdigest(ZEROS[:size_bytes])
 
 
+def are_zeros(run: Run, blocks: range, checksums: Chunk) -> bool:
+    """Whether those are the checksums of full blocks of zeros."""
+    digest, first = _digest_of_zeros(run.block_bytes), run.regions_of(blocks)[1][0]
+    offsets = range(first, first + len(blocks) * CHECKSUM_BYTES, CHECKSUM_BYTES)
+    return checksums == array("Q", (digest ^ salt(run.segment, at) for at in offsets)).tobytes()
+
+
 class Checksummer:
     """Makes a segment's table from its bytes, given in order. What is left out is zeros."""
 

@@ -123,8 +123,8 @@ def _fill(
         if run.segment == segment:
             wanted += len(step)
             for blocks, content, checksums in source.salvage(run, step):
-                (offset, size_bytes), (table, _) = run.regions_of(blocks)
-                for start in range(0, size_bytes, CHUNK_BYTES):
+                (offset, _), (table, _) = run.regions_of(blocks)
+                for start in range(0, len(content), CHUNK_BYTES):
                     if not is_zero(chunk := content[start : start + CHUNK_BYTES]):
                         write(offset + start, chunk)
                 write(table, checksums)

@@ -12,7 +12,7 @@ from pathlib import Path
 from farpoint.errors import ObjectLost
 from farpoint.site.durable import opened
 from farpoint.site.store import _direct
-from farpoint.site.store._blocks import CHECKSUM_BYTES, Run, bad_blocks
+from farpoint.site.store._blocks import CHECKSUM_BYTES, Run, are_zeros, bad_blocks
 from farpoint.site.store._chunks import Chunk, bypass_cache, new_buffer, raise_unless_damage
 from farpoint.wire.limits import MIB
 
@@ -68,7 +68,16 @@ class Segment:
             raise ObjectLost(lost)
 
     def salvage(self, run: Run, blocks: range) -> Iterator[tuple[range, Chunk, Chunk]]:
-        """Each stretch of these blocks that the copies hold between them, with its checksums."""
+        """Each stretch of these blocks that the copies hold between them, with its checksums.
+
+        Zeros, which may be most of a dataset, are not read, and come as no content.
+        """
+        for path in self._paths:
+            self._descriptor(path)
+            for checksums in self._whole(path, *run.regions_of(blocks)[1]):
+                if are_zeros(run, blocks, checksums):
+                    yield blocks, b"", checksums
+                    return
         if len(blocks) == 1:
             if found := self._find(run, blocks[0], self._paths):
                 yield blocks, *found
