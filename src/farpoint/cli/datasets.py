@@ -289,11 +289,16 @@ def datasets(as_json: AsJson = False, config: ConfigPath = SITE_FILE) -> None:
             each.name,
             each.owner or "(import)",
             shared.size_text(size_bytes),
-            "lost" if each.is_lost else shared.fields_text(each.fields),
+            shared.fields_text(each.fields),
         ]
         for each, size_bytes in found
+        if not each.is_lost
     )
     shared.print_table(["dataset", "owner", "size", "fields"], rows)
+    # Apart from the table, which scripts read to learn what the site has.
+    for each in (each for each, _ in found if each.is_lost):
+        line = f"lost: {each.name}, {f'a save of {each.owner}' if each.owner else 'an import'}"
+        typer.echo(shared.printable(f"{line}: restore a store, or delete it"), err=True)
 
 
 @commands.command()
