@@ -260,14 +260,13 @@ class Counter(Training):
     has_retried = False
 
     def make(self, **settings):
-        slots = len(SITES) * records.RECORDS_MAX
-        model = torch.nn.Linear(slots, 1, bias=False)
+        model = torch.nn.Linear(records.SLOTS, 1, bias=False)
         torch.nn.init.zeros_(model.weight)
         return fp.Trainer(
             self.session,
             model,
             WARD,
-            loss=lambda model, batch: -model(F.one_hot(batch["slot"], slots).float()).mean(),
+            loss=lambda model, batch: -model(batch["marks"].float()).mean(),
             optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=BATCH * len(SITES)),
             batch_size=BATCH,
             weighting="equal",
@@ -279,8 +278,10 @@ class Counter(Training):
         before = trainer.model().weight.detach()[0]
         self.advance(trainer)
         after, self.has_retried = trainer.model().weight.detach()[0], False
-        used = (after > before).nonzero()[:, 0].tolist()
-        return {"used": used, "uses": after.sum().item(), "events": len(trainer.events)}
+        # A run has fewer uses than slots, so the least weight has only what every weight has.
+        used = (after - after.min() > before - before.min()).nonzero()[:, 0].tolist()
+        uses = after.double().sum().item() / (records.SLOTS + 1)
+        return {"used": used, "uses": uses, "events": len(trainer.events)}
 
     def after_error(self):
         """After a withdrawal, the same Trainer goes on with the records that are left."""

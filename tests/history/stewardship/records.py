@@ -13,6 +13,7 @@ WARD = "ward"
 COHORT = "cohort"
 """The steward only appends to it, so training on its first records has one right result."""
 FIRST_RECORDS, RECORDS_MAX, FEATURES = 320, 4096, 512
+SLOTS = len(SITES) * RECORDS_MAX
 ROLES = {
     "analyst": ("aggregates", WARD),
     "counter": ("aggregates", WARD),
@@ -47,9 +48,14 @@ def slot_of(site, record_id):
 
 
 def ward_records(site, ids):
+    """A record's `marks` are ones, with a two in its slot, so their sum tells who is in it.
+
+    With zeros for the ones, each slot would be a group of one record, which a site refuses."""
+    slots = torch.tensor([slot_of(site, each) for each in ids])
     return {
         "scans": torch.stack([scan_of(site, each) for each in ids]),
-        "slot": torch.tensor([slot_of(site, each) for each in ids]),
+        "slot": slots,
+        "marks": torch.ones(len(ids), SLOTS, dtype=torch.uint8).scatter_(1, slots[:, None], 2),
     }
 
 
