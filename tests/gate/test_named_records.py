@@ -25,6 +25,12 @@ MOVING = {
     "layer_norm": lambda x: F.layer_norm(x, x.shape),
     "group_norm": lambda x: F.group_norm(x[None], 2)[0],
     "lstm": lambda x: LSTM(x[:, None])[0][:, 0],
+    "small mean": lambda x: x[:6] - x[:6].mean(0),
+    "small batch_norm": lambda x: F.batch_norm(x[:6], None, None, training=True),
+    "renorm": lambda x: x.renorm(2, 1, 1.0),
+    "class weights": lambda x: F.nll_loss(
+        -torch.ones(COUNT, COUNT), ORDER, x[:, 0], reduction="none"
+    ),
     "attention": lambda x: F.scaled_dot_product_attention(*[x[None, None]] * 3)[0, 0],
 }
 BATCHED = {

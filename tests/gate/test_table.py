@@ -5,6 +5,7 @@ the kernel must bear it out when the records are reordered, and when one is chan
 """
 
 import collections
+import contextlib
 
 import pytest
 import torch
@@ -37,16 +38,23 @@ RELATIVE = ("softmax", "batch_norm")
 
 
 @pytest.fixture(scope="module")
-def calls():
+def all_calls():
     with torch.random.fork_rng(devices=[]):
         found = harvest_calls(6, 4, (torch.float32,))[0]
     return [
         call.map_tensors(lambda tensor: tensor.clone(memory_format=torch.contiguous_format))
         for name, variants in found.items()
-        if table.family_of(lookup(name).packet) in FAMILIES
         if not lookup(name).random and "empty" not in name
         for call in variants
-        if may_have_records_first(call)
+    ]
+
+
+@pytest.fixture(scope="module")
+def calls(all_calls):
+    return [
+        call
+        for call in all_calls
+        if table.family_of(lookup(call.name).packet) in FAMILIES and may_have_records_first(call)
     ]
 
 
@@ -70,7 +78,7 @@ def placements(call):
             yield tuple(chosen), 0
 
 
-def outcome(call, chosen, axis, order):
+def outcome(call, chosen, axis, order, sources=SOURCES):
     """Each written or new tensor with its label, when position `i` holds record `order[i]`."""
     call = call.map_tensors(torch.clone)
     tensors = tensors_in(call.arguments)
@@ -78,7 +86,7 @@ def outcome(call, chosen, axis, order):
     for index in chosen:
         tensor = tensors[index].copy_(tensors[index].index_select(axis, torch.tensor(order)))
         tiling = Tiling(tensor.stride(axis) * tensor.element_size(), len(order))
-        form = Form(Kind.RECORDS, SOURCES, support=len(order), tiling=tiling)
+        form = Form(Kind.RECORDS, sources, support=len(order), tiling=tiling)
         labels[index] = Label(form, Rows(tuple(order)))
     kernel, _, scalars = call.prepare()
     sizes = [layout.span_bytes for layout in kernel.operands]
@@ -141,3 +149,30 @@ def test_kernels_bear_out_their_rules(calls):
     print(confirmed.total(), "results of", len(confirmed), "of", len(table.RULES), "families")
     assert not wrong, "\n".join(wrong)
     assert len(confirmed) > 0.65 * len(FAMILIES)
+
+
+def unnamed_changes(call, operand, axis, size):
+    """Says of each result that changes with record 0 whether it does so where that is not named."""
+    too_few = frozenset([Source("ward", RECORDS_MAX + 1)])
+    orders = list(range(size)), [1, *range(1, size)]
+    first, second = (outcome(call, (operand,), axis, order, too_few) for order in orders)
+    for (a, label), (b, _) in zip(first, second, strict=False):
+        if a.shape != b.shape or same(a, b):
+            continue
+        if not label.rows or 0 not in label.rows.held:
+            yield True
+        elif label.form.tiling and not label.form.peers:
+            left, right = by_record(a, label), by_record(b, label)
+            yield any(not same(left[record], right[record]) for record in left.keys() - {0})
+
+
+def test_every_row_names_the_records_that_change_it_on_whatever_axis_they_lie(all_calls):
+    verdicts = collections.defaultdict(list)
+    for call in all_calls:
+        for operand, tensor in enumerate(tensors_in(call.arguments)):
+            for axis, size in enumerate(tensor.shape):
+                if tensor.is_floating_point() and tensor.numel() and 2 <= size <= RECORDS_MAX:
+                    with contextlib.suppress(RuntimeError, IndexError):
+                        verdicts[call.name] += unnamed_changes(call, operand, axis, size)
+    assert not [name for name, found in verdicts.items() if any(found)]
+    assert sum(map(len, verdicts.values())) > 5000

@@ -4,10 +4,10 @@ import dataclasses
 import math
 from collections.abc import Callable, Sequence
 
-from farpoint.site.policy.labels import extremes, groups, masks, pooling, rows
+from farpoint.site.policy.labels import extremes, groups, masks, pooling
 from farpoint.site.policy.labels.batches import keeps_rows
 from farpoint.site.policy.labels.call import RuleCall
-from farpoint.site.policy.labels.flow import Axes, broadcast, flow, guess, summed
+from farpoint.site.policy.labels.flow import Axes, blurred, broadcast, flow, guess, summed
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import OPEN, Kind, Role
 from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN, Operands
@@ -35,16 +35,13 @@ def without_rule(call: RuleCall, role: Role | None = Role.DATA) -> Results:
     if call.arguments.keys() & {"dim", "dims", "pad"} and not _crosses_records(call):
         return results
     # It may have moved values from one row to another.
-    return [blurred(call, view) if view and view.factors else view for view in results]
+    return [view and blurred(call, view) for view in results]
 
 
 def _crosses_records(call: RuleCall) -> bool:
+    if call.family == "renorm":  # It works along every axis but the one that it names.
+        return any({f.axis} != call.axes(len(v.shape)) for v in call.tensors() for f in v.factors)
     return any(f.axis in call.axes(len(v.shape)) for v in call.tensors() for f in v.factors)
-
-
-def blurred(call: RuleCall, view: View) -> View:
-    """The same records, any of which may now lie in any row."""
-    return view.but(rows=call.trace.compute(rows.holding, view.rows, view.rows))
 
 
 def layer(*summing: int) -> RuleFunction:
@@ -56,9 +53,7 @@ def layer(*summing: int) -> RuleFunction:
             None if s is None else (summed if at in summing else guess)(call, views, s, Role.DATA)
             for at, s in enumerate(call.shapes)
         ]
-        if keeps_rows(call):
-            return results
-        return [blurred(call, view) if view and view.factors else view for view in results]
+        return results if keeps_rows(call) else [view and blurred(call, view) for view in results]
 
     return rule
 
@@ -281,24 +276,35 @@ def batch_norm(call: RuleCall) -> Results:
         None if shape is None else flow(call, operands, channel[: len(shape)], shape, Role.DATA)
         for shape in call.shapes[1:]
     ]
-    return [flow(call, operands, axes, call.shape, Role.DATA), *statistics]
+    result = flow(call, operands, axes, call.shape, Role.DATA)
+    return [_normalised(call, result) if is_training else result, *statistics]
 
 
 def batch_norm_backward(call: RuleCall) -> Results:
     axes, channel = range(len(call["input"].shape)), (1,)
     operands: list[tuple[View, Axes]] = [(call["grad_out"], axes), (call["input"], axes)]
     operands += [(view, channel) for view in call.tensors("grad_out", "input", "reserve")]
-    return [
+    first, *others = [
         None if shape is None else flow(call, operands, channel if at else axes, shape)
         for at, shape in enumerate(call.shapes)
     ]
+    return [first and _normalised(call, first), *others]
+
+
+def _normalised(call: RuleCall, view: View) -> View:
+    """A batch's statistics reach each of its rows, and those of a few records are no aggregate."""
+    is_few = view.form.support < view.form.min_records
+    return blurred(call, view) if is_few and any(f.axis != 1 for f in view.factors) else view
 
 
 def loss(call: RuleCall) -> Results:
     """A class loss's second result is the total weight of its targets."""
     if call["reduction"] in (MEAN, SUM):
         return total(call)
-    return [guess(call, call.tensors(), call.shape, Role.SUMMARY), *total(call)[1:]]
+    result = guess(call, call.tensors(), call.shape, Role.SUMMARY)
+    weights = call.arguments.get("weight")
+    is_by_class = weights is not None and weights.factors and call.family not in masks.WEIGHTED
+    return [blurred(call, result) if is_by_class else result, *total(call)[1:]]
 
 
 def fused_update(call: RuleCall) -> Results:

@@ -7,7 +7,7 @@ from farpoint.site.policy.labels.view import View
 
 _BATCH_FIRST = re.compile(
     r"convolution|pool|upsample|_pad|group_norm|grid|channel_shuffle|^embedding$|attention|"
-    r"transformer|^(mse|smooth_l1|huber|soft_margin)_loss|binary_cross_entropy|^glu"
+    r"transformer|^(mse|smooth_l1|huber|soft_margin)_loss|binary_cross_entropy"
 )
 """These never mix along their first axis. Any other may, for all that is known here."""
 _PARAMETER = re.compile(r"weight|bias|mask")
@@ -16,6 +16,9 @@ _AXES_WITHIN = {"pixel_shuffle": 3, "pixel_unshuffle": 3, "im2col": 3, "col2im":
 
 
 def keeps_rows(call: RuleCall) -> bool:
+    if call.family.startswith("glu"):
+        axes = call.axes(len(call["self"].shape))
+        return not any(f.axis in axes for view in call.tensors() for f in view.factors)
     within = _AXES_WITHIN.get(call.family, len(call.arguments.get("normalized_shape") or ()))
     for name, view in call.arguments.items():
         if not (isinstance(view, View) and view.factors):

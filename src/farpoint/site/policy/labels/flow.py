@@ -42,7 +42,7 @@ def flow(
         if name in axes and shape[axes.index(name)] == size
     ]
     if None in places or len(kept) < sum(name in axes for name in places):
-        return guess(call, views, shape, role)
+        return blurred(call, guess(call, views, shape, role))
     value = merged(call, views, shape, role, call.family in masks.PRODUCTS and len(places) == 1)
     form, lengths = value.form, [factor.length for factor, _ in places.values()]
     if len(places) > max(len(view.factors) for view in views):
@@ -75,13 +75,11 @@ def _by_group(
     across = groups.thin_axis(call, operands, name, result)
     if across is None or across not in axes:
         return None
-    axis, cause = axes.index(across), f"{masks.CAUSE} {call.name} makes too small a group"
+    axis, cause = axes.index(across), f"{masks.CAUSE} {call.name}, which makes too small a group,"
     if not result.factors:
         return scattered(call.trace, result.with_form(cause=cause), [axis], call.name)
-    return result.with_form(cause=cause, blended=True).but(
-        rows=call.trace.compute(rows.holding, result.rows, result.rows),
-        factors=(*result.factors, Factor(axis, 1, result.shape[axis])),
-    )
+    result = blurred(call, result.with_form(cause=cause, blended=True))
+    return result.but(factors=(*result.factors, Factor(axis, 1, result.shape[axis])))
 
 
 def summed(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | None = None) -> View:
@@ -117,6 +115,13 @@ def guess(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | None
     return scattered(call.trace, result, fitting or range(len(shape)), call.name)
 
 
+def blurred(call: RuleCall, view: View) -> View:
+    """The same records, any of which may now lie in any row."""
+    if not view.factors:
+        return view
+    return view.but(rows=call.trace.compute(rows.holding, view.rows, view.rows))
+
+
 def merged(
     call: RuleCall, views: Sequence[View], shape: Shape, role: Role | None, is_product: bool = False
 ) -> Value:
@@ -145,8 +150,11 @@ def merged(
     for view in records:
         if view.form.cause.startswith(masks.CAUSE) and value.form.support < form.min_records:
             value = Value(value.form.but(cause=view.form.cause), value.rows)
-    partials = [v for v in views if v.kind is Kind.PARTIAL and not pooling.rides([v])]
-    return pooling.carrying(call, value, partials)
+    # A partial has no rows to match, so it reaches every row even if its records are the same.
+    partials = [v.rows for v in views if v.kind is Kind.PARTIAL and not pooling.rides([v])]
+    if not partials:
+        return value
+    return Value(value.form, trace.compute(rows.holding, value.rows, *partials))
 
 
 def _without_axis(

@@ -18,7 +18,7 @@ CAUSE = "the mask in"
 IMAGE_ELEMENTS_MIN = 64
 """In anything smaller, such as a one-hot label, a position is as good as a value."""
 _RAW = (Role.RAW, Role.COLUMN, Role.GROUPS)
-_WEIGHTED = ("binary_cross_entropy", "binary_cross_entropy_with_logits")
+WEIGHTED = ("binary_cross_entropy", "binary_cross_entropy_with_logits")
 CONDITIONS = {"where": "condition", "masked_fill": "mask"}
 
 
@@ -40,7 +40,7 @@ def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, co
             return value
         keeps = ends[0] is call["end"]
         columns, are_counts = [call["weight"]], False
-    elif call.family in _WEIGHTED:
+    elif call.family in WEIGHTED:
         columns, are_counts = [view for view in columns if view is call["weight"]], False
     elif call.family in PRODUCTS and len(operands) > 1:
         are_counts = all(view in columns for view in held)

@@ -57,7 +57,8 @@ class View:
     def along(self, factors: Sequence[Factor], name: str) -> "View":
         """Its rows along these factors. With none it is one row, which `name` was left with."""
         if found := tuple(factor for factor in factors if factor.length > 1):
-            return self.with_form(kind=Kind.RECORDS).but(factors=found)
+            cause = name if self.kind is Kind.PARTIAL else self.form.cause
+            return self.with_form(kind=Kind.RECORDS, cause=cause).but(factors=found)
         single = self.with_form(role=Role.SUMMARY) if self.form.blended else self
         return single.without_axis(f"{name} was given one record")
 
