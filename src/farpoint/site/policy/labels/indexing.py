@@ -11,13 +11,12 @@ import torch
 from farpoint.site.policy.labels import extremes, groups, pooling, rows
 from farpoint.site.policy.labels.arithmetic import (
     Results,
-    blurred,
     each,
     total,
     without_rule,
 )
 from farpoint.site.policy.labels.call import RuleCall
-from farpoint.site.policy.labels.flow import Axes, broadcast, flow, summed
+from farpoint.site.policy.labels.flow import Axes, blurred, broadcast, flow, summed
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.joining import are_unlike, side_by_side
 from farpoint.site.policy.labels.label import Kind, Role
