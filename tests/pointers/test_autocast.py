@@ -119,3 +119,25 @@ def test_the_older_switch_reaches_pointers(matches):
             return off, x @ x
 
     matches(program)
+
+
+def test_a_custom_operation_can_switch_autocast_off_in_inference_mode(matches):
+    @torch.library.custom_op("autocast_test::exact", mutates_args=())
+    def exact(x: torch.Tensor) -> torch.Tensor:
+        with torch.autocast("cpu", enabled=False):
+            return torch.einsum("ij,jk", x, x)
+
+    def program(device):
+        with torch.inference_mode(), torch.autocast("cpu"):
+            return exact(torch.randn(4, 4).to(device))
+
+    matches(program)
+
+
+def test_autocast_under_vmap(matches):
+    def program(device):
+        x = torch.randn(4, 4).to(device)
+        with torch.autocast("cpu"):
+            return torch.vmap(lambda row: row @ x)(x)
+
+    matches(program)

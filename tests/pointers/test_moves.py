@@ -195,3 +195,10 @@ def test_a_tensor_without_memory_is_not_uploaded(device):
     masked = torch.masked.masked_tensor(torch.ones(3), torch.ones(3, dtype=torch.bool))
     with pytest.raises(fp.OperationFailed, match="no memory of its own"):
         torch.zeros(3, device=device).copy_(masked)
+
+
+def test_a_move_under_the_profiler_names_the_cause(device):
+    with torch.profiler.profile(record_shapes=True):
+        layer = nn.Linear(2, 2)
+        with pytest.raises(fp.OperationFailed, match="before you profile"):
+            layer.to(device)

@@ -63,9 +63,6 @@ _VIEW_TRACKING = _keys("ADInplaceOrView")
 _SIGNS = _keys("Conjugate", "Negative")
 _ENTRY = _keys("PythonTLSSnapshot")
 
-as_on_entry: Any = _C._RestorePythonTLSSnapshot
-"""Inside a call on pointers: the keys that its caller had. Further calls count as new entries."""
-
 is_known_zero: Callable[[torch.Tensor], bool] = vars(_C.TensorBase)["_is_zerotensor"]
 DEVICE_NUMBER = int(_C._autograd.DeviceType.PrivateUse1)
 POINTER_KEY_BITS = _keys(DEVICE_KEY).raw_repr(), _keys("Python", "PythonTLSSnapshot").raw_repr()
@@ -174,7 +171,13 @@ def swap_contents(old: torch.Tensor, new: torch.Tensor) -> None:
     """Exchange all but the Python attributes. `old` keeps its hooks and its `grad_dtype`."""
     if node := _accumulator_in_use(old):
         node.register_prehook(_refuse_backward)
-    _C._swap_tensor_impl(old, new)
+    try:
+        _C._swap_tensor_impl(old, new)
+    except RuntimeError as error:
+        raise errors.OperationFailed(
+            "a parameter cannot move while PyTorch is watching it: move the module before you "
+            "profile, trace or compile it"
+        ) from error
     for name in TENSOR_HOOKS:
         if (hooks := getattr(old, name)) is not None:
             setattr(old, name, hooks)
@@ -249,18 +252,18 @@ def run_with_own_derivative(overload: Any, *args: Any, **kwargs: Any) -> Any:
     return overload._op_dk(_C.DispatchKey.Autograd, *args, **kwargs)
 
 
-def as_called(overload: Any) -> contextlib.AbstractContextManager[None]:
+def run_as_called(overload: Any, body: Any, /, *args: Any, **kwargs: Any) -> Any:
     """For a body that runs inside a handler: cast, and track views and signs, as its caller did."""
     included, excluded = _C._dispatch_tls_local_include_set(), _C._dispatch_tls_local_exclude_set()
-    with as_on_entry():
-        uncast = _C._dispatch_tls_local_exclude_set() & _AUTOCASTS
-    excluded = (excluded - _AUTOCASTS - _ENTRY) | uncast
+    excluded = excluded - _AUTOCASTS - _ENTRY
     if torch.is_inference_mode_enabled():
         excluded -= _SIGNS
         if not has_kernel(overload, "ADInplaceOrView"):
             excluded -= _VIEW_TRACKING
-    guard: contextlib.AbstractContextManager[None] = _C._ForceDispatchKeyGuard(included, excluded)
-    return guard
+    with _new_entries():
+        uncast = _C._dispatch_tls_local_exclude_set() & _AUTOCASTS
+        with _C._ForceDispatchKeyGuard(included, excluded | uncast):
+            return body(*args, **kwargs)
 
 
 def has_kernel(overload: Any, key: str) -> bool:
@@ -329,16 +332,21 @@ def plain_dispatch() -> contextlib.AbstractContextManager[None]:
     return guard
 
 
-def no_autocast() -> contextlib.AbstractContextManager[None]:
-    guard: contextlib.AbstractContextManager[None] = _C._ExcludeDispatchKeyGuard(_AUTOCASTS)
-    return guard
-
-
-def same_keys() -> contextlib.AbstractContextManager[None]:
-    """Inside, this thread has the keys that it has now."""
+def run_uncast(function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Autocast is off in the call, and in any body that a handler runs for it."""
     included, excluded = _C._dispatch_tls_local_include_set(), _C._dispatch_tls_local_exclude_set()
-    guard: contextlib.AbstractContextManager[None] = _C._ForceDispatchKeyGuard(included, excluded)
-    return guard
+    with _new_entries(), _C._ForceDispatchKeyGuard(included, excluded | _AUTOCASTS):
+        return function(*args, **kwargs)
+
+
+def _new_entries() -> contextlib.AbstractContextManager[None]:
+    """Inside, the thread has the keys that it entered PyTorch with, and each call enters anew."""
+    guard: contextlib.AbstractContextManager[None] = _C._RestorePythonTLSSnapshot()
+    try:
+        with guard:
+            return guard
+    except RuntimeError:  # It noted no entry, as under `vmap`.
+        return contextlib.nullcontext()
 
 
 def catching_calls(is_on: bool) -> contextlib.AbstractContextManager[None]:
@@ -524,8 +532,15 @@ def _interpolate_as_on_the_cpu(name: str) -> None:
 
 def _keep_the_default_accelerator() -> None:
     """`get_device_module` and `init_process_group` would look for the new backend, and fail."""
-    default = _C._get_accelerator()
-    _C._get_accelerator = lambda *args, **kwargs: default
+    accelerator, find = _C._get_accelerator(), torch.get_device_module
+    default = find()
+
+    @functools.wraps(find)
+    def find_module(device: torch.device | str | None = None) -> Any:
+        return default if device is None else find(device)
+
+    vars(torch)["get_device_module"] = find_module
+    _C._get_accelerator = lambda *args, **kwargs: accelerator
 
 
 def _average_weights_as_on_the_cpu(name: str) -> None:

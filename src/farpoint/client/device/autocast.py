@@ -12,8 +12,6 @@ import torch
 from farpoint import errors
 from farpoint.client import pytorch
 from farpoint.client.devices import DEVICE_TYPE
-from farpoint.client.pointer import Pointer
-from farpoint.wire import tensors
 
 _ONE_MACHINE = ("cpu", DEVICE_TYPE)
 _LOWERED = frozenset(
@@ -35,19 +33,25 @@ Entry = tuple[torch.Tensor, torch.Tensor]
 """A weight and its cast."""
 
 
-class _Casts(threading.local):
-    """A weight is cast once in a region, so the gradients of its uses add up in low precision."""
+_casts: dict[int, Entry] = {}
+"""By the `id` of the weight. It is cast once, so its uses' gradients add up in low precision.
+
+Threads share them, as on the CPU."""
+
+
+class _Used(threading.local):
+    """A thread drops only the casts that it used, so that one with other weights keeps its bits."""
 
     def __init__(self) -> None:
-        self.by_id: dict[int, Entry] = {}
+        self.ids: set[int] = set()
 
 
-_casts = _Casts()
+_used = _Used()
 
 
-def cached_casts() -> dict[int, Entry]:
-    """This thread's, by the `id` of the weight."""
-    return _casts.by_id
+def cached_casts() -> set[int]:
+    """The `id` of each weight whose cast this thread has used in its region."""
+    return _used.ids
 
 
 def _is_eligible(value: Any) -> bool:
@@ -67,11 +71,13 @@ def _cast(value: Any, dtype: torch.dtype) -> Any:
     is_cached = torch.is_autocast_cache_enabled() and not torch.is_inference_mode_enabled()
     if not (is_weight and is_cached) or pytorch.is_view(value):
         return value.to(dtype)
-    if id(value) not in _casts.by_id:
+    _used.ids.add(id(value))
+    entry = _casts.get(id(value))
+    if entry is None or entry[1].dtype is not dtype:
         # A later use may need the gradient, even if this one does not.
         with torch.enable_grad():
-            _casts.by_id[id(value)] = (value, value.to(dtype))
-    return _casts.by_id[id(value)][1]
+            entry = _casts[id(value)] = (value, value.to(dtype))
+    return entry[1]
 
 
 def _cast_inputs(original: Any, value: Any, device_type: str, dtype: torch.dtype) -> Any:
@@ -89,16 +95,6 @@ def _dtype_for(packet: str, args: tuple[Any, ...]) -> torch.dtype:
     return lower if dtypes <= {lower} else torch.float32
 
 
-def _uncast(function: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """Autocast is off in the call, and in any body that a handler runs for it."""
-    with pytorch.no_autocast():
-        if not any(type(leaf) is Pointer for leaf in tensors.flatten(args)):
-            return function(*args, **kwargs)
-        keys = pytorch.same_keys()
-        with pytorch.as_on_entry(), keys:
-            return function(*args, **kwargs)
-
-
 def _run_cast(overload: Any, *args: Any, **kwargs: Any) -> Any:
     dtype = _dtype_for(overload.overloadpacket.__name__, args)
     with pytorch.no_function_modes():
@@ -110,13 +106,14 @@ def _run_cast(overload: Any, *args: Any, **kwargs: Any) -> Any:
 @functools.lru_cache(maxsize=1)
 def _cover_custom_rules(kernel_count: int) -> None:
     """It looks again only when kernels have been registered since."""
-    pytorch.cover_custom_autocast_rules(functools.partial(_uncast, pytorch.run_autocast_rule))
+    pytorch.cover_custom_autocast_rules(
+        functools.partial(pytorch.run_uncast, pytorch.run_autocast_rule)
+    )
 
 
 def _refuse(overload: Any, *args: Any, **kwargs: Any) -> Any:
     if not _is_eligible(args[0]):
-        with pytorch.no_autocast():
-            return overload(*args, **kwargs)
+        return pytorch.run_uncast(overload, *args, **kwargs)
     raise errors.OperationFailed(
         f"{overload.__name__} cannot run under autocast at a site: call it inside "
         '`torch.autocast("cpu", enabled=False)`. For a transformer layer, '
@@ -138,7 +135,8 @@ def _link_switches() -> None:
             set_enabled(*args)
 
     def clear_both() -> None:
-        _casts.by_id.clear()
+        while _used.ids:
+            _casts.pop(_used.ids.pop(), None)
         clear_cache()
 
     def on_the_cpu(function: Any) -> Any:
@@ -160,7 +158,7 @@ def _link_switches() -> None:
 def register_kernels() -> None:
     pytorch.register_fallthrough(pytorch.AUTOCAST_KEY)
     for overload in pytorch.overloads_cast_on_the_cpu():
-        kernel = functools.partial(_uncast, _run_cast, overload)
+        kernel = functools.partial(pytorch.run_uncast, _run_cast, overload)
         pytorch.register_kernel(pytorch.AUTOCAST_KEY, overload, kernel)
     for overload in map(pytorch.overload_named, _CAST_INSIDE):
         pytorch.register_kernel(

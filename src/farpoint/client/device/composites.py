@@ -18,6 +18,7 @@ _ON_FACADES = """
     dropout dropout_ scaled_dot_product_attention cumprod_backward
     gru.data gru.input gru_cell lstm.data lstm.input lstm_cell
     rnn_relu.data rnn_relu.input rnn_tanh.data rnn_tanh.input
+    _autocast_to_full_precision _autocast_to_reduced_precision
     linalg_eigvals linalg_eigvalsh linalg_svdvals
     linalg_matrix_rank.atol_rtol_float_out linalg_matrix_rank.atol_rtol_tensor_out
     linalg_matrix_rank.out linalg_matrix_rank.out_tol_tensor

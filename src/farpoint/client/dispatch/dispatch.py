@@ -57,11 +57,12 @@ def _plain_handler_for(overload: Any) -> Handler:
     replacement = _replacements.get(overload)
     if pytorch.is_composite(overload):
         body = replacement or functools.partial(pytorch.run_composite, overload)
-        return _spread(functools.partial(_split, overload, body))
+        # A composite arrives whole only where autograd, which would split it, is off.
+        return _spread(functools.partial(pytorch.run_as_called, overload, body))
     if replacement:
         return _spread(replacement)
     if overload.namespace != "aten":
-        return _spread(functools.partial(_run_custom, overload))
+        return _spread(functools.partial(pytorch.run_as_called, overload, _run_custom, overload))
     if overload is torch.ops.aten.mul.Scalar:
         return _scale
     traits = traits_of(overload)
@@ -76,12 +77,6 @@ def _scale(kind: Any, called: Any, types: Any, args: tuple[Any, ...], kwargs: An
     return calls.handler_for(torch.ops.aten.mul.Scalar)(kind, called, types, args, kwargs)
 
 
-def _split(overload: Any, body: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-    """A composite arrives whole only where autograd, which would split it, is off."""
-    with pytorch.as_called(overload):
-        return body(*args, **kwargs)
-
-
 def _run_custom(overload: Any, /, *args: Any, **kwargs: Any) -> Any:
     """Its kernels are looked up at each call, since they can be registered at any time."""
     body = pytorch.python_body(overload)
@@ -89,14 +84,12 @@ def _run_custom(overload: Any, /, *args: Any, **kwargs: Any) -> Any:
         raise errors.OperationFailed(
             f"sites run only PyTorch's own operations, not {overload}: write it with those"
         )
-    with pytorch.as_called(overload):
-        has_rule = pytorch.has_kernel(overload, "AutocastCPU")
-        if has_rule and torch.is_autocast_enabled(DEVICE_TYPE):
-            raise errors.OperationFailed(
-                f"the autocast rule of {overload} has not reached the sites: register it before "
-                "the `torch.autocast` block"
-            )
-        return body(*args, **kwargs)
+    if pytorch.has_kernel(overload, "AutocastCPU") and torch.is_autocast_enabled(DEVICE_TYPE):
+        raise errors.OperationFailed(
+            f"the autocast rule of {overload} has not reached the sites: register it before the "
+            "`torch.autocast` block"
+        )
+    return body(*args, **kwargs)
 
 
 def _spread(function: Callable[..., Any]) -> Handler:
