@@ -107,6 +107,18 @@ def test_a_cycle_goes_in_two_rounds_whenever_it_is_dropped(cluster, session, dev
         assert gone() is None
 
 
+def test_a_cycle_through_a_frozen_object_goes(device, rounds):
+    holder = Holder(torch.ones(2, device=device))
+    gone = weakref.ref(holder)
+    gc.freeze()
+    del holder
+    try:
+        rounds(2)
+        assert gone() is None
+    finally:
+        gc.unfreeze()
+
+
 def test_rounds_are_short_unless_collections_are_futile(session, device, rounds):
     own = rounds.collector
     holder = Holder(torch.ones(2, device=device))

@@ -1,12 +1,12 @@
 """Sites as PyTorch devices: `farpoint:0` to `farpoint:127`, handed out on first use."""
 
-import gc
 import threading
 from typing import Any, Protocol
 
 import torch
 
 from farpoint import errors
+from farpoint.client.transport.collector import collect_all
 from farpoint.client.transport.storage import Place
 
 DEVICE_TYPE = "farpoint"
@@ -53,7 +53,7 @@ def _free_index(name: str) -> int:
                 return index
         if len(_tenants) < _DEVICES_MAX:
             return len(_tenants)
-        gc.collect()
+        collect_all()
     for index, tenant in _tenants.items():
         if tenant.is_vacated() and not tenant.is_in_use:
             return index

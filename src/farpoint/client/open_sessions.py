@@ -1,7 +1,6 @@
 """The sessions that this process has open, and the closing of those that it can no longer use."""
 
 import atexit
-import gc
 import multiprocessing.util
 import os
 import threading
@@ -13,7 +12,7 @@ from farpoint import errors
 from farpoint.client.pointer import Pointer, handlers
 from farpoint.client.site_streams import SiteStreams
 from farpoint.client.transport import futures, loop
-from farpoint.client.transport.collector import Collector
+from farpoint.client.transport.collector import Collector, collect_all
 from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.stream import Stream
 from farpoint.client.transport.untracking import Untracker
@@ -87,7 +86,7 @@ def close_abandoned() -> None:
             # It waits for the sites, and the collector's rounds must not.
             threading.Thread(target=_abandon, args=[courier], name="farpoint-close").start()
     if is_collection_due:
-        gc.collect()
+        collect_all()
 
 
 def _abandon(courier: Courier) -> None:

@@ -57,6 +57,12 @@ _search = _load_search()
 CAN_SEARCH = _search is not None
 
 
+def collect_all() -> None:
+    """What `gc.freeze` has set aside is thawed, since a dead cycle may pass through it."""
+    gc.unfreeze()
+    gc.collect()
+
+
 class Collector:
     """One for the process. Its rounds never delay a collection beyond `COLLECT_S` from a drop."""
 
@@ -118,7 +124,7 @@ class Collector:
         if self._has_just_collected:
             self._untracker.untrack_plain()
             self.collections += 1
-            gc.collect()
+            collect_all()
 
     def _go_back_to_searching(self) -> None:
         young, middle, present = gc.get_threshold()
@@ -130,7 +136,7 @@ class Collector:
     def _collect(self) -> None:
         self._untracker.track_all()
         self.collections += 1
-        gc.collect()
+        collect_all()
 
     def _are_reachable(self, overdue: set[Key]) -> bool:
         if self._skips:
