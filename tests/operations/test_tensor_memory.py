@@ -1,15 +1,8 @@
 """An executor's allocator, each time in a fresh process, since it cannot be taken out again."""
 
-import importlib.util
 import subprocess
 import sys
 import textwrap
-
-import pytest
-
-pytestmark = pytest.mark.skipif(
-    not importlib.util.find_spec("farpoint.site.memory._tensor_memory"), reason="it is not built"
-)
 
 START = """
 import torch
@@ -17,17 +10,15 @@ from farpoint.site.memory.allocator import Allocator
 from farpoint.site.kernels.internals import zeroed_allocations
 allocator = Allocator(has_kernel_threads=True)
 """
-WITHOUT_THE_MODULE = "import sys; sys.modules['farpoint.site.memory._tensor_memory'] = None"
 
 
-def check(script, before=""):
-    command = [sys.executable, "-c", before + START + textwrap.dedent(script)]
+def check(script):
+    command = [sys.executable, "-c", START + textwrap.dedent(script)]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.parametrize("before", ["", WITHOUT_THE_MODULE], ids=["native", "without"])
-def test_new_memory_is_zeroed_to_its_last_byte_on_any_number_of_threads(before):
+def test_new_memory_is_zeroed_to_its_last_byte_on_any_number_of_threads():
     script = """
         for threads in (1, 3):
             torch.set_num_threads(threads)
@@ -40,7 +31,7 @@ def test_new_memory_is_zeroed_to_its_last_byte_on_any_number_of_threads(before):
                     new.fill_(7)
         allocator.trim()
     """
-    check(script, before)
+    check(script)
 
 
 def test_a_tensor_takes_the_hole_that_one_of_its_size_left():

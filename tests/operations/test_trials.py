@@ -123,12 +123,6 @@ def test_a_trial_that_cannot_be_made_is_an_error_but_no_verdict(monkeypatch):
     assert dilated(11).run()[0].equal(*dilated(11).run_in_pytorch())
 
 
-def test_trials_run_without_the_guard_allocator(monkeypatch):
-    monkeypatch.setattr(kernel_trials, "_server", None)
-    monkeypatch.setattr(trial_launcher, "guard_allocator", lambda: None)
-    assert dilated(12).run()[0].equal(*dilated(12).run_in_pytorch())
-
-
 def test_a_kernels_own_error_comes_back_from_its_trial():
     call = convolution([(2, 3, 9, 9), (4, 2, 3, 3)], torch.float32, stride=[1], dilation=[2])
     with pytest.raises(OperationFailed, match="to have 2 channels"):

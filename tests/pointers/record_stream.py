@@ -59,7 +59,6 @@ def vary_the_switches(device):
 def main(profile, kind):
     if kind == "python":
         sys.modules["farpoint.client.dispatch.repeats._repeats"] = None
-        sys.modules["farpoint.client._device_guard"] = None
     sent, repeated, flush, add_run = hashlib.sha256(), [], Stream.flush, Stream.add_run
     Stream.flush = lambda self: (sent.update(b"".join(map(frames.encode, self._next))), flush(self))
     Stream.add_run = lambda self, run: (repeated.append(run.work), add_run(self, run))

@@ -8,7 +8,7 @@ import pytest
 import torch
 
 from farpoint import reference
-from farpoint.client import device_guard, engine
+from farpoint.client import engine
 from farpoint.client.dispatch.repeats import binary
 
 
@@ -20,7 +20,6 @@ def test_the_guards_methods_have_the_places_that_pytorchs_header_gives():
         assert methods[slot] == name
 
 
-@pytest.mark.skipif(not device_guard.native, reason="installed with no C compiler")
 @pytest.mark.timeout(method="thread")
 def test_a_signal_handler_that_raises_in_a_backward_pass_is_an_exception(device):
     model, scans = reference.Classifier().to(device), torch.randn(8, 256).to(device)

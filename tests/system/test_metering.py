@@ -1,17 +1,11 @@
 """The limit on a kernel's first call: who feels it, and what survives it."""
 
-import importlib.util
-
 import pytest
 import torch
 
 import farpoint as fp
 from tests.operations.test_tensor_memory import check
 from tests.system.helpers import MB
-
-pytestmark = pytest.mark.skipif(
-    not importlib.util.find_spec("farpoint.site.memory._tensor_memory"), reason="it is not built"
-)
 
 
 def test_no_other_thread_feels_the_limit_or_counts_towards_it():

@@ -8,5 +8,5 @@
 `plans/`                       records what is issued, and replays it
 `transport/`                   sends instructions and frees, and brings answers back
 
-`pytorch` holds the private PyTorch names. `engine`, with its `device_guard`, adapts autograd.
+`pytorch` holds the private PyTorch names. `engine` adapts autograd.
 """

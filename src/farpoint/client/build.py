@@ -3,7 +3,6 @@
 import warnings
 from collections.abc import Mapping
 
-from farpoint.client import device_guard
 from farpoint.client.dispatch import repeats
 from farpoint.client.plans.skipping import tripwires
 from farpoint.client.transport import collector
@@ -16,7 +15,6 @@ def client_build() -> Build:
     return Build.here(
         {
             "_repeats": repeats.native is not None,
-            "_device_guard": device_guard.native is not None,
             "_alive": collector.CAN_SEARCH,
             "_tripwires": tripwires.BUILT,
         }

@@ -1,10 +1,8 @@
 """Makes autograd's engine safe for a device that is written in Python.
 
 The engine asks the device's guard for its type from destructors, where any exception aborts the
-process. Those destructors also run while an exception from a hook or an operation is pending, and
-Python refuses to return from a call with one set. So the guard's method is made of built-ins that
-set a pending exception aside, to be raised when the engine stops. With the native module, the
-guard does not enter Python at all.
+process. Those destructors also run while an exception or a signal is pending, so the guard's
+methods are native, and never enter Python.
 
 A signal that lands in the engine's own code is held back too. Its handler would run inside
 pybind11's search for a Python method, where an exception leaks the frame and so the whole graph.
@@ -24,11 +22,7 @@ from typing import Any
 
 import torch
 
-from farpoint import errors
-from farpoint.client import device_guard
-
-_SLOTS = 1024
-"""Each call overwrites the next slot. An exception needs its own only while the engine unwinds."""
+from farpoint import native
 
 GUARD_METHODS = {
     "type": (0, "type"),
@@ -49,19 +43,6 @@ _SIGNALS = sorted(map(int, signal.valid_signals()))
 _accumulating = threading.local()
 
 _table = (ctypes.c_void_p * 64)()
-_aside = (ctypes.c_void_p * 3 * _SLOTS)()
-_fetch = ctypes.PYFUNCTYPE(None)(("PyErr_Fetch", ctypes.pythonapi))
-_restore = ctypes.PYFUNCTYPE(None, *[ctypes.c_void_p] * 3)(("PyErr_Restore", ctypes.pythonapi))
-
-
-def giving(answer: object) -> Callable[[], object]:
-    """A function made of built-ins, which sets any pending exception aside and gives `answer`."""
-    word_bytes = ctypes.sizeof(ctypes.c_void_p)
-    fields = (ctypes.byref(_aside, at * word_bytes) for at in range(3 * _SLOTS))
-    slots = itertools.cycle(list(zip(fields, fields, fields, strict=True)))
-    # At the end of its first round, `cycle` would take a pending exception for its own.
-    next(itertools.islice(slots, _SLOTS, None))
-    return map({None: answer}.get, itertools.starmap(_fetch, slots)).__next__
 
 
 def answer_natively(device_type: int) -> None:
@@ -72,17 +53,10 @@ def answer_natively(device_type: int) -> None:
     assert table_address.value
     prefix_bytes = _TABLE_PREFIX * ctypes.sizeof(ctypes.c_void_p)
     ctypes.memmove(_table, table_address.value - prefix_bytes, ctypes.sizeof(_table))
-    answers = device_guard.native.guard_methods(device_type)
+    answers = native.load(native.DEVICE_GUARD).guard_methods(device_type)
     for slot, answer in GUARD_METHODS.values():
         _table[_TABLE_PREFIX + slot] = answers[answer]
     table_address.value = ctypes.addressof(_table) + prefix_bytes
-
-
-def _raise_what_was_set_aside() -> None:
-    for slot in _aside:
-        if slot[0]:
-            exception, slot[:] = slot[:], [None] * 3
-            _restore(*exception)
 
 
 @contextlib.contextmanager
@@ -180,15 +154,10 @@ def on_the_calling_thread(run_backward: Callable[..., Any]) -> Callable[..., Any
         if kwargs.get("accumulate_grad") and (visit := getattr(_accumulating, "visit", None)):
             for leaf in _leaves(args[0]):
                 visit(leaf)
-        try:
-            with (
-                holding_interrupts(lambda frame: frame.f_code is run_backward.__code__),
-                torch.autograd.set_multithreading_enabled(False),
-            ):
-                return run_backward(*args, **kwargs)
-        except SystemError as error:
-            lost = error
-        _raise_what_was_set_aside()
-        raise errors.OperationFailed("the backward pass failed") from lost
+        with (
+            holding_interrupts(lambda frame: frame.f_code is run_backward.__code__),
+            torch.autograd.set_multithreading_enabled(False),
+        ):
+            return run_backward(*args, **kwargs)
 
     return run_here

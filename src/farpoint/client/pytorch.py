@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 import torch
 from torch.utils import backend_registration
 
-from farpoint import errors
-from farpoint.client import device_guard, engine
+from farpoint import errors, native
+from farpoint.client import engine
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
 
@@ -458,14 +458,13 @@ def redefine(function: Any, replacement: Callable[..., Any]) -> None:
 
 def register_backend(name: str, module: object) -> None:
     """Make `name` a device type."""
+    native.load(native.DEVICE_GUARD)  # First, since a registration cannot be taken back.
     _keep_the_default_accelerator()
     _start_autograd_without_threads()
-    # In the class itself: a lookup that goes on to a base class clears a pending exception.
-    methods = {"type_": engine.giving(_C._autograd.DeviceType.PrivateUse1)}
+    methods = {"type_": lambda self: _C._autograd.DeviceType.PrivateUse1}
     guard = type("Guard", (_C._acc.DeviceGuard,), methods)()
     backend_registration._setup_privateuseone_for_python_backend(name, module, None, guard)
-    if device_guard.native:
-        engine.answer_natively(DEVICE_NUMBER)
+    engine.answer_natively(DEVICE_NUMBER)
     autograd: Any = torch.autograd
     autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)
     _tune_linear_cross_entropy_as_on_the_cpu(name)
@@ -524,8 +523,8 @@ def _interpolate_as_on_the_cpu(name: str) -> None:
     decomposed = module._upsample_linear_vec
 
     def upsample(image: torch.Tensor, *args: Any) -> Any:
-        native = _C._nn.upsample_bilinear2d if image.dim() == 4 else _C._nn.upsample_trilinear3d
-        return (native if image.device.type == name else decomposed)(image, *args)
+        kernel = _C._nn.upsample_bilinear2d if image.dim() == 4 else _C._nn.upsample_trilinear3d
+        return (kernel if image.device.type == name else decomposed)(image, *args)
 
     module._upsample_linear_vec = upsample
 

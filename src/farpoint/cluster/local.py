@@ -15,6 +15,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self
 
+from farpoint import native
 from farpoint.cluster.emulator.commands import Route
 from farpoint.cluster.emulator.network import Network
 from farpoint.cluster.folder import Folder
@@ -63,6 +64,7 @@ class LocalCluster:
         **settings: Any,
     ) -> None:
         _check_arguments(sites, settings)
+        native.check_site()
         self.site_names = [f"site-{index:02}" for index in range(sites)]
         self._rtt_ms = dict(zip(self.site_names, _round_trips(rtt_ms, sites), strict=True))
         self._mbit_s = dict(zip(self.site_names, _caps(mbit_s, sites), strict=True))

@@ -2,7 +2,6 @@
 
 import ctypes
 import functools
-import importlib
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -10,6 +9,7 @@ from typing import Any, NoReturn
 
 import torch
 
+from farpoint import native
 from farpoint.wire.operations import Operation
 
 Function = Callable[..., Any]
@@ -17,11 +17,7 @@ Function = Callable[..., Any]
 _M_PERTURB = -6
 _BINDING_MODULES = (torch._C._VariableFunctions, torch._C._nn, torch._C.TensorBase)
 
-try:
-    _tensor_memory: Any = importlib.import_module("farpoint.site.memory._tensor_memory")
-except ImportError:  # It is optional: there may have been no C compiler at installation.
-    _tensor_memory = None
-HAS_TENSOR_MEMORY = _tensor_memory is not None
+tensor_memory = native.load(native.TENSOR_MEMORY)
 
 
 def library(name: str) -> ctypes.CDLL:
@@ -74,22 +70,19 @@ free_mkl_buffers: Callable[[], object] = getattr(
 
 
 def adopt_tensor_memory() -> None:
-    """Route PyTorch's allocations through `_tensor_memory.c` if possible.
+    """Route PyTorch's allocations through `_tensor_memory.c`.
 
     Call it on the thread that runs kernels, before any has run.
     """
-    if _tensor_memory is None:
-        return
-    _tensor_memory.install(library("libc10")._handle, library("libtorch_cpu")._handle)
+    tensor_memory.install(library("libc10")._handle, library("libtorch_cpu")._handle)
     torch.empty(1)
-    if address := _tensor_memory.begin():
+    if address := tensor_memory.begin():
         zeroed_allocations.flag = ctypes.c_bool.from_address(address)
 
 
 def trim_tensor_memory() -> None:
     """Give the system the pages that `_tensor_memory.c` keeps for tensors to come."""
-    if _tensor_memory is not None:
-        _tensor_memory.trim()
+    tensor_memory.trim()
 
 
 def wraps_numbers(packet: str) -> bool:

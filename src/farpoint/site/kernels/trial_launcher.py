@@ -1,6 +1,5 @@
 """Runs the trial server whenever a request waits for it. It does not import PyTorch."""
 
-import importlib.util
 import logging
 import select
 import signal
@@ -10,15 +9,14 @@ import threading
 import time
 from pathlib import Path
 
+from farpoint import native
 from farpoint.site import children
 
 _log = logging.getLogger(__name__)
 
 
-def guard_allocator() -> Path | None:
-    """None if there was no C compiler at installation. Then a trial sees outright crashes only."""
-    spec = importlib.util.find_spec("farpoint.site.kernels._guard_allocator")
-    return Path(spec.origin) if spec and spec.origin else None
+def guard_allocator() -> Path:
+    return native.path_of(native.GUARD_ALLOCATOR)
 
 
 def start() -> socket.socket:
@@ -42,8 +40,8 @@ def _wait(server: "subprocess.Popen[bytes]") -> int:
 def _launch(serving: socket.socket) -> None:
     library = guard_allocator()
     # The loader splits its list at spaces, which the folder's name may have.
-    preload = {"LD_PRELOAD": f"./{library.name}"} if library else {}
-    module, folder = "farpoint.site.kernels.trial_server", library and library.parent
+    preload = {"LD_PRELOAD": f"./{library.name}"}
+    module, folder = "farpoint.site.kernels.trial_server", library.parent
     with serving:
         while serving.recv(1, socket.MSG_PEEK):
             try:

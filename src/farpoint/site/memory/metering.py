@@ -1,15 +1,10 @@
 """Limits and measures what one call of a kernel allocates. No other thread feels it."""
 
-import importlib
 from types import TracebackType
 
 import torch
 
-from farpoint.site.kernels.internals import HAS_TENSOR_MEMORY
-
-_native = (
-    importlib.import_module("farpoint.site.memory._tensor_memory") if HAS_TENSOR_MEMORY else None
-)
+from farpoint.site.kernels.internals import tensor_memory
 
 
 class Metered:
@@ -24,15 +19,13 @@ class Metered:
 
     def __enter__(self) -> "Metered":
         self._had_onednn = torch.backends.mkldnn.enabled
-        if _native:
-            _native.start_meter(self._limit_bytes)
+        tensor_memory.start_meter(self._limit_bytes)
         return self
 
     def __exit__(
         self, kind: object, error: BaseException | None, traceback: TracebackType | None
     ) -> bool:
-        if _native:
-            self.peak_bytes, self.refused_bytes = _native.stop_meter()
+        self.peak_bytes, self.refused_bytes = tensor_memory.stop_meter()
         if not self.refused_bytes:
             return False
         # A batched product that fails in oneDNN switches it off for good, and takes another way.
