@@ -5,6 +5,7 @@ import gc
 import sys
 import time
 import tracemalloc
+import types
 import weakref
 from pathlib import Path
 
@@ -61,8 +62,9 @@ def test_a_pointer_that_outlives_its_session_does_not_keep_it_for_ever(cluster):
         pointer = torch.ones(2, device=device).neg().neg().neg()
     courier = weakref.ref(session._courier)
     # As when the device passes to a later session.
-    vacated = type("Vacated", (), {"is_vacated": lambda _: True, "current_place": lambda _: None})
-    devices._tenants[device.index] = vacated()
+    devices._tenants[device.index] = types.SimpleNamespace(
+        name="site-00", is_in_use=False, is_vacated=lambda: True, current_place=lambda: None
+    )
     del session, pointer
     # Its threads take a moment to end, and the collector remembers a stream for a round.
     deadline = time.monotonic() + RECLAIM_S
