@@ -45,7 +45,7 @@ def test_the_ways_that_spreadsheets_save_give_the_same_labels(read, text):
         ("007,1\nZoë,0\n", "no column named 'label'"),
         ("id,label,label\n007,1,0\nZoë,0,0\n", "2 columns named"),
         ("id,label\n007,1\n", "no row for 'Zoë'"),
-        ('id,label\n007,"1\nZoë,0\n', "no row for 'Zoë'"),
+        ('id,label\n007,"1\nZoë,0\n', "line 2.*stray quote"),
         ("id,label\n007,1\nZoë,\n", "line 3: 'label' is empty"),
         ("id,label\n007,1\nZoë,0\n7,0\n", "line 4: '007' has other labels on line 2"),
         ("id,label\n007,1,5\nZoë,0\n", "line 2: there are more cells"),

@@ -1,12 +1,15 @@
 """Finds each record's row in a table of labels."""
 
 import collections
+import dataclasses
 import re
+import zlib
 from collections.abc import Callable, Sequence
 
 from farpoint.errors import SetupError
 from farpoint.importers.records import Record
 from farpoint.importers.scan import scan_name
+from farpoint.importers.summaries import summary_among
 from farpoint.importers.table import Row, Table, fold
 
 _ID_HEADER = re.compile(
@@ -14,13 +17,24 @@ _ID_HEADER = re.compile(
     r"[ _-]?(id|name|path)?"
 )
 _WHOLE = re.compile(r"0*([0-9]+?)([.,]0+)?")
-_SUMMARY = re.compile(
-    r"((grand|sub) ?)?(totaa?l[es]?|s[ou]mm?[ae]?|gesamt|итого|合[计計]"
-    r"|mean|average|median|count):?"
-)
+_PATIENT_HEADER = re.compile(r"(subject|patient|participant).*")
 
 _Spellings = list[Sequence[str]]
 """For each record, what a table may call it."""
+
+
+@dataclasses.dataclass(frozen=True)
+class _Way:
+    """One way in which a table may name the records."""
+
+    title: str
+    spellings: _Spellings
+    may_lead: bool = True
+    """If not, it only checks the way that was taken."""
+    names_patients: bool = False
+    is_binding: bool = False
+    """Its rows must agree with those taken even if some records have none."""
+    cure: str = "name each scan by its path and extension in the table, or rename the scans"
 
 
 def rows_of(
@@ -51,6 +65,7 @@ def _own_ids(table: Table, id_column: str | None, columns: Sequence[int]) -> lis
     likely = _likely_ids(table, columns) if id_column is None else [table.column(id_column)]
     if len(likely) > 1:
         raise _unclear_ids(table)
+    table.require_readable(table.rows, [*likely, *columns])
     *others, last = table.rows
     if (
         others
@@ -61,17 +76,30 @@ def _own_ids(table: Table, id_column: str | None, columns: Sequence[int]) -> lis
         raise table.refuse(
             last, "only this row's first cell is empty: fill it in, or remove the row"
         )
+    for column in {0, *likely} - {*columns}:
+        at = summary_among([row.cells[column] for row in table.rows], column in likely)
+        if at is not None:
+            cure = f"remove the row, or if it is one, rename {table.rows[at].cells[column]!r}"
+            raise table.refuse(table.rows[at], f"this is a summary, not a record: {cure}")
+    if not likely:
+        return _line_names(table)
     lines: dict[str, int] = {}
     for row in table.rows:
-        if any(_SUMMARY.fullmatch(fold(row.cells[at])) for at in {0, *likely} - {*columns}):
-            raise table.refuse(row, "this is a summary, not a record: remove the row")
-        name = row.cells[likely[0]] if likely else f"{table.path.name} line {row.line}"
-        if not name:
+        if not (name := row.cells[likely[0]]):
             raise table.refuse(row, f"{table.header[likely[0]]!r} is empty: fill it in")
-        if lines.setdefault(name, row.line) != row.line:
+        if (line := lines.setdefault(loose_key(name), row.line)) != row.line:
             cure = "keep one, or name an --id-column that differs in every row"
-            raise table.refuse(row, f"{name!r} is also on line {lines[name]}: {cure}")
-    return list(lines)
+            raise table.refuse(row, f"{name!r} is also on line {line}: {cure}")
+    return [row.cells[likely[0]] for row in table.rows]
+
+
+def _line_names(table: Table) -> list[str]:
+    """With a checksum of the rows so far, which a table keeps as it grows, and another lacks."""
+    names, checksum = [], 0
+    for row in table.rows:
+        checksum = zlib.crc32(repr(row.cells).encode(), checksum)
+        names.append(f"{table.path.name} line {row.line} ({checksum:08x})")
+    return names
 
 
 def _rows_by_name(
@@ -80,47 +108,73 @@ def _rows_by_name(
     likely = _likely_ids(table, columns) if id_column is None else [table.column(id_column)]
     if len(likely) != 1:
         raise _unclear_ids(table)
+    [ids] = likely
+    table.require_readable(table.rows, likely)
     names = [each if isinstance(each, str) else each.name for each in records]
-    matches = (_matches(table, likely[0], each) for each in _ways_of_naming(records, names))
+    ways = [(way, _matches(table, ids, way)) for way in _ways_of_naming(records, names)]
     # One way for the whole table, so that a row that is missing is not made up for by chance.
-    found: list[list[Row]] = next((each for each in matches if any(each)), [[] for _ in names])
+    hits = ((way, found) for way, found in ways if way.may_lead and any(found))
+    taken, found = next(hits, ways[0])
     if missing := [name for name, rows in zip(names, found, strict=True) if not rows]:
         raise SetupError(
             f"{table.path} has no row for {missing[0]!r} in its column "
-            f"{table.header[likely[0]]!r} ({len(missing)} of {len(names)} scans have none): "
+            f"{table.header[ids]!r} ({len(missing)} of {len(names)} scans have none): "
             "add rows, move those scans out, or name another --id-column"
         )
+
+    def differ(one: Row, other: Row) -> bool:
+        return any(fold(one.cells[column]) != fold(other.cells[column]) for column in columns)
+
     for name, (first, *others) in zip(names, found, strict=True):
-        for row in others:
-            if any(fold(row.cells[column]) != fold(first.cells[column]) for column in columns):
-                raise table.refuse(row, f"{name!r} has other labels on line {first.line}: keep one")
+        for row in (each for each in others if differ(each, first)):
+            raise table.refuse(row, f"{name!r} has other labels on line {first.line}: keep one")
+    are_patients = _PATIENT_HEADER.fullmatch(table.header[ids])
+    for way, rival in ways:
+        if all(rival) or way.is_binding or (are_patients and way.names_patients):
+            for name, (first, *_), rows in zip(names, found, rival, strict=False):
+                for row in (each for each in rows if differ(each, first)):
+                    raise SetupError(
+                        f"{table.path} gives {name!r} the labels of line {first.line} by its "
+                        f"{taken.title}, but those of line {row.line} by its {way.title}: "
+                        f"{way.cure}"
+                    )
     return [rows[0] for rows in found]
 
 
-def _ways_of_naming(records: Sequence[Record | str], names: Sequence[str]) -> list[_Spellings]:
-    """By name or path; by file name alone; by top folder; by the patient ID in the header."""
+def _ways_of_naming(records: Sequence[Record | str], names: Sequence[str]) -> list[_Way]:
     known = [each for each in records if not isinstance(each, str)]
     whole = [(*each.spellings[:2], *each.spellings[3:]) for each in known]
-    ways: list[_Spellings] = [[*whole] or [[name] for name in names]]
-    ways.append([each.spellings[2:3] for each in known])
+    ways = [
+        _Way("name", [*whole] or [[name] for name in names]),
+        _Way("name without its ending", [each.spellings[2:3] for each in known]),
+    ]
     leaves = [name.rpartition("/")[2] for name in names]
     if len(set(leaves)) == len(leaves):
-        ways.append([[leaf] for leaf in leaves])
-    ways.append([name.split("/")[:1] for name in names])
+        ways.append(_Way("file's name", [[leaf] for leaf in leaves]))
+    ways.append(_Way("top folder", [name.split("/")[:1] for name in names], names_patients=True))
     # An anonymiser may have given everybody one ID.
     patients = [each.patient for each in known]
-    if all(patients) and len(set(patients)) == len(patients):
-        ways.append([[patient] for patient in patients])
+    count = len(set(patients))
+    if all(patients) and count >= min(2, len(patients)):
+        spellings: _Spellings = [[patient] for patient in patients]
+        ways.append(_Way("patient ID", spellings, count == len(patients), names_patients=True))
+    cure = "give --each-scan if every file is a record, or else keep one row"
+    for channel in zip(*(each.further_names for each in known), strict=False):
+        ways.append(_Way("other channel's name", [*channel], False, is_binding=True, cure=cure))
     return ways
 
 
-def _matches(table: Table, ids: int, spellings: _Spellings) -> list[list[Row]]:
+def _matches(table: Table, ids: int, way: _Way) -> list[list[Row]]:
+    spellings = way.spellings
     # Spreadsheets drop leading zeros, so zeros count only where two scans differ by them alone.
     firsts = {each[0] for each in spellings}
     is_loose = len({*map(loose_key, firsts)}) == len(firsts)
     key: Callable[[str], str] = loose_key if is_loose else scan_name
     by_key = collections.defaultdict(list)
     for row in table.rows:
+        # What ends as a file's name does is no patient's.
+        if way.names_patients and scan_name(row.cells[ids]) != row.cells[ids]:
+            continue
         for name in _endings(row.cells[ids]):
             by_key[key(name)].append(row)
     # A path's last two names may be those of many scans, as with `anat/T1.nii`.

@@ -42,6 +42,7 @@ def read_labels(
     columns = {field: table.columns(names) for field, names in labels.columns.items()}
     wanted = [column for each in columns.values() for column in each]
     rows, names = rows_of(table, records, labels.id_column, wanted)
+    table.require_readable(rows, wanted)
     fields = {}
     for field, each in columns.items():
         # The type comes from the options alone. If it followed the values, sites would differ.
@@ -74,7 +75,7 @@ def _numbers(
     table: Table, rows: Sequence[Row], column: int, labels: Labels, field: str, fill: float | None
 ) -> list[decimal.Decimal]:
     # A class may well be called "NA".
-    gaps = ("",) if field in labels.classes else _MISSING
+    gaps = {*_MISSING} - {fold(code) for code, _ in class_parts(labels.classes.get(field, ()))}
     has_value = [fill is None or fold(row.cells[column]) not in gaps for row in rows]
     present = list(itertools.compress(rows, has_value))
     if field in labels.classes:
@@ -143,6 +144,8 @@ def _evident_mark(table: Table, rows: Sequence[Row], column: int) -> str | None:
 
 def _number(table: Table, row: Row, column: int, decimal_mark: str | None) -> decimal.Decimal:
     text = _cell(table, row, column).replace("\N{MINUS SIGN}", "-")
+    if column in row.numbers:
+        decimal_mark = "."
     if text in _TRUTHS:
         return decimal.Decimal(_TRUTHS[text])
     if (grouped := _GROUPED.fullmatch(text)) and decimal_mark in (None, grouped[2]):

@@ -32,6 +32,8 @@ class Record:
     """What another folder or a table may call it, the likeliest first."""
     patient: str
     """From a DICOM header, for finding its labels."""
+    further_names: tuple[tuple[str, str], ...] = ()
+    """For each channel after the first: its own name, and the end of its path."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -278,12 +280,16 @@ def _record(parts: Sequence[_Part], is_mask: bool) -> Record:
     if is_mask:
         scans = [_as_classes(scan) for scan in scans]
     name = first.name if len(parts) == 1 and not (first.kind or "").isdigit() else first.owner
-    path = first.found.scan.path.absolute()
-    path = path if first.found.is_one_file else path.parent
-    spellings = (name, first.name, first.owner, f"{path.parent.name}/{scan_name(path.name)}")
-    return Record(
-        name, tuple(scans), spellings, first.found.series.patient if first.found.series else ""
-    )
+    spellings = (name, first.name, first.owner, _path_ending(first.found))
+    patient = first.found.series.patient if first.found.series else ""
+    further = tuple((each.name, _path_ending(each.found)) for each in parts[1:])
+    return Record(name, tuple(scans), spellings, patient, further)
+
+
+def _path_ending(found: Found) -> str:
+    path = found.scan.path.absolute()
+    path = path if found.is_one_file else path.parent
+    return f"{path.parent.name}/{scan_name(path.name)}"
 
 
 def _as_classes(scan: Scan) -> Scan:

@@ -1,0 +1,169 @@
+"""No row of a table vanishes, shifts, or goes to another record."""
+
+import zipfile
+
+import numpy as np
+import openpyxl
+import pytest
+
+from farpoint.errors import SetupError
+from farpoint.importers.dataset import gather
+from farpoint.importers.options import Labels, Sources
+from tests.importers.exports import write_dicom, write_picture
+
+GREY = np.ones((4, 4), np.uint8)
+CLASSES = {"classes": {"labels": ["well", "ill"]}}
+
+
+@pytest.fixture
+def read(imported, tmp_path):
+    def run(content, *paths, column="label", mark=None, change=None, **options):
+        path = tmp_path / ("t.csv" if isinstance(content, str) else "t.xlsx")
+        if isinstance(content, str):
+            path.write_text(content)
+        else:
+            book = openpyxl.Workbook()
+            for row in content:
+                book.active.append(row)
+            if change:
+                change(book.active)
+            book.save(path)
+        labels = Labels(path, {"labels": column}, decimal_mark=mark)
+        return imported(*paths, labels=labels, **options)["labels"].tolist()
+
+    return run
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        ",id,ill\n0,a,well\n1,b,ill\n2,c,well\n",
+        ",ill\n0,well\n1,ill\n2,well\n",
+        "ill\nwell\nill\nwell\n",
+        [["id", "ill"], ["a", "well"], ["b", "ill", "seen again"], ["c", "well"]],
+    ],
+)
+def test_a_class_named_as_its_column_is_no_header(read, content):
+    assert read(content, column="ill", **CLASSES) == [0, 1, 0]
+
+
+def test_a_header_in_doubt_is_refused_with_both_lines(read):
+    with pytest.raises(SetupError, match="line 1 or line 2"):
+        read(",ill\n0,ill\n1,well\n", column="ill", **CLASSES)
+
+
+@pytest.mark.parametrize(
+    ("text", "problem"),
+    [
+        ('id,label,note\na,1,"large\nb,0,fine\n', "line 2.*quote"),
+        ('id,label,note\na,1,"large\nb,0,5" wide\nc,1,\n', "line 2.*quote"),
+        ('id,label,note\na,1,"\nb,0,"\nc,1,\n', "line 2.*quote"),
+        ("id,bmi,label,note\na,20,1,\nb,22,5,0,\n", "line 3.*more cells"),
+        ('"age"\t"label"\t"note"\n"1"\t50\t1\t""\n', "line 2.*more cells"),
+        *(
+            (f"id,label\n007,1\nP8,0\n{name},1\n", "line 4.*summary")
+            for name in ("Total (n=2)", "Overall", "SD", "Std. dev.", "Yhteensä", "75%")
+        ),
+        ("id,label\nann,1\nbob,0\nMax,1\n", "line 4.*summary"),
+        ("id,label\n007,1\nP8,0\n7,1\n", "also on line 2"),
+        ("id,label\n007,1\nP8,0\np8,1\n", "also on line 3"),
+    ],
+)
+def test_rows_that_would_vanish_shift_or_repeat_are_refused(read, text, problem):
+    with pytest.raises(SetupError, match=problem):
+        read(text)
+
+
+def test_quotes_and_notes_as_people_write_them_are_read(read):
+    assert read('id , label , note , age\n"a" , "1" , "two,\nlines",5\nSD,0,5" wide,6\nb,1\n') == [
+        *(1, 0, 1)
+    ]
+
+
+def test_na_is_missing_unless_it_is_a_class(read):
+    text, fill = "id,label\na,ill\nb,NA\n", {"labels": -1}
+    assert read(text, non_finite=fill, **CLASSES) == [1, -1]
+    assert read(text, non_finite=fill, classes={"labels": ["NA", "ill"]}) == [1, 0]
+
+
+@pytest.mark.parametrize(
+    ("cell", "merged", "problem"),
+    [(None, "B2:B3", "merged"), ("=B2", None, "never computed"), ("#DIV/0!", None, "#DIV/0!")],
+)
+def test_cells_that_are_not_empty_are_never_missing(read, cell, merged, problem):
+    rows, fill = [["id", "label", "note"], ["a", 1, "=1"], ["b", cell], ["c", 0]], {"labels": -1}
+    with pytest.raises(SetupError, match=f"line 3.*{problem}"):
+        read(rows, change=lambda sheet: merged and sheet.merge_cells(merged), non_finite=fill)
+    rows[2][1] = None
+    assert read(rows, change=lambda sheet: sheet.merge_cells("C2:C3"), non_finite=fill) == [
+        1,
+        -1,
+        0,
+    ]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "problem"),
+    [
+        ('table:number-rows-spanned="2"', "<table:covered-table-cell/>", "merged"),
+        ("", '<table:table-cell table:formula="of:=1"/>', "never computed"),
+    ],
+)
+def test_opendocument_cells_that_are_not_empty(imported, tmp_path, first, second, problem):
+    def cell(value, more=""):
+        typed = f'office:value-type="string" {more}'
+        return f"<table:table-cell {typed}><text:p>{value}</text:p></table:table-cell>"
+
+    rows = [cell("id") + cell("label"), cell("a") + cell(1, first), cell("b") + second]
+    body = "".join(f"<table:table-row>{row}</table:table-row>" for row in rows)
+    spaces = " ".join(
+        f'xmlns:{each}="urn:oasis:names:tc:opendocument:xmlns:{each}:1.0"'
+        for each in ("office", "table", "text")
+    )
+    with zipfile.ZipFile(tmp_path / "t.ods", "w") as archive:
+        archive.writestr("mimetype", "application/vnd.oasis.opendocument.spreadsheet")
+        archive.writestr("META-INF/manifest.xml", "<manifest/>")
+        table = f'<table:table table:name="s">{body}</table:table>'
+        archive.writestr("content.xml", f"<office:body {spaces}>{table}</office:body>")
+    with pytest.raises(SetupError, match=f"line 3.*{problem}"):
+        imported(labels=Labels(tmp_path / "t.ods"), non_finite={"labels": -1})
+
+
+def test_a_decimal_mark_leaves_a_workbook_s_ids_alone(read, scans):
+    for name in ("1.5", "2.5"):
+        write_picture(scans / f"{name}.png", GREY)
+    assert read([["id", "label"], [2.5, 0], [1.5, 1]], scans, mark=",") == [1, 0]
+
+
+def test_rows_without_ids_keep_their_names_only_in_their_own_table(tmp_path):
+    def names(text):
+        (tmp_path / "t.csv").write_text(f"age,label\n{text}")
+        return set(gather(Sources([], Labels(tmp_path / "t.csv")))["labels"].names)
+
+    assert names("50,1\n60,0\n") < names("50,1\n60,0\n70,1\n")
+    assert not names("50,1\n60,0\n") & names("70,0\n60,0\n")
+
+
+def test_a_table_that_fits_files_and_folders_differently_is_refused(read, scans):
+    for name in ("1/2", "2/1", "2/3"):
+        write_picture(scans / f"{name}.png", GREY)
+    with pytest.raises(SetupError, match=r"file's name.*top folder"):
+        read("id,label\n1,1\n2,2\n3,3\n", scans, each_scan=True)
+    assert read("id,label\n1.png,1\n2.png,2\n3.png,3\n", scans, each_scan=True) == [2, 1, 3]
+
+
+@pytest.mark.parametrize(("header", "patients"), [("id", "231"), ("id", "221"), ("patient", "239")])
+def test_a_table_that_fits_files_and_patients_differently_is_refused(read, scans, header, patients):
+    for number, patient in enumerate(patients, 1):
+        write_dicom(scans / f"{number}.dcm", Modality="DX", PatientID=patient)
+    with pytest.raises(SetupError, match=r"by its name.*patient ID"):
+        read(f"{header},label\n1,1\n2,2\n3,3\n", scans)
+
+
+def test_channels_with_labels_of_their_own_are_no_one_record(read, scans):
+    for visit in "12":
+        write_picture(scans / f"p_t{visit}.png", GREY)
+    text = "id,label\np_t1,0\np_t2,1\n"
+    with pytest.raises(SetupError, match="--each-scan"):
+        read(text, scans)
+    assert read(text, scans, each_scan=True) == [0, 1]
