@@ -4,8 +4,10 @@ import dataclasses
 import math
 from collections.abc import Sequence
 
+import numpy as np
+
 from farpoint.errors import SetupError
-from farpoint.importers.grid import Grid
+from farpoint.importers.grid import OFFSET_VOXELS_MAX, Grid
 from farpoint.importers.options import SCAN_VOXELS_MAX, Sources
 from farpoint.importers.records import ScanField
 from farpoint.importers.scan import Placed, Scan, shape_text, turned
@@ -58,6 +60,13 @@ def _place(scan: Scan, anchor: Scan, target: Grid, field: ScanField, sources: So
         raise SetupError(
             f"only one of {anchor.path} and {scan.path} has an EXIF orientation, so it is not "
             "known which way up they match: save both upright"
+        )
+    origins = [each.origin for each in (scan, anchor) if each.origin]
+    is_shifted = bool(origins) and np.ptp(origins, axis=0).max() > OFFSET_VOXELS_MAX
+    if scan.directions != anchor.directions or is_shifted:
+        raise SetupError(
+            f"{scan.path} and {anchor.path} differ in their directions or origin, so they could "
+            "match pixel by pixel or place by place: save them on one grid"
         )
     if anchor.turn is not None and scan.meaning.axes is None and not scan.grid.is_volume:
         # It was drawn on the picture as the file stores it.

@@ -3,8 +3,11 @@
 import dataclasses
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from farpoint.errors import SetupError
 from farpoint.importers.dataset import gather, layouts
+from farpoint.importers.facts import require_agreement
 from farpoint.importers.field import Field
 from farpoint.importers.grid import same_spacing
 from farpoint.importers.options import Sources
@@ -36,12 +39,29 @@ def gather_more(
         if old is not None:
             _check_fitting(name, old, new)
             _check_meaning(name, old, new)
-    return {
-        name: dataclasses.replace(
-            fields[name], description=descriptions.get(name, FieldDescription())
-        )
-        for name in stored
-    }
+            _check_order(name, old, fields[name], sources)
+            require_agreement(name, dict(old.facts), fields[name].facts, name in sources.channels)
+    return {name: _joined(fields[name], descriptions.get(name)) for name in stored}
+
+
+def _joined(field: Field, old: FieldDescription | None) -> Field:
+    """The next append must agree with these records too."""
+    facts = {**dict(field.description.facts), **dict(old.facts)} if old else {}
+    description = replace(old or FieldDescription(), facts=tuple(facts.items()))
+    return dataclasses.replace(field, description=description)
+
+
+def _check_order(name: str, old: FieldDescription, new: Field, sources: Sources) -> None:
+    """Channels with no names were ordered by --match, and the layout's order may be another."""
+    names = new.description.channels or ()
+    is_chosen = name in sources.patterns or name in sources.channels
+    if old.channels is None and len(names) > 1 and new.facts and not is_chosen:
+        kept = dict(old.facts)
+        if [kept.get(f"source of scan {at}") for at in range(len(names))] != [*names]:
+            raise SetupError(
+                f"the new {name!r} have the channels {_text(names)}, but the dataset's may be in "
+                "another order: give --match once for each channel, as for its import"
+            )
 
 
 def _fitted_alike(sources: Sources, stored: Mapping[str, Layout], known: _Descriptions) -> Sources:

@@ -4,8 +4,9 @@ import dataclasses
 import fnmatch
 import json
 import math
+import re
 import zipfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import IO, Any
 
@@ -15,7 +16,9 @@ import torch
 
 from farpoint.errors import SetupError
 from farpoint.importers.field import Field
+from farpoint.importers.file_names import is_mask_word
 from farpoint.importers.grid import Array
+from farpoint.importers.masks import require_whole
 from farpoint.importers.options import Sources
 from farpoint.importers.reading import reading
 from farpoint.importers.screening import screened
@@ -33,10 +36,20 @@ _SAFETENSORS_TYPES = {
 }
 
 
-def read_arrays(sources: Sources) -> list[tuple[str, Field]]:
+_FIELD_WORD = re.compile(
+    r"[xy]|(scan|image|img|volume|input|feature|target|outcome|weight|age|time|event)s?"
+    r"|data|train|test|val|valid|validation",
+    re.IGNORECASE,
+)
+
+
+def read_arrays(sources: Sources, known: Collection[str] = ()) -> list[tuple[str, Field]]:
+    """`known` has the fields of the dataset that the arrays are appended to."""
     named: list[tuple[str, Field]] = []
     for name, path in sources.paths:
         arrays = _arrays_in(path)
+        if name is None and path.suffix.lower() == ".npy" and path.stem not in known:
+            _check_plain_name(path)
         keys = list(arrays)
         for pattern in sources.patterns.get(name or "", ()):
             keys = fnmatch.filter(keys, pattern)
@@ -47,6 +60,15 @@ def read_arrays(sources: Sources) -> list[tuple[str, Field]]:
             )
         named += [(name or key, _screened(arrays[key], name or key, sources)) for key in keys]
     return named
+
+
+def _check_plain_name(path: Path) -> None:
+    words = re.split("[-_]", path.stem)
+    if not all(_FIELD_WORD.fullmatch(each) or is_mask_word(each) for each in words):
+        raise SetupError(
+            f"researchers would see the name of {path} as its field's, and it could identify "
+            "somebody: name the field, as in scans=PATH"
+        )
 
 
 def _arrays_in(path: Path) -> dict[str, Field]:
@@ -70,6 +92,8 @@ def _screened(field: Field, name: str, sources: Sources) -> Field:
         for path, piece in field.pieces():
             values = (piece.float() if piece.dtype == torch.bfloat16 else piece).numpy()
             kept = screened(values, path, name, non_finite, classes)
+            if name in sources.masks:
+                require_whole(kept, path, name)
             yield path, piece if kept is values else torch.from_numpy(kept)
 
     return dataclasses.replace(field, pieces=pieces)

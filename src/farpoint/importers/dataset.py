@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from farpoint.errors import SetupError
 from farpoint.importers import units
 from farpoint.importers.arrays import read_arrays
+from farpoint.importers.channel_names import require_no_override
+from farpoint.importers.facts import to_keep
 from farpoint.importers.field import Field, convert
 from farpoint.importers.file_names import channel_named
 from farpoint.importers.labels import read_labels
@@ -28,7 +30,7 @@ def gather(sources: Sources, required: Sequence[str] | None = None) -> dict[str,
     for text in sources.dtypes.values():
         if text not in DTYPES:
             raise SetupError(f"{text!r} is not a type: choose from {', '.join(DTYPES)}")
-    named, records = _read_paths(sources)
+    named, records = _read_paths(sources, required or ())
     if sources.labels:
         classes = {**sources.labels.classes, **sources.classes}
         labels = dataclasses.replace(sources.labels, classes=classes)
@@ -39,6 +41,7 @@ def gather(sources: Sources, required: Sequence[str] | None = None) -> dict[str,
             raise SetupError(f"two fields are named {name!r}: name each as FIELD=PATH")
         dtype = DTYPES[sources.dtypes[name]] if name in sources.dtypes else field.dtype
         description = _as_stated(name, field, sources)
+        description = replace(description, facts=tuple(to_keep(field.facts, description).items()))
         fields[name] = dataclasses.replace(field, dtype=dtype, description=description)
     if required is not None and {*required} != {*fields}:
         raise SetupError(
@@ -74,7 +77,12 @@ def import_fields(
 
     `advance` is told the bytes of each piece written. `append_to` is the version to add them to.
     """
-    described = None if append_to else {key: field.description for key, field in fields.items()}
+    # An append changes a description only by adding facts.
+    described = {
+        key: field.description
+        for key, field in fields.items()
+        if field.description.facts or not append_to
+    }
     with steward.importing(
         name, layouts(fields), overwrite, described, bool(append_to), write_map
     ) as writer:
@@ -88,7 +96,9 @@ def import_fields(
     return writer.description.version, writer.record_ids
 
 
-def _read_paths(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[Record] | int | None]:
+def _read_paths(
+    sources: Sources, known: Sequence[str]
+) -> tuple[list[tuple[str, Field]], Sequence[Record] | int | None]:
     for _, path in sources.paths:
         if not path.exists():
             raise SetupError(f"there is no file or folder {path}: check the path")
@@ -108,7 +118,7 @@ def _read_paths(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[Rec
         )
     if not (kinds or sources.labels):
         raise SetupError("there is nothing to import: give a folder, an array file or --labels")
-    named = read_arrays(sources)
+    named = read_arrays(sources, known)
     return named, named[0][1].shape[0] if named else None
 
 
@@ -125,6 +135,8 @@ def _as_stated(name: str, field: Field, sources: Sources) -> FieldDescription:
                 f"--channels has {len(channels)} names, but each record of {name!r} has shape "
                 f"{list(field.shape[1:])}: give one name for each place along its first axis"
             )
+        if field.description.channels:
+            require_no_override(name, channels, field.description.channels)
         stated["channels"] = tuple(channel_named(each.strip()) for each in channels)
     if name in sources.units:
         stated["units"] = units.unit_named(sources.units[name]) or None

@@ -1,7 +1,7 @@
 """What every reader produces: a shape known in advance, and the values piece by piece."""
 
 import dataclasses
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import torch
@@ -26,6 +26,8 @@ class Field:
     description: FieldDescription = dataclasses.field(default_factory=FieldDescription)
     names: Sequence[str] | None = None
     """What the records are called in their source. These never reach the store."""
+    facts: Mapping[str, str] = dataclasses.field(default_factory=dict)
+    """All of them. The description keeps those that it does not say otherwise."""
 
 
 def convert(values: torch.Tensor, dtype: torch.dtype, source: Path) -> torch.Tensor:

@@ -1,6 +1,7 @@
 """What a file's name says: whose scan it is, and which part of that record."""
 
 import re
+import zlib
 
 from farpoint.importers.scan import scan_name
 
@@ -46,6 +47,20 @@ def is_mask_word(word: str) -> bool:
 
 def names_a_mask(field: str) -> bool:
     return is_mask_word(re.split(r"[-_. ]", field)[-1])
+
+
+def words_in(text: str) -> set[str]:
+    """With each usual channel in its one spelling."""
+    return {channel_named(word).casefold() for word in re.findall(r"[^\W_]+", text)}
+
+
+def is_usual_channel(name: str) -> bool:
+    return all(word in _CHANNELS.values() for word in name.split(" "))
+
+
+def checksum(text: str) -> str:
+    """Stands for a header's text, which must not be stored, so that it can still be compared."""
+    return f"{zlib.crc32(text.casefold().encode(errors='surrogateescape')) & 0xFFFF:04x}"
 
 
 def channel_named(text: str) -> str:

@@ -13,7 +13,7 @@ import numpy as np
 import psutil
 
 from farpoint.errors import SetupError
-from farpoint.importers import workers
+from farpoint.importers import masks, workers
 from farpoint.importers.grid import Array, Grid, resample
 from farpoint.importers.reading import reading
 from farpoint.importers.scan import Placed, Scan
@@ -27,6 +27,7 @@ _JOB_SCANS_MAX = 16
 _WORKER_BYTES_A_VOXEL = 40
 """At most: the file, its values as float64, and two places in the shared memory."""
 _MEMORY_SHARE = 0.25
+_SMALL_CLASS_MAX = 16
 _LUMA = np.array([0.299, 0.587, 0.114])
 
 _Job = list[tuple[Sequence[Placed], int]]
@@ -46,6 +47,8 @@ class Fit:
     non_finite: float | None = None
     colour: str | None = None
     frames: int | None = None
+    is_measured: bool = False
+    """The steward says that it is no mask."""
 
 
 def channels_of(scan: Scan, colour: str | None, frames: int | None) -> int:
@@ -117,8 +120,12 @@ def _values(placed: Placed, fit: Fit) -> Array:
         raise SetupError(f"{scan.path} does not match its own header: export it again")
     values = _coloured(values, scan.meaning.is_colour, fit)
     values = screened(values, scan.path, fit.field, fit.non_finite, fit.classes)
+    if fit.is_mask:
+        masks.require_whole(values, scan.path, fit.field)
     if placed.target is scan.grid:
         return values
+    if not (fit.is_mask or fit.is_measured):
+        _check_no_mask(values, scan, fit.field)
     if values.dtype.kind == "c":
         raise SetupError(f"{scan.path} holds complex values, which --spacing cannot resample")
     if fit.is_mask and placed.within is not None:
@@ -130,6 +137,17 @@ def _values(placed: Placed, fit: Fit) -> Array:
             f"--spacing would lose every labelled voxel of {scan.path}: give a finer spacing"
         )
     return moved
+
+
+def _check_no_mask(values: Array, scan: Scan, field: str) -> None:
+    # The name "scans" speaks against it, so that field must also be stored as masks are.
+    if field == "scans" and (values.dtype.kind not in "iu" or values.max() > _SMALL_CLASS_MAX):
+        return
+    if masks.looks_like_a_mask(values):
+        raise SetupError(
+            f"{scan.path} looks like a mask, whose classes --spacing would blend: give --mask "
+            f"{field}, or if it is none, its --modality, such as {field}=MR"
+        )
 
 
 def _coloured(values: Array, is_colour: bool, fit: Fit) -> Array:

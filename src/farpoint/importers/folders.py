@@ -16,9 +16,10 @@ from farpoint.importers.scan import Scan
 if TYPE_CHECKING:
     from farpoint.importers.formats.dicom_headers import Series, Slice
 
+_HIDDEN = re.compile(r"\..*|__MACOSX|DICOMDIR", re.IGNORECASE)
 # Only these are passed over. Skipping every unreadable file could drop a damaged scan unseen.
 _COMPANION = re.compile(
-    r"\..*|__MACOSX|DICOMDIR|README|LICEN[CS]E|VERSION|CHANGES|LOCKFILE|Thumbs\.db"
+    r"README|LICEN[CS]E|VERSION|CHANGES|LOCKFILE|Thumbs\.db"
     r"|.*\.(bval|bvec|cff|csv|dll|docx?|exe|html?|inf|ini|json|log|md|ods|pdf|rst|tsv(\.gz)?|txt"
     r"|xls[bmx]?|xml|ya?ml)",
     re.IGNORECASE,
@@ -41,10 +42,14 @@ class Found:
     description: str = ""
     patterns: tuple[int, ...] = ()
     """The numbers of those that it matches."""
+    is_localiser: bool = False
 
 
-def find_scans(folder: Path, patterns: Sequence[str] = ()) -> list[Found]:
-    """With patterns, only the scans that match one. Every subfolder must have a scan."""
+def find_scans(folder: Path, patterns: Sequence[str] = ()) -> tuple[list[Found], list[Path]]:
+    """The scans that match a pattern, if there are any, and the loose files that match none.
+
+    Every subfolder and every DICOM patient must have a scan.
+    """
     entries = _entries(folder)
     if any(entry.name.startswith("sub-") and entry.is_dir() for entry in entries):
         entries = [entry for entry in entries if entry.name not in _NOT_SUBJECTS]
@@ -56,7 +61,13 @@ def find_scans(folder: Path, patterns: Sequence[str] = ()) -> list[Found]:
     for scans, slices in workers.in_order(read, jobs[1:], workers.available()):
         found += scans
         loose += slices
-    return _some(found + _series(loose, folder, patterns), folder, patterns)
+    files = (each for each in entries if patterns and _is_whole_scan(each) and not each.is_dir())
+    unmatched = [each for each in files if not _matching(patterns, each, folder)]
+    return _some(found + _series(loose, folder, patterns), folder, patterns), unmatched
+
+
+def _is_whole_scan(path: Path) -> bool:
+    return path.name.lower().endswith((*_NIFTI, *_ITK, *_PICTURES))
 
 
 def _read_headers(
@@ -76,7 +87,7 @@ def _read_files(
     # Each format's library is loaded only when a file needs it.
     found, slices = [], []
     for path in files:
-        if not path.name.lower().endswith((*_NIFTI, *_ITK, *_PICTURES)):
+        if not _is_whole_scan(path):
             from farpoint.importers.formats.dicom_headers import read_slices
 
             slices += read_slices(path)
@@ -103,21 +114,26 @@ def _series(slices: Sequence["Slice"], root: Path, patterns: Sequence[str]) -> l
     if not slices:
         return []
     from farpoint.importers.formats.dicom_series import read_series
+    from farpoint.importers.formats.dicom_studies import scans_proper
 
-    matched = [(each, _matching(patterns, each.path, root, each.description)) for each in slices]
-    matched = [(each, numbers) for each, numbers in matched if numbers or not patterns]
-    # A localiser or a screenshot is passed over only in a study that has a volume.
-    slices_proper = (each for each, _ in matched if each.position and not each.is_auxiliary)
-    studies = {(each.series.patient, each.series.study) for each in slices_proper}
     by_series: dict[tuple[Series, tuple[int, ...]], list[Slice]] = {}
-    for each, numbers in matched:
-        if not (each.is_auxiliary and (each.series.patient, each.series.study) in studies):
+    proper = scans_proper(slices)
+    for each in proper:
+        if (numbers := _matching(patterns, each.path, root, each.description)) or not patterns:
             by_series.setdefault((each.series, numbers), []).append(each)
+    patients = {series.patient or series.study for series, _ in by_series}
+    for each in proper if patients else ():
+        if (each.series.patient or each.series.study) not in patients:
+            raise SetupError(
+                f"nothing of the patient of {each.path} matches {' or '.join(map(repr, patterns))}"
+                ": correct --match, or move that patient out"
+            )
     return [
-        Found(scan, is_one_file, series, members[0].description, numbers)
+        Found(scan, is_one_file, series, first.description, numbers, first.is_localiser)
         for (series, numbers), members in by_series.items()
+        for first in members[:1]
         for scan in read_series(members)
-        for is_one_file in [not scan.grid.is_volume or members[0].path == members[-1].path]
+        for is_one_file in [not scan.grid.is_volume or first.path == members[-1].path]
     ]
 
 
@@ -147,13 +163,25 @@ def _some(found: list[Found], folder: Path, patterns: Sequence[str]) -> list[Fou
 
 def _entries(folder: Path) -> list[Path]:
     with reading(folder):
-        entries = sorted(each for each in folder.iterdir() if not _COMPANION.fullmatch(each.name))
+        entries = sorted(each for each in folder.iterdir() if not _is_companion(each))
     if headers := [each for each in entries if each.name.lower().endswith(_DETACHED)]:
         from farpoint.importers.formats.itk import data_file
 
         values = set(map(data_file, headers))
         return [each for each in entries if each not in values]
     return entries
+
+
+def _is_companion(path: Path) -> bool:
+    if _HIDDEN.fullmatch(path.name):
+        return True
+    # A folder or a DICOM file may be named anything, such as 0002.MD.
+    if not _COMPANION.fullmatch(path.name) or path.is_dir():
+        return False
+    if not path.is_file():
+        return True
+    with reading(path), path.open("rb") as file:
+        return file.read(132)[128:] != b"DICM"
 
 
 def _files(folder: Path) -> Iterator[Path]:

@@ -4,13 +4,12 @@ import collections
 import dataclasses
 import itertools
 import re
-import zlib
 from collections.abc import Sequence
 from pathlib import Path
 
 from farpoint.errors import SetupError
-from farpoint.importers import nnunet
-from farpoint.importers.file_names import MASK, is_mask_word, names_a_mask, split_name
+from farpoint.importers import belonging, nnunet
+from farpoint.importers.file_names import MASK, checksum, is_mask_word, names_a_mask, split_name
 from farpoint.importers.folders import Found, find_scans
 from farpoint.importers.options import Sources
 from farpoint.importers.scan import Scan, scan_name
@@ -34,6 +33,7 @@ class Record:
     """From a DICOM header, for finding its labels."""
     further_names: tuple[tuple[str, str], ...] = ()
     """For each channel after the first: its own name, and the end of its path."""
+    origins: tuple[Found, ...] = ()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -44,6 +44,8 @@ class ScanField:
     is_mask: bool
     channels: tuple[str, ...] | None = None
     classes: tuple[str, ...] | None = None
+    kinds: tuple[str | None, ...] = ()
+    """What every record's file names call each of its scans."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -65,20 +67,49 @@ def find_records(sources: Sources) -> list[ScanField]:
         for field, path in whole or [(name, folder)]:
             fields += _fields_in(path, field, sources)
     first = fields[0]
-    return [dataclasses.replace(each, records=_partners(first, each)) for each in fields]
+    fields = [dataclasses.replace(each, records=_partners(first, each)) for each in fields]
+    names = set() if sources.each_scan else {each.name for each in first.records}
+    for records in zip(*(each.records for each in fields), strict=True):
+        members = [
+            belonging.Member(
+                found.scan.path,
+                Path() if sources.each_scan else _place(found).relative_to(field.folder),
+                found.series.patient if found.series else "",
+                field.is_mask,
+                sources.patterns.get(field.name, ()),
+                field.name in sources.own_grids,
+            )
+            for field, record in zip(fields, records, strict=True)
+            for found in record.origins
+        ]
+        belonging.require_one_patient(members, names)
+        belonging.require_one_visit(members)
+    return fields
+
+
+def _place(found: Found) -> Path:
+    return found.scan.path if found.is_one_file else found.scan.path.parent
 
 
 def _fields_in(folder: Path, given_name: str | None, sources: Sources) -> list[ScanField]:
     name = given_name or "scans"
     patterns = sources.patterns.get(name, ())
-    parts = _parts(find_scans(folder, patterns), folder, patterns, sources.each_scan)
+    found, unmatched = find_scans(folder, patterns)
+    parts = _parts(found, folder, patterns, sources.each_scan)
+    if not sources.each_scan:
+        picks = [(e.name, e.owner, patterns[at]) for e in parts for at in e.found.patterns]
+        belonging.require_a_match(unmatched, picks)
     masks = [each for each in parts if each.kind == MASK]
     images = [each for each in parts if each.kind != MASK]
     is_mask = names_a_mask(name) or name in sources.masks or bool(sources.classes_of(name))
     is_mask |= not images or (not masks and is_mask_word(folder.absolute().name))
-    chosen = parts if patterns else masks if is_mask and masks else images
+    chosen = masks if is_mask and masks else images
+    if patterns and is_mask:
+        # A pattern that picks any file named as a mask is not for scans.
+        taken = {at for each in masks for at in each.found.patterns}
+        chosen = [*masks, *(each for each in images if not taken & {*each.found.patterns})]
     fields = [_field(name, folder, chosen, is_mask, patterns)]
-    is_wanted = given_name is None and "masks" not in dict(sources.paths)
+    is_wanted = given_name is None and "masks" not in dict(sources.paths) and not patterns
     if is_wanted and masks and chosen is images:
         fields.append(_field("masks", folder, masks, True, ()))
     elif missing := {each.owner for each in parts} - {each.owner for each in chosen}:
@@ -151,8 +182,6 @@ def _loose_part(found: Found, name: str, patterns: Sequence[str]) -> _Part:
 
 def _nested_part(found: Found, folder: Path) -> _Part:
     owner = found.scan.path.relative_to(folder).parts[0]
-    if found.scan.meaning.modality == "SEG":
-        return _Part(found, owner, owner, MASK)
     if found.series:
         return _Part(found, owner, owner, None)
     _, kind = split_name(found.scan.path.name)
@@ -196,24 +225,37 @@ def _field(
         groups = [_matched(members, patterns, folder) for members in by_owner.values()]
     else:
         groups = [_as_channels(members, folder) for members in by_owner.values()]
+    localisers = {each.found.is_localiser: each for group in groups for each in group}
+    if len(localisers) > 1:
+        raise SetupError(
+            f"{localisers[True].found.scan.path} is a localiser, unlike the other scans: add the "
+            f"scan of {localisers[True].owner!r}, or move that record out"
+        )
     channels = None if patterns else _common_kinds(groups)
     declared = nnunet.declared(folder)
     if channels and channels[0].isdigit():
-        _check_numbered(channels, declared, groups[0][0])
+        _check_numbered(channels, declared, groups[0])
         channels = None
     records = [_record(each, is_mask) for each in sorted(groups, key=lambda each: each[0].name)]
     channels = None if is_mask or patterns else declared.channels or channels
-    return ScanField(name, folder, records, is_mask, channels, declared.classes)
+    said = ({each.kind for each in scans} for scans in zip(*groups, strict=True))
+    kinds = tuple(each.pop() if len(each) == 1 else None for each in said)
+    return ScanField(name, folder, records, is_mask, channels, declared.classes, kinds)
 
 
 def _matched(members: Sequence[_Part], patterns: Sequence[str], folder: Path) -> list[_Part]:
-    chosen = []
+    chosen: list[_Part] = []
     for number, pattern in enumerate(patterns):
         matching = [each for each in members if number in each.found.patterns]
         if len(matching) != 1:
             raise SetupError(
                 f"{len(matching) or 'no'} scans of {members[0].owner!r} in {folder} match "
                 f"{pattern!r} ({_listing(matching or members, folder)}): each --match must pick one"
+            )
+        if any(each is matching[0] for each in chosen):
+            raise SetupError(
+                f"{_listing(matching, folder)} of {members[0].owner!r} in {folder} matches two "
+                "patterns: each --match must pick a scan of its own"
             )
         chosen += matching
     return chosen
@@ -246,9 +288,8 @@ def _are_one_study(members: Sequence[_Part]) -> bool:
 
 
 def _series_kind(found: Found) -> str:
-    """A checksum stands for the header's text, so that sites can still tell if theirs differ."""
     text = (found.description or found.scan.path.parent.name).casefold()
-    return f"series {text}\0{zlib.crc32(text.encode()) & 0xFFFF:04x}"
+    return f"series {text}\0{checksum(text)}"
 
 
 def _common_kinds(groups: Sequence[Sequence[_Part]]) -> tuple[str, ...] | None:
@@ -266,10 +307,15 @@ def _common_kinds(groups: Sequence[Sequence[_Part]]) -> tuple[str, ...] | None:
     return tuple(re.sub(r" .*\0", " ", each.kind or "", flags=re.DOTALL) for each in groups[0])
 
 
-def _check_numbered(numbers: Sequence[str], declared: nnunet.Declared, example: _Part) -> None:
-    if list(map(int, numbers)) != list(range(len(declared.channels or numbers))):
+def _check_numbered(
+    numbers: Sequence[str], declared: nnunet.Declared, example: Sequence[_Part]
+) -> None:
+    # dataset.json names each colour of a picture.
+    count = sum(3 if each.found.scan.meaning.is_colour else 1 for each in example)
+    is_whole = len(declared.channels or numbers) in (len(numbers), count)
+    if not is_whole or list(map(int, numbers)) != list(range(len(numbers))):
         raise SetupError(
-            f"{example.owner!r} has channels {', '.join(numbers)}, which are not all of those "
+            f"{example[0].owner!r} has channels {', '.join(numbers)}, which are not all of those "
             "from 0000 up that nnU-Net or dataset.json calls for: add the missing files"
         )
 
@@ -283,18 +329,22 @@ def _record(parts: Sequence[_Part], is_mask: bool) -> Record:
     spellings = (name, first.name, first.owner, _path_ending(first.found))
     patient = first.found.series.patient if first.found.series else ""
     further = tuple((each.name, _path_ending(each.found)) for each in parts[1:])
-    return Record(name, tuple(scans), spellings, patient, further)
+    return Record(
+        name, tuple(scans), spellings, patient, further, tuple(each.found for each in parts)
+    )
 
 
 def _path_ending(found: Found) -> str:
-    path = found.scan.path.absolute()
-    path = path if found.is_one_file else path.parent
+    path = _place(found).absolute()
     return f"{path.parent.name}/{scan_name(path.name)}"
 
 
 def _as_classes(scan: Scan) -> Scan:
-    if scan.path.suffix.lower() in (".jpg", ".jpeg"):
+    if scan.is_lossy:
         raise SetupError(f"{scan.path} is a mask, but JPEG changes its values: save it as PNG")
+    if scan.read_palette:
+        meaning = dataclasses.replace(scan.meaning, class_names=scan.read_palette())
+        scan = dataclasses.replace(scan, meaning=meaning)
     if scan.read_classes is None:
         return scan
     return dataclasses.replace(
@@ -338,7 +388,6 @@ def _title(part: _Part) -> str:
 def _listing(parts: Sequence[_Part], folder: Path) -> str:
     texts = []
     for found in (each.found for each in parts[:_LISTED_MAX]):
-        path = found.scan.path if found.is_one_file else found.scan.path.parent
         described = f"{found.description!r} in " if found.description else ""
-        texts.append(f"{described}{path.relative_to(folder)}")
+        texts.append(f"{described}{_place(found).relative_to(folder)}")
     return ", ".join(texts) + (" and more" if len(parts) > _LISTED_MAX else "")

@@ -28,8 +28,8 @@ class Meaning:
     """Empty if the header gives the values no unit."""
     axes: str | None = None
     is_colour: bool = False
-    class_names: Mapping[int, str] = dataclasses.field(default_factory=dict)
-    """A segmentation's own names for its numbers. They are compared, and never stored."""
+    class_names: Mapping[str, str] = dataclasses.field(default_factory=dict)
+    """A mask's own name or colour for each "segment 1". Only their checksums are stored."""
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -50,7 +50,16 @@ class Scan:
     """For a DICOM picture that was set upright: how, in nibabel's notation."""
     has_exif_turn: bool = False
     read_classes: Callable[[], Array] | None = None
-    """For a picture with a palette: its numbers instead of its colours."""
+    """As a mask: a palette's numbers instead of its colours, or scaled values made whole."""
+    read_palette: Callable[[], Mapping[str, str]] | None = None
+    """For a picture: its `class_names` as a mask."""
+    is_lossy: bool = False
+    depth: str | None = None
+    """For a picture: how white is stored."""
+    directions: tuple[int, ...] = (1, 0, 0, 1)
+    """For a picture: the matrix that NRRD and MetaImage may state, rounded."""
+    origin: tuple[float, ...] | None = None
+    """For such a picture: its first pixel's place, in pixels."""
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -95,6 +104,9 @@ def turned(scan: Scan, turn: Array) -> Scan:
     grid, order = scan.grid, np.argsort(turn[:, 0])
     shape = tuple(grid.shape[axis] for axis in order)
     read = functools.partial(_read_turned, scan.read, turn)
+    if scan.read_classes:
+        classes = functools.partial(_read_turned, scan.read_classes, turn)
+        scan = dataclasses.replace(scan, read_classes=classes)
     if grid.is_volume:
         affine = grid.affine @ orientations.inv_ornt_aff(turn, grid.shape)  # type: ignore[no-untyped-call]
         return dataclasses.replace(scan, grid=Grid(shape, affine, grid.has_spacing), read=read)

@@ -7,8 +7,10 @@ import numpy as np
 import torch
 
 from farpoint.errors import SetupError
-from farpoint.importers import units
+from farpoint.importers import masks, units
 from farpoint.importers.alignment import aligned
+from farpoint.importers.channel_names import require_the_scans_order
+from farpoint.importers.facts import facts_of
 from farpoint.importers.field import Field
 from farpoint.importers.fitting import Fit, channels_of, fitted
 from farpoint.importers.grid import same_spacing
@@ -32,6 +34,8 @@ def read_scans(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[Reco
 def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool) -> Field:
     name = found.name
     description = _describe(found, records, sources)
+    if stated := sources.channels.get(name):
+        require_the_scans_order(found, stated, sources.patterns.get(name, ()))
     is_image = is_first or name == "scans" or description.modality or found.channels
     if sources.spacing and not (found.is_mask or is_image or name in sources.modalities):
         raise SetupError(
@@ -49,14 +53,19 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
         sources.non_finite.get(name),
         colour,
         frames,
+        is_measured=name in sources.modalities,
     )
 
     def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
+        scales = masks.Scales(name)
         for path, values in fitted(records, fit):
+            if found.is_mask and fit.classes is None:
+                scales.add(values, path)
             yield path, torch.from_numpy(values)
+        scales.require_one()
 
-    names = [each.name for each in found.records]
-    return Field((len(records), *fit.shape), torch.float32, pieces, description, names)
+    names, facts = [each.name for each in found.records], facts_of(found, sources)
+    return Field((len(records), *fit.shape), torch.float32, pieces, description, names, facts)
 
 
 def _class_values(found: ScanField, sources: Sources) -> Sequence[int] | None:
@@ -110,10 +119,7 @@ def _record_shape(
 def _describe(found: ScanField, records: _Records, sources: Sources) -> FieldDescription:
     by_channel = [[each.scan for each in channel] for channel in zip(*records, strict=True)]
     unit = modality = None
-    if found.is_mask:
-        for scans in by_channel:
-            _check_class_names(scans)
-    elif units.unit_named(sources.units.get(found.name, "unstated")):
+    if not found.is_mask and units.unit_named(sources.units.get(found.name, "unstated")):
         modality = _sole({_agreed(scans, "modality", found.name) for scans in by_channel})
         unit = _sole({_agreed(scans, "units", found.name) for scans in by_channel})
         _check_stated(by_channel, found.name, sources)
@@ -155,20 +161,6 @@ def _check_stated(by_channel: Sequence[Sequence[Scan]], field: str, sources: Sou
             is_measured = option == "modality" or units.is_physical(said)
             if given and said and given != said and is_measured:
                 raise SetupError(f"{scan.path} is {said}, not {given}: correct --{option}")
-
-
-def _check_class_names(scans: Sequence[Scan]) -> None:
-    names: dict[int, tuple[str, Path]] = {}
-    numbers: dict[str, tuple[int, Path]] = {}
-    for scan in scans:
-        for number, name in scan.meaning.class_names.items():
-            first_name, path = names.setdefault(number, (name.casefold(), scan.path))
-            first_number, other = numbers.setdefault(name.casefold(), (number, scan.path))
-            if (first_name, first_number) != (name.casefold(), number):
-                raise SetupError(
-                    f"{scan.path} has {name!r} as segment {number}, unlike "
-                    f"{other if first_number != number else path}: number the segments alike"
-                )
 
 
 def _spacing(records: _Records, wanted: Sequence[float] | None) -> tuple[float, ...] | None:

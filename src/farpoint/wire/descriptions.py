@@ -29,6 +29,8 @@ class FieldDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=
     """Import interpolated the records to `spacing`."""
     pad_value: float | None = None
     """Import cropped the records about their centres, or padded them with this."""
+    facts: tuple[tuple[str, str], ...] = ()
+    """What import knew of each channel and class, which an append must agree with."""
 
 
 def checked(

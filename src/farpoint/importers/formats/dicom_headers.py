@@ -1,12 +1,13 @@
 """What a DICOM file's header says of each of its frames: whose it is and where it lies."""
 
 import dataclasses
+import datetime
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pydicom
-from pydicom import uid
+from pydicom import uid, valuerep
 
 from farpoint.errors import SetupError
 from farpoint.importers import units
@@ -24,12 +25,23 @@ _REPEAT_TAGS = (
     ("MREchoSequence", "EffectiveEchoTime"),
     ("", "EchoNumbers"),
     ("MRDiffusionSequence", "DiffusionBValue"),
-    ("SegmentIdentificationSequence", "ReferencedSegmentNumber"),
     ("", "AcquisitionNumber"),
     ("CardiacSynchronizationSequence", "NominalCardiacTriggerDelayTime"),
     ("", "TriggerTime"),
 )
-"""These tell apart the images that a series has of one position."""
+"""These tell apart the images that a series has of one position.
+
+In `Slice.repeat` they are followed by an enhanced file's indices, the time, and the gradient.
+"""
+_INDICES_MAX = 6
+HEARTBEAT_TAGS = (8, 9)
+"""Their values vary with the pulse."""
+CONTRAST_TAGS = (0, 1, 3, 4, 5, 6)
+"""A whole series has the same values of these at every position."""
+TIME_TAG = len(_REPEAT_TAGS) + _INDICES_MAX
+_DAY_S = 86_400
+_SCREENSHOT_TYPES = {"SCREEN SAVE", "SCREENSHOT", "DOSE_INFO", "CT_SOM5 PROT"}
+_LOSSY = (uid.JPEGBaseline8Bit, uid.JPEGExtended12Bit)
 _CENTIMETRES = 3
 
 
@@ -49,8 +61,9 @@ class Slice:
     frame: int
     series: Series
     description: str
-    is_auxiliary: bool
-    """A localiser or a screenshot, which scanners add to a study."""
+    is_localiser: bool
+    is_screenshot: bool
+    is_lossy: bool
     is_mosaic: bool
     frame_of_reference: str
     shape: tuple[int, int, int]
@@ -107,8 +120,11 @@ def _frames(path: Path, header: pydicom.Dataset, kind: uid.UID | None) -> list[S
         str(header.get("SeriesInstanceUID") or ""),
         str(header.get("SeriesNumber") or ""),
     )
-    is_screenshot = (
+    is_screenshot = any(each in image_type for each in _SCREENSHOT_TYPES) or (
         kind == uid.SecondaryCaptureImageStorage and "ImagePositionPatient" not in header
+    )
+    is_lossy = (
+        header.file_meta.TransferSyntaxUID in _LOSSY or header.get("LossyImageCompression") == "01"
     )
     is_palette = header.PhotometricInterpretation == "PALETTE COLOR"
     shape = (3 if is_palette else header.SamplesPerPixel, header.Rows, header.Columns)
@@ -122,7 +138,9 @@ def _frames(path: Path, header: pydicom.Dataset, kind: uid.UID | None) -> list[S
                 frame,
                 series,
                 str(header.get("SeriesDescription") or ""),
-                is_screenshot or "LOCALIZER" in image_type,
+                "LOCALIZER" in image_type,
+                is_screenshot,
+                is_lossy,
                 "MOSAIC" in image_type,
                 str(header.get("FrameOfReferenceUID") or ""),
                 shape,
@@ -131,8 +149,8 @@ def _frames(path: Path, header: pydicom.Dataset, kind: uid.UID | None) -> list[S
                 cosines,
                 _spacing(header, measures),
                 _hint(measures, "SpacingBetweenSlices") or _hint(measures, "SliceThickness"),
-                () if position else tuple(header.get("PatientOrientation") or ()),
-                "" if position else str(header.get("ImageLaterality") or ""),
+                tuple(header.get("PatientOrientation") or ()),
+                str(header.get("ImageLaterality") or header.get("Laterality") or ""),
                 _repeat(header, frame),
             )
         )
@@ -187,4 +205,24 @@ def _repeat(header: pydicom.Dataset, frame: int) -> tuple[tuple[float, ...], ...
     if units.modality_named(str(header.get("Modality") or "")) == "NM":
         vectors = (numbers(header, name) for name in ("EnergyWindowVector", "TimeSlotVector"))
         stated[0] = tuple(each[frame] for each in vectors if each)
-    return tuple(stated)
+    content = about(header, frame, "FrameContentSequence")
+    indices = _hint(content, "DimensionIndexValues")
+    stated += [indices[at : at + 1] for at in range(_INDICES_MAX)]
+    diffusion = about(header, frame, "MRDiffusionSequence")
+    [gradient, *_] = diffusion.get("DiffusionGradientDirectionSequence") or [diffusion]
+    return (*stated, _time_s(content), _hint(gradient, "DiffusionGradientOrientation"))
+
+
+def _time_s(attributes: pydicom.Dataset) -> tuple[float, ...]:
+    """When it was acquired. As with `_hint`, a malformed value counts as absent."""
+    text = attributes.get("FrameAcquisitionDateTime") or attributes.get("AcquisitionDateTime")
+    if not text and (time := attributes.get("AcquisitionTime")):
+        text = f"{attributes.get('AcquisitionDate') or '19000101'}{time}"
+    try:
+        moment: Any = valuerep.DT(str(text or ""))
+    except (ValueError, TypeError):
+        return ()
+    if moment is None:
+        return ()
+    since = datetime.timedelta(0, moment.second, moment.microsecond, 0, moment.minute, moment.hour)
+    return (moment.toordinal() * _DAY_S + since.total_seconds(),)

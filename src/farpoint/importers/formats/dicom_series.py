@@ -13,7 +13,13 @@ from pathlib import Path
 import numpy as np
 
 from farpoint.errors import SetupError
-from farpoint.importers.formats.dicom_headers import Slice, open_dicom
+from farpoint.importers.formats.dicom_headers import (
+    CONTRAST_TAGS,
+    HEARTBEAT_TAGS,
+    TIME_TAG,
+    Slice,
+    open_dicom,
+)
 from farpoint.importers.formats.dicom_values import real_values, stored_frames
 from farpoint.importers.grid import OFFSET_VOXELS_MAX, Array, Grid, same_spacing
 from farpoint.importers.reading import reading
@@ -24,6 +30,8 @@ POSITION_ROUNDING_MM = 0.11
 GAP_TOLERANCE = 0.02
 COSINE_TOLERANCE = 0.002
 _SAME_POSITION_MM = 1e-3
+_SERIES_S_MAX = 12 * 3600
+"""Times that lie further apart have passed midnight without a date."""
 _VOLUME_MODALITIES = ("CT", "MR", "PT")
 _OPPOSITES = dict(zip("LRAPHF", "RLPAFH", strict=True))
 _UPRIGHT = ("FL", "FP", "PL")
@@ -35,6 +43,11 @@ def read_series(slices: Sequence[Slice]) -> list[Scan]:
     """One volume, or if the images have no positions, a picture or a clip for each file."""
     if slices[0].is_mosaic:
         raise SetupError(f"{slices[0].path} is a mosaic of slices: convert it to NIfTI first")
+    if slices[0].meaning.modality == "SEG":
+        raise SetupError(
+            f"{slices[0].path} is a DICOM segmentation (SEG), which is not read: convert it to a "
+            "label map in NIfTI or NRRD on its scan's grid, as 3D Slicer does, or move it out"
+        )
     placed = [len(each.position) == 3 and len(each.cosines) == 6 for each in slices]
     if all(placed):
         with reading(slices[0].path):
@@ -51,7 +64,9 @@ def _picture(frames: Sequence[Slice]) -> Scan:
     first = frames[0]
     grid = Grid.of_picture(first.shape[1:], first.spacing)
     read = functools.partial(_read_picture, _places([[each] for each in frames]), first.shape)
-    scan = Scan(first.path, len(frames) * first.shape[0], grid, read, first.meaning)
+    scan = Scan(
+        first.path, len(frames) * first.shape[0], grid, read, first.meaning, is_lossy=first.is_lossy
+    )
     stated = _directions(first)
     is_breast = first.meaning.modality == "MG"
     for axes in _UPRIGHT_BREASTS.get(first.laterality, ()) if is_breast else _UPRIGHT:
@@ -94,7 +109,7 @@ def _volume(slices: Sequence[Slice]) -> Scan:
     read = functools.partial(_read_volume, _places(stacks), first.shape)
     channels = len(stacks) * first.shape[0]
     scan = Scan(first.path, channels, grid, read, first.meaning, first.frame_of_reference)
-    return towards_ras(scan)
+    return towards_ras(dataclasses.replace(scan, is_lossy=any(each.is_lossy for each in slices)))
 
 
 def _difference(one: Slice, other: Slice) -> str | None:
@@ -116,15 +131,7 @@ def _stacks(slices: Sequence[Slice], normal: Array) -> list[Sequence[Slice]]:
     fullest = max(groups, key=len)
     if len(fullest) == 1:
         return [[group[0] for group in groups]]
-    # A tag orders the repeats only if it has the same values at every position. The last two,
-    # times after a heartbeat, vary with the pulse.
-    tags = range(len(fullest[0].repeat))
-    usable = [
-        tag
-        for tag in tags
-        if tag in tags[-2:]
-        or len({tuple(sorted(each.repeat[tag] for each in group)) for group in groups}) == 1
-    ]
+    usable = _ordering_tags(groups)
     keyed = [
         {tuple(each.repeat[tag] for tag in usable): each for each in group} for group in groups
     ]
@@ -135,6 +142,27 @@ def _stacks(slices: Sequence[Slice], normal: Array) -> list[Sequence[Slice]]:
             "slices, or convert it to NIfTI"
         )
     return list(zip(*([each[key] for key in sorted(each)] for each in keyed), strict=True))
+
+
+def _ordering_tags(groups: Sequence[Sequence[Slice]]) -> list[int]:
+    """A tag orders the repeats only if it has the same values at every position, or is a time."""
+    tags = range(len(groups[0][0].repeat))
+    usable = {
+        tag
+        for tag in tags
+        if len({tuple(sorted(each.repeat[tag] for each in group)) for group in groups}) == 1
+    }
+    # Times differ between any two images, so they would hide that an echo is missing.
+    is_uneven = any(
+        len({each.repeat[tag] for each in group}) > 1
+        for tag in {*CONTRAST_TAGS} - usable
+        for group in groups
+    )
+    times = [each.repeat[TIME_TAG] for group in groups for each in group]
+    usable.discard(TIME_TAG)
+    if all(times) and not is_uneven and max(times)[0] - min(times)[0] < _SERIES_S_MAX:
+        usable.add(TIME_TAG)
+    return sorted({*usable, *HEARTBEAT_TAGS})
 
 
 def _even_steps(stacks: Sequence[Sequence[Slice]], normal: Array) -> tuple[Array, Array]:

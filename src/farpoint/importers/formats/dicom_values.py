@@ -19,7 +19,7 @@ _TISSUE_HU = (-1000, 3071)
 _SUV_UNITS = {"LBM": "SUVlbm", "LBMJAMES128": "SUVlbm", "LBMJANMA": "SUVlbm", "IBW": "SUVibw"}
 _PICTURE_MODALITIES = ("DX", "IO", "MG", "PX", "RF", "US", "XA")
 """Their values fill the bits that are stored, so 12 bits and 14 are different scales."""
-_START_OF_SCAN, _END_OF_IMAGE = b"\xff\xda", b"\xff\xd9"
+_START_OF_SCAN, _START_OF_TILE, _END_OF_IMAGE = b"\xff\xda", b"\xff\x90", b"\xff\xd9"
 _tag = functools.cache(pydicom.tag.Tag)
 
 
@@ -41,30 +41,51 @@ def numbers(attributes: pydicom.Dataset, keyword: str) -> tuple[float, ...]:
 
 def meaning_of(dataset: pydicom.Dataset, frame: int) -> Meaning:
     modality = units.modality_named(str(_value(dataset, "Modality") or ""))
+    if _value(dataset, "SegmentSequence"):
+        return Meaning("SEG")
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
         return Meaning(modality, units.RANGES[8], is_colour=True)
     if dataset.SamplesPerPixel == 3:
         return Meaning(modality, units.RANGES[dataset.BitsStored], is_colour=True)
-    names = {
-        int(segment.SegmentNumber): str(segment.get("SegmentLabel", ""))
-        for segment in _value(dataset, "SegmentSequence") or ()
-    }
-    return Meaning(modality, _units(dataset, frame, modality), class_names=names)
+    return Meaning(modality, _units(dataset, frame, modality))
 
 
 def stored_frames(dataset: pydicom.Dataset) -> Array:
     """[frames, rows, columns, samples], with colours as RGB."""
     syntax = dataset.file_meta.TransferSyntaxUID
-    if syntax in (*uid.JPEGTransferSyntaxes, *uid.JPEGLSTransferSyntaxes):
-        # libjpeg makes up the rest of a frame that was cut short.
+    is_jpeg_2000 = syntax in uid.JPEG2000TransferSyntaxes
+    if is_jpeg_2000 or syntax in (*uid.JPEGTransferSyntaxes, *uid.JPEGLSTransferSyntaxes):
+        # The decoders make up the rest of a frame that was cut short.
         count = int(_value(dataset, "NumberOfFrames") or 1)
+        start = _START_OF_TILE if is_jpeg_2000 else _START_OF_SCAN
         for frame in generate_frames(dataset.PixelData, number_of_frames=count):
-            if frame.rfind(_END_OF_IMAGE) < frame.rfind(_START_OF_SCAN):
+            if frame.rfind(_END_OF_IMAGE) < frame.rfind(start):
                 raise ValueError("its JPEG data is cut short")
+    elif (_value(dataset, "HighBit") or 0) >= (_value(dataset, "BitsStored") or math.inf):
+        return _from_high_bits(dataset)
     if syntax == uid.JPEGBaseline8Bit:
         # Decoders round differently. This is the one that reads JPEG files too.
         dataset.pixel_array_options(decoding_plugin="pillow")
     return dataset.pixel_array.reshape(-1, dataset.Rows, dataset.Columns, dataset.SamplesPerPixel)
+
+
+def _from_high_bits(dataset: pydicom.Dataset) -> Array:
+    """Writers that lower BitsStored often leave HighBit, so the values must show which is meant."""
+    bits, shift = dataset.BitsStored, dataset.HighBit + 1 - dataset.BitsStored
+    dataset.pixel_array_options(correct_unused_bits=False)
+    words = dataset.pixel_array.reshape(-1, dataset.Rows, dataset.Columns, dataset.SamplesPerPixel)
+    least = -(1 << bits - 1) if dataset.PixelRepresentation else 0
+    fitting = [
+        values
+        for values in ([words] if (words % (1 << shift)).any() else [words, words >> shift])
+        if least <= int(values.min()) and int(values.max()) < least + (1 << bits)
+    ]
+    if len(fitting) != 1 and words.any():
+        raise ValueError(
+            f"its HighBit is {dataset.HighBit} and its BitsStored {bits}, so its values could be "
+            "in the upper bits or the lower"
+        )
+    return fitting[0]
 
 
 def real_values(dataset: pydicom.Dataset, frame: int, stored: Array) -> Array:

@@ -3,12 +3,15 @@
 It drops a few header fields that change what the numbers mean, so those are read here.
 """
 
+import contextlib
 import functools
+import gzip
 import itertools
 import math
+import os
 import re
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +23,7 @@ from farpoint.importers import units
 from farpoint.importers.grid import Array, Grid
 from farpoint.importers.reading import reading
 from farpoint.importers.scan import LPS_TO_RAS, Meaning, Scan, towards_ras
+from farpoint.linux import memfd_create
 
 _itk: Any = SimpleITK
 
@@ -38,9 +42,15 @@ _MILLIMETRES = {
 
 def read_itk(path: Path) -> Scan:
     with reading(path):
-        reader = _reader(path)
         header, header_bytes = _text_header(path)
-        size, dimensions = reader.GetSize(), reader.GetDimension()
+        name = _data_name(header)
+        if "%" in name or name.split()[:1] == ["LIST"]:
+            raise SetupError(
+                f"{path} has its values in {name!r}, which ITK takes for a list of files: save it "
+                "as one .nrrd or .mha file, or take any % out of that name"
+            )
+        with _reader(path, header, header_bytes) as reader:
+            size, dimensions = reader.GetSize(), reader.GetDimension()
         channels = reader.GetNumberOfComponents() * math.prod(size[3:])
         meaning = Meaning(
             modality=units.modality_named(header.get("modality", "").removeprefix("MET_MOD_")),
@@ -53,7 +63,12 @@ def read_itk(path: Path) -> Scan:
         if dimensions == 2:
             stated = {"elementspacing", "elementsize", "spacings", "space directions"} & {*header}
             grid = Grid.of_picture(size[::-1], spacing[::-1].tolist() if stated else None)
-            return Scan(path, channels, grid, read, meaning)
+            directions = tuple(map(round, reader.GetDirection()))
+            has_origin = {"offset", "origin", "position", "space origin"} & {*header}
+            origin = (
+                tuple(np.divide(reader.GetOrigin(), reader.GetSpacing())) if has_origin else None
+            )
+            return Scan(path, channels, grid, read, meaning, directions=directions, origin=origin)
         _check_orientation(reader, header, path)
         affine = np.eye(4)
         affine[:3, :3] = np.reshape(reader.GetDirection(), (dimensions, -1))[:3, :3] * spacing
@@ -66,22 +81,50 @@ def data_file(path: Path) -> Path | None:
     """The file with the values of a header that stands alone."""
     with reading(path):
         header, _ = _text_header(path)
-    name = header.get("elementdatafile") or header.get("data file") or header.get("datafile")
-    return path.parent / name if name and name.upper() != "LOCAL" else None
+    return path.parent / name if (name := _data_name(header)) else None
 
 
-def _reader(path: Path) -> Any:
+def _data_name(header: Mapping[str, str]) -> str:
+    name = header.get("elementdatafile") or header.get("data file") or header.get("datafile", "")
+    return "" if name.upper() == "LOCAL" else name
+
+
+@contextlib.contextmanager
+def _reader(path: Path, header: Mapping[str, str], header_bytes: int) -> Iterator[Any]:
     reader = _itk.ImageFileReader()
     reader.SetImageIO("NrrdImageIO" if _is_nrrd(path) else "MetaImageIO")
-    reader.SetFileName(str(path))
-    try:
-        reader.ReadImageInformation()
-    except RuntimeError as error:
-        # The lines before the last trace ITK's own source files.
-        raise ValueError(
-            f"its header is not valid: {str(error).strip().splitlines()[-1]}"
-        ) from None
-    return reader
+    with open(memfd_create("header"), "wb", buffering=0) as amended:
+        reader.SetFileName(str(path))
+        if _is_nrrd(path) and "time" in header.get("kinds", "").split():
+            amended.write(_with_time_as_list(path, header, header_bytes))
+            reader.SetFileName(f"/proc/self/fd/{amended.fileno()}")
+        try:
+            reader.ReadImageInformation()
+        except RuntimeError as error:
+            # The lines before the last trace ITK's own source files.
+            raise ValueError(
+                f"its header is not valid: {str(error).strip().splitlines()[-1]}"
+            ) from None
+        yield reader
+
+
+def _with_time_as_list(path: Path, header: Mapping[str, str], header_bytes: int) -> bytes:
+    """A header for the same values. ITK wants a direction in space for time, but not for a list."""
+    with path.open("rb") as file:
+        lines = file.read(header_bytes).splitlines()
+    name = _data_name(header)
+    own = {
+        "kinds": header["kinds"].replace("time", "list"),
+        "line skip": _skipped_lines(header) + (0 if name else len(lines)),
+        "data file": (path.parent / (name or path.name)).absolute(),
+    }
+    replaced = (b"kinds:", b"line skip:", b"lineskip:", b"data file:", b"datafile:")
+    kept = [each for each in lines if each and not each.lower().startswith(replaced)]
+    return b"\n".join([*kept, *(os.fsencode(f"{key}: {own[key]}") for key in own), b""])
+
+
+def _skipped_lines(header: Mapping[str, str]) -> int:
+    return int(header.get("line skip") or header.get("lineskip", "0"))
 
 
 def _is_nrrd(path: Path) -> bool:
@@ -93,7 +136,7 @@ def _text_header(path: Path) -> tuple[dict[str, str], int]:
     header = {}
     with path.open("rb") as file:
         for line in itertools.islice(file, _HEADER_LINES_MAX):
-            text = line.decode("latin-1").strip()
+            text = os.fsdecode(line.strip())
             if field := _FIELD.fullmatch(text):
                 header[field[1].lower()] = field[2]
             if "elementdatafile" in header or (not text and _is_nrrd(path)):
@@ -125,24 +168,36 @@ def _check_orientation(reader: Any, header: Mapping[str, str], path: Path) -> No
         )
 
 
-def _segment_names(header: Mapping[str, str]) -> dict[int, str]:
+def _segment_names(header: Mapping[str, str]) -> dict[str, str]:
     """3D Slicer numbers each file's segments in the order in which they were drawn."""
-    return {
-        int(number): header.get(key.replace("_labelvalue", "_name"), "")
-        for key, number in header.items()
-        if re.fullmatch(r"segment\d+_labelvalue", key)
-        and header.get(key.replace("_labelvalue", "_layer"), "0") == "0"
-    }
+    names = {}
+    for key, name in header.items():
+        if found := re.fullmatch(r"segment(\d+)_name", key):
+            # Before it had layers, each segment was a channel.
+            layer = int(header.get(f"segment{found[1]}_layer", found[1]))
+            number = header.get(f"segment{found[1]}_labelvalue")
+            layer = 0 if number and f"segment{found[1]}_layer" not in header else layer
+            names[f"segment {int(number or 1)}" + (f" of layer {layer}" if layer else "")] = name
+    return names
+
+
+def _verify(path: Path, header: Mapping[str, str], header_bytes: int) -> None:
+    """ITK stops short of the checksum, or prints a line and returns the damaged values."""
+    is_gzip = header.get("encoding", "").lower() in ("gz", "gzip")
+    if is_gzip or header.get("compresseddata", "").lower().startswith(("t", "1")):
+        detached = data_file(path)
+        content = detached.read_bytes() if detached else path.read_bytes()[header_bytes:]
+        if is_gzip:
+            gzip.decompress(content.split(b"\n", _skipped_lines(header))[-1])
+        else:
+            zlib.decompress(content, zlib.MAX_WBITS | 32)
 
 
 def _read(path: Path, header: Mapping[str, str], header_bytes: int) -> Array:
-    if header.get("compresseddata", "").lower() == "true":
-        # When the checksum fails, MetaImage's reader prints a line and returns the damaged values.
-        detached = data_file(path)
-        content = detached.read_bytes() if detached else path.read_bytes()[header_bytes:]
-        zlib.decompress(content, zlib.MAX_WBITS | 32)
+    _verify(path, header, header_bytes)
     try:
-        image = _reader(path).Execute()
+        with _reader(path, header, header_bytes) as reader:
+            image = reader.Execute()
     except RuntimeError:
         # For a MetaImage file that is cut short, ITK says that there is no such file.
         raise ValueError("its values are missing, cut short or damaged") from None

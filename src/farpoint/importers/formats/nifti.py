@@ -3,6 +3,7 @@
 import functools
 import json
 import math
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from farpoint.importers.scan import Meaning, Scan, scan_name, towards_ras
 _MILLIMETRES = {1: 1000.0, 3: 0.001}
 """By the header's code for metres and microns. Writers that leave it unset mean millimetres."""
 _TEMPLATE_CODE_MIN = 3
+_CLASS_STEP_MAX = 0.5
 
 
 def read_nifti(path: Path) -> Scan:
@@ -35,7 +37,20 @@ def read_nifti(path: Path) -> Scan:
         channels = math.prod(image.shape[3:]) * (len(colours) or 1)
         meaning = Meaning(units=units.RANGES[8], is_colour=True) if colours else _sidecar(path)
         read = functools.partial(_read, path, type(image), spatial)
-        return towards_ras(Scan(path, channels, _grid(image, spatial, path), read, meaning))
+        step = abs(float(getattr(image.dataobj, "slope", 1)))
+        is_fine = step <= _CLASS_STEP_MAX and not colours
+        whole = functools.partial(_read_whole, read, step) if is_fine else None
+        grid = _grid(image, spatial, path)
+        return towards_ras(Scan(path, channels, grid, read, meaning, read_classes=whole))
+
+
+def _read_whole(read: Callable[[], Array], step: float) -> Array:
+    """nibabel spreads a mask over all of an integer type's steps, so class 2 comes back as 1.99."""
+    values = read()
+    whole = np.rint(values)
+    is_nearest = np.allclose(values, whole, rtol=1e-6, atol=step / 2)
+    # Fractions that were rounded to such steps lie near whole numbers only if they are tiny.
+    return whole if is_nearest and len(np.unique(whole)) == len(np.unique(values)) else values
 
 
 def _read(path: Path, kind: type[nibabel.nifti1.Nifti1Image], spatial: tuple[int, ...]) -> Array:

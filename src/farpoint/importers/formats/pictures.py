@@ -1,6 +1,8 @@
 """PNG, JPEG, TIFF and BMP files, upright and with higher always brighter. Pages become channels."""
 
 import functools
+import re
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -15,14 +17,20 @@ from farpoint.importers.scan import Meaning, Scan
 _FORMATS = ("PNG", "JPEG", "TIFF", "BMP")
 _GREY_MODES = ("1", "L", "LA", "I", "F")
 _SIGNED = 2
+_UNSIGNED = 1
 _WHITE_IS_ZERO = 0
+_PNG_METADATA = re.compile(b"eXIf|tEXt|zTXt|iTXt")
+_START_OF_SCAN, _END_OF_IMAGE = b"\xff\xda", b"\xff\xd9"
 
 
 def read_picture(path: Path) -> Scan:
     with reading(path), Image.open(path, formats=_FORMATS) as image:
-        # Not the PNG class's own method, which decodes the whole picture.
-        tags = Image.Image.getexif(image)
-        _check_depth(image, tags, path)
+        stored = str(getattr(image, "tile", ""))
+        # A PNG's tags may follow its pixels, and Pillow looks there only by decoding it all.
+        is_bare = image.format == "PNG" and not _PNG_METADATA.search(path.read_bytes())
+        tags = Image.Exif() if is_bare else image.getexif()
+        _check_depth(image, stored, tags, path)
+        _check_description(image, tags, path)
         orientation = tags.get(ExifTags.Base.Orientation, 1)
         # Pillow already gives a TIFF's upright size.
         is_swapped = orientation in (5, 6, 7, 8) and image.format != "TIFF"
@@ -30,6 +38,7 @@ def read_picture(path: Path) -> Scan:
         is_deep = image.mode.startswith("I;16")
         is_colour = not (is_deep or image.mode in _GREY_MODES)
         unit = units.RANGES[16] if is_deep else "" if image.mode in ("I", "F") else units.RANGES[8]
+        palette, codec = functools.partial(_palette, path), image.info.get("compression")
         return Scan(
             path,
             _pages(image) * (3 if is_colour else 1),
@@ -38,7 +47,30 @@ def read_picture(path: Path) -> Scan:
             Meaning(units=unit, is_colour=is_colour),
             has_exif_turn=orientation in range(2, 9),
             read_classes=functools.partial(_read, path, None) if image.mode in ("P", "1") else None,
+            read_palette=None if is_colour and image.mode != "P" else palette,
+            is_lossy=image.format in ("JPEG", "MPO") or codec in ("jpeg", "tiff_jpeg", "webp"),
+            depth="0 to 1" if image.mode == "1" else None if image.mode == "P" else unit or None,
         )
+
+
+def _palette(path: Path) -> dict[str, str]:
+    """The colour of each number that is used. Without a palette, zero is black."""
+    with reading(path), Image.open(path, formats=_FORMATS) as image:
+        if image.mode != "P":
+            return {"class 0": "#000000"} | ({"class 1": "#ffffff"} if image.mode == "1" else {})
+        colours = bytes(image.getpalette() or ())
+        used = (int(at) for at in np.flatnonzero(image.histogram()))
+        return {f"class {at}": f"#{colours[3 * at : 3 * at + 3].hex()}" for at in used}
+
+
+def _check_description(image: Image.Image, tags: Image.Exif, path: Path) -> None:
+    """ImageJ and tifffile keep there what TIFF's own tags do not say."""
+    text = str(tags.get(ExifTags.Base.ImageDescription, "")) if image.format == "TIFF" else ""
+    stated = dict(re.findall(r"^(\w+)=(.*)", text, re.MULTILINE)) if "ImageJ=" in text else {}
+    if int(stated.get("images", 1)) > _pages(image) or '"truncated": true' in text:
+        raise SetupError(f"{path} is a stack that lists only some of its pages: save it as NRRD")
+    if "cf" in stated:
+        raise SetupError(f"{path} has values that ImageJ calibrated: save it with 32 bits")
 
 
 def _pages(image: Image.Image) -> int:
@@ -46,9 +78,8 @@ def _pages(image: Image.Image) -> int:
     return 1 if image.format == "MPO" else getattr(image, "n_frames", 1)
 
 
-def _check_depth(image: Image.Image, tags: Image.Exif, path: Path) -> None:
+def _check_depth(image: Image.Image, stored: str, tags: Image.Exif, path: Path) -> None:
     """Pillow would cut these to eight unsigned bits."""
-    stored = str(getattr(image, "tile", ""))
     is_deep = ";16" in stored or 16 in np.ravel(tags.get(ExifTags.Base.BitsPerSample, 8))
     if is_deep and image.format != "BMP" and not image.mode.startswith(("I", "F")):
         raise SetupError(f"{path} has 16-bit colours: save it with 8, or as grey, or as NRRD")
@@ -63,12 +94,46 @@ def _read(path: Path, is_colour: bool | None) -> Array:
         image.verify()
     # Given a path, Pillow 11 maps a TIFF that is to be turned with the wrong shape.
     with path.open("rb") as file, Image.open(file, formats=_FORMATS) as image:
-        pages = zip(range(_pages(image)), ImageSequence.Iterator(image), strict=False)
-        return np.concatenate([_page(page, is_colour, path) for _, page in pages])
+        values, mode = [], image.mode
+        for _, page in zip(range(_pages(image)), ImageSequence.Iterator(image), strict=False):
+            if page.mode != mode:
+                raise SetupError(f"{path} has pages of differing depth or colour: save them alike")
+            _verify(page, path)
+            values.append(_page(page, is_colour, path))
+        return np.concatenate(values)
+
+
+def _verify(page: Image.Image, path: Path) -> None:
+    """The decoders make up the end of JPEG data, and stop short of deflate's checksum."""
+    if page.format in ("JPEG", "MPO"):
+        _check_jpeg(path.read_bytes())
+    codec = page.info.get("compression")
+    if codec in ("jpeg", "tiff_adobe_deflate", "tiff_deflate"):
+        tags, tag = page.getexif(), ExifTags.Base
+        starts = np.ravel(tags.get(tag.StripOffsets) or tags[tag.TileOffsets])
+        sizes = np.ravel(tags.get(tag.StripByteCounts) or tags[tag.TileByteCounts])
+        with path.open("rb") as file:
+            for start, size in zip(starts, sizes, strict=True):
+                file.seek(start)
+                (_check_jpeg if codec == "jpeg" else zlib.decompress)(file.read(size))
+
+
+def _check_jpeg(content: bytes) -> None:
+    # Past the header's segments, which may hold a thumbnail with markers of its own.
+    at = 2
+    while (at := content.find(b"\xff", at)) >= 0 and content[at : at + 2] != _START_OF_SCAN:
+        is_filler = content[at + 1 : at + 2] in (b"\xff", b"\x00")
+        at += 1 if is_filler else 2 + int.from_bytes(content[at + 2 : at + 4], "big")
+    if at < 0 or content.find(_END_OF_IMAGE, at) < 0:
+        raise ValueError("its JPEG data is cut short")
 
 
 def _page(page: Image.Image, is_colour: bool | None, path: Path) -> Array:
-    photometric = page.getexif().get(ExifTags.Base.PhotometricInterpretation)
+    tags = page.getexif()
+    photometric = tags.get(ExifTags.Base.PhotometricInterpretation)
+    # Pillow takes these for signed.
+    is_unsigned = page.format == "TIFF" and page.mode == "I"
+    is_unsigned &= _UNSIGNED in np.ravel(tags.get(ExifTags.Base.SampleFormat, _UNSIGNED))
     # Pillow inverts only those of up to eight bits.
     is_inverted = page.format == "TIFF" and photometric == _WHITE_IS_ZERO
     page = ImageOps.exif_transpose(page)
@@ -77,6 +142,8 @@ def _page(page: Image.Image, is_colour: bool | None, path: Path) -> Array:
     if page.mode.startswith(("I", "F")):
         if is_inverted and not page.mode.startswith("I;16"):
             raise SetupError(f"{path} has zero for white but no value for black: save it again")
+        if is_unsigned:
+            return np.asarray(page).view(np.uint32)[None]
         return 65535 - np.asarray(page)[None] if is_inverted else np.asarray(page)[None]
     if page.has_transparency_data and np.asarray(page.convert("RGBA"))[..., 3].min() < 255:
         raise SetupError(f"{path} is partly transparent: save it on a background")
