@@ -57,3 +57,25 @@ def write_picture(path, values, **options):
 def corners(field):
     """The first voxel of each record's channels."""
     return field.flatten(2)[:, :, 0].tolist()
+
+
+def write_nrrd(path, values, *fields, directions="(1,0,0) (0,1,0) (0,0,1)"):
+    lines = [
+        *("NRRD0005", "type: uchar", f"dimension: {values.ndim}", "encoding: raw"),
+        f"sizes: {' '.join(map(str, values.shape))}",
+        *("space: left-posterior-superior", f"space directions: {directions}", *fields, "", ""),
+    ]
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes("\n".join(lines).encode() + values.astype(np.uint8).tobytes("F"))
+
+
+def write_segments(path, *layers):
+    """As 3D Slicer saves them. Each layer is its segments' names."""
+    segments = [(at, *each) for at, names in enumerate(layers) for each in enumerate(names, 1)]
+    fields = [
+        f"Segment{number}_{key}:={value}"
+        for number, segment in enumerate(segments)
+        for key, value in zip(("Layer", "LabelValue", "Name"), segment, strict=True)
+    ]
+    values, kinds = np.ones((len(layers), 4, 4, 4)), "kinds: list domain domain domain"
+    write_nrrd(path, values, kinds, *fields, directions="none (1,0,0) (0,1,0) (0,0,1)")

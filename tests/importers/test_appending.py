@@ -3,11 +3,21 @@
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from farpoint.errors import SetupError
 from farpoint.importers.appending import gather_more
+from farpoint.importers.dataset import import_fields
 from farpoint.importers.options import Labels, Sources
-from tests.importers.exports import VOLUME, placed_at, write_nifti, write_series
+from tests.importers.exports import (
+    VOLUME,
+    corners,
+    placed_at,
+    write_nifti,
+    write_picture,
+    write_segments,
+    write_series,
+)
 
 
 @pytest.fixture
@@ -99,3 +109,93 @@ def test_a_dataset_that_records_no_classes_takes_only_numbers(steward, appended,
     with pytest.raises(SetupError, match="does not record the classes"):
         appended(labels=table("ill"), classes={"labels": ["well", "ill"]})
     assert appended(labels=table(1))["labels"].tolist() == [1]
+
+
+@pytest.fixture
+def grown(steward):
+    """Append, and give back the stored fields."""
+
+    def run(*paths, **options):
+        old = steward.store.describe("d")
+        pairs = [path if isinstance(path, tuple) else (None, path) for path in paths]
+        fields = gather_more(Sources(pairs, **options), old.fields, old.descriptions)
+        import_fields(steward, "d", fields, append_to=old.version)
+        return steward.store.open("d").fields
+
+    return run
+
+
+def forget_facts(steward):
+    """As a dataset is that was imported before they were kept."""
+    fields = {name: each.clone() for name, each in steward.store.open("d").fields.items()}
+    known = steward.store.describe("d").descriptions
+    bare = {name: replace(each, facts=()) for name, each in known.items()}
+    steward.add_dataset("d", fields, overwrite=True, descriptions=bare)
+
+
+@pytest.mark.parametrize("has_facts", [True, False])
+def test_each_channel_keeps_its_units(steward, imported, grown, scans, has_facts):
+    options = {"patterns": {"scans": ["ct", "pet"]}, "channels": {"scans": ["CT", "PET"]}}
+    write_series(scans / "a/ct")
+    write_series(scans / "a/pet", Modality="PT", Units="BQML", SeriesNumber=2)
+    imported(scans, **options)
+    if not has_facts:
+        forget_facts(steward)
+        assert len(grown(scans, **options)["scans"]) == 2
+    write_series(scans / "a/pet", Modality="PT", Units="GML", SeriesNumber=2)
+    with pytest.raises(SetupError, match="SUVbw, but it has Bq/ml"):
+        grown(scans, **options)
+
+
+@pytest.mark.parametrize("has_facts", [True, False])
+def test_channels_keep_their_order(steward, imported, grown, scans, has_facts):
+    write_nifti(scans / "p/p_t1.nii", VOLUME * 0 + 1)
+    write_nifti(scans / "p/p_flair.nii", VOLUME * 0 + 2)
+    imported(scans, patterns={"scans": ["*t1*", "*flair*"]})
+    if not has_facts:
+        forget_facts(steward)
+    for options in ({}, {"channels": {"scans": ["FLAIR", "T1"]}}):
+        with pytest.raises(SetupError, match="order"):
+            grown(scans, **options)
+    found = grown(scans, patterns={"scans": ["*_t1.nii", "*_flair.nii"]})
+    assert corners(found["scans"]) == [[1, 2], [1, 2]]
+    with pytest.raises(SetupError, match="order"):
+        grown(scans, patterns={"scans": ["*flair*", "*t1*"]})
+
+
+def test_segments_keep_their_numbers_over_several_appends(imported, grown, scans):
+    write_segments(scans / "a.seg.nrrd", ["liver"])
+    imported(("masks", scans))
+    write_segments(scans / "a.seg.nrrd", ["liver", "tumour"])
+    grown(("masks", scans))
+    for names in (["tumour", "liver"], ["liver", "cyst"]):
+        write_segments(scans / "a.seg.nrrd", names)
+        with pytest.raises(SetupError, match="number the segments"):
+            grown(("masks", scans))
+
+
+def test_pictures_keep_their_scale(imported, grown, scans):
+    write_picture(scans / "a.tif", np.full((4, 4), 0.5, np.float32))
+    imported(scans)
+    write_picture(scans / "a.tif", np.full((4, 4), 200, np.uint8))
+    with pytest.raises(SetupError, match="units"):
+        grown(scans)
+
+
+@pytest.mark.parametrize(("old", "new"), [(1, 255), (255, 1)])
+def test_masks_keep_their_scale(steward, imported, grown, scans, old, new):
+    write_picture(scans / "a.png", np.zeros((4, 4), np.uint8))
+    write_picture(scans / "b.png", np.tri(4, dtype=np.uint8) * old)
+    imported(("masks", scans))
+    grown(("masks", scans))
+    write_picture(scans / "b.png", np.tri(4, dtype=np.uint8) * new)
+    with pytest.raises(SetupError, match="one class or two"):
+        grown(("masks", scans))
+    assert len(steward.store.open("d").fields["masks"]) == 4
+
+
+def test_classes_do_not_renumber_the_masks_of_an_append_alone(imported, grown, scans):
+    write_picture(scans / "a.png", np.tri(4, dtype=np.uint8) * 255)
+    imported(("masks", scans))
+    with pytest.raises(SetupError, match="the dataset with 255"):
+        grown(("masks", scans), classes={"masks": ["0:none", "255:lesion"]})

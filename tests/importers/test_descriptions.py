@@ -24,3 +24,14 @@ def test_a_researcher_reads_the_descriptions_after_a_restart():
         with cluster.connect() as session:
             found = session.sites[site].datasets()["d"].descriptions
     assert found == {**described, "age": fp.FieldDescription()}
+
+
+def test_what_is_kept_for_appends_stays_at_the_site():
+    kept = fp.FieldDescription(is_mask=True, facts=(("name of scan 0, segment 3", "9f2c"),))
+    with fp.LocalCluster(sites=1, rtt_ms=1) as cluster:
+        [site] = cluster.site_names
+        cluster.add_dataset(site, "d", {"masks": torch.zeros(12, 2)}, {"masks": kept})
+        cluster.grant(site, "d")
+        with cluster.connect() as session:
+            found = session.sites[site].datasets()["d"].descriptions
+    assert found == {"masks": fp.FieldDescription(is_mask=True)}

@@ -54,14 +54,15 @@ def _joined(field: Field, old: FieldDescription | None) -> Field:
 def _check_order(name: str, old: FieldDescription, new: Field, sources: Sources) -> None:
     """Channels with no names were ordered by --match, and the layout's order may be another."""
     names = new.description.channels or ()
-    is_chosen = name in sources.patterns or name in sources.channels
-    if old.channels is None and len(names) > 1 and new.facts and not is_chosen:
-        kept = dict(old.facts)
-        if [kept.get(f"source of scan {at}") for at in range(len(names))] != [*names]:
-            raise SetupError(
-                f"the new {name!r} have the channels {_text(names)}, but the dataset's may be in "
-                "another order: give --match once for each channel, as for its import"
-            )
+    if old.channels or name in sources.patterns or not names or new.scans_a_record < 2:
+        return
+    kept = dict(old.facts)
+    keys = [f"source of scan {at}" for at in range(new.scans_a_record)]
+    if not all(key in kept and kept[key] == new.facts.get(key) for key in keys):
+        raise SetupError(
+            f"the new {name!r} have the channels {_text(names)}, but the dataset's may be in "
+            "another order: give --match once for each channel, as for its import"
+        )
 
 
 def _fitted_alike(sources: Sources, stored: Mapping[str, Layout], known: _Descriptions) -> Sources:

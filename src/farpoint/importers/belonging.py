@@ -1,5 +1,6 @@
 """Checks that the files of a record are of one patient and one visit, and that none is left out."""
 
+import itertools
 import re
 from collections.abc import Collection, Sequence
 from pathlib import Path
@@ -15,6 +16,7 @@ _BOUNDARY = re.compile(r"[-_. ]+|(?<=[^0-9])(?=[0-9])")
 _VISIT = re.compile(
     r"(?<![a-z0-9])(?:(?P<entity>sub|ses|run)-(?P<label>[a-z0-9]+)"
     r"|(?P<word>session|ses|visit|timepoint|tp|week|month|year|day)[-_ ]?(?P<number>[0-9]+)"
+    r"|(?P<stage>baseline|follow[-_ ]?up|pre-?op|post-?op)(?![a-z])"
     r"|(?P<date>(?:19|20)[0-9]{2}-?[01][0-9]-?[0-3][0-9])(?![0-9]))"
 )
 
@@ -30,6 +32,8 @@ class Member(NamedTuple):
     patterns: Sequence[str]
     is_apart: bool
     """It need not line up with the others."""
+    study: str
+    frame_of_reference: str
 
 
 def require_one_patient(members: Sequence[Member], records: Collection[str]) -> None:
@@ -49,10 +53,13 @@ def require_one_patient(members: Sequence[Member], records: Collection[str]) -> 
                 f"{each.path} is in the folder of {folder!r}, but is named after {stem!r}: "
                 "move it, or correct its name"
             )
-        scans = [other for other in nested if each.is_mask and not other.is_mask]
-        if scans and all(_are_siblings(stem, stems[other.path]) for other in scans):
-            if not each.patterns:
-                raise _strangers(each, scans[0], "name")
+    scans = [each for each in members if not each.is_mask]
+    for mask in (each for each in nested if each.is_mask and not each.patterns):
+        if scans and all(any(map(_are_siblings, _names(mask), _names(each))) for each in scans):
+            raise SetupError(
+                f"{mask.path} and {scans[0].path} are numbered differently, so they may be of two "
+                "patients or visits: give each record its own files, or pick the mask with --match"
+            )
 
 
 def require_one_visit(members: Sequence[Member]) -> None:
@@ -68,6 +75,18 @@ def require_one_visit(members: Sequence[Member]) -> None:
                 raise _strangers(each, next(iter(seen.values())), "visit")
             if not each.is_mask:
                 seen[label] = each
+    dicom = [each for each in members if each.study and not each.is_apart]
+    for one, other in itertools.pairwise(dicom):
+        # Scans that were registered to each other share a frame of reference.
+        is_joined = one.frame_of_reference and one.frame_of_reference == other.frame_of_reference
+        # Visits that their paths tell apart were asked for, or refused above.
+        is_asked = _visit(one.inside) != _visit(other.inside) and other.patterns
+        if one.study != other.study and not (is_joined or is_asked):
+            raise SetupError(
+                f"{one.path} and {other.path} would be one record, but they differ in their study "
+                "and frame of reference, as two visits do: give each record its own files, "
+                "register them, or give --own-grid FIELD if they need not line up"
+            )
 
 
 def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str, str]]) -> None:
@@ -87,7 +106,8 @@ def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str,
         name = scan_name(path.name).lower()
         heads = {name[: found.start()] for found in re.finditer(r"[-_. ]|$", name)}
         tails = {name[found.end() :] for found in _BOUNDARY.finditer(name)}
-        if not (starts & {*heads, split_name(name)[0]} or ends & {name, *tails}):
+        owner, kind = split_name(name)
+        if not (starts & {*heads, owner} or ends & ({name, *tails} if kind is None else {owner})):
             raise SetupError(
                 f"--match picks no scan of the record of {path}: correct --match, move that "
                 "record out, or give --each-scan if only the files that match are wanted"
@@ -96,6 +116,12 @@ def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str,
 
 def _is_file(member: Member) -> bool:
     return member.inside.name == member.path.name and not member.patient
+
+
+def _names(member: Member) -> list[str]:
+    """Those below the record's own folder."""
+    names = list(member.inside.parts[1:])
+    return [*names[:-1], split_name(names[-1])[0]] if names and _is_file(member) else names
 
 
 def _are_siblings(one: str, other: str) -> bool:
@@ -107,15 +133,15 @@ def _are_siblings(one: str, other: str) -> bool:
 
 def _visit(path: Path) -> dict[str, str]:
     return {
-        found["entity"] or found["word"] or "date": (
-            found["label"] or found["number"] or found["date"].replace("-", "")
-        ).lstrip("0")
+        found["entity"] or found["word"] or str(found.lastgroup): (
+            re.sub("[-_ ]", "", found[str(found.lastgroup)]).lstrip("0")
+        )
         for found in _VISIT.finditer(str(path).lower())
     }
 
 
 def _is_asked(word: str, label: str, patterns: str) -> bool:
-    return label[:4] in patterns if word == "date" else word in patterns
+    return (label[:4] if word in ("date", "stage") else word) in patterns.replace("-", "")
 
 
 def _strangers(one: Member, other: Member, topic: str) -> SetupError:

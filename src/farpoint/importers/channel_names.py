@@ -1,6 +1,6 @@
-"""Checks that the names given with --channels are those of the channels, in their order."""
+"""Checks that the names given with --channels or --classes fit those that the files have."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from farpoint.errors import SetupError
 from farpoint.importers.file_names import channel_named, is_usual_channel, words_in
@@ -15,7 +15,7 @@ def require_no_override(field: str, stated: Sequence[str], known: Sequence[str])
         if own in COLOURS:
             is_wrong = name.strip()[:1].lower() in {each[0] for each in COLOURS} - {own[0]}
         elif is_usual_channel(own) and own != "MR":
-            is_wrong = not words[at] <= words_in(name)
+            is_wrong = not words[at] & words_in(name) or _fits_only_another(name, at, words)
         else:
             is_wrong = _fits_only_another(name, at, words)
         if is_wrong:
@@ -39,8 +39,16 @@ def require_the_scans_order(
             for path in [each.scan.path]
         ]
         asked = patterns or [""] * len(titles)
-        words = [words_in(f"{one} {other}") for one, other in zip(titles, asked, strict=True)]
-        is_wrong = any(_fits_only_another(name, at, words) for at, name in enumerate(stated))
+        words = [
+            words_in(f"{title} {pattern} {kind or ''} {scan.meaning.modality or ''}")
+            for title, pattern, kind, scan in zip(
+                titles, asked, found.kinds, record.scans, strict=True
+            )
+        ]
+        is_wrong = any(
+            _fits_only_another(name, at, words) or _is_another_kind(name, found.kinds[at] or "")
+            for at, name in enumerate(stated)
+        )
         if not patterns and record.origins[0].series:
             # Series are in the order of their descriptions, which the steward did not choose.
             unsure = [not words_in(name) <= own for name, own in zip(stated, words, strict=True)]
@@ -52,6 +60,25 @@ def require_the_scans_order(
                 f"not be {names} in that order: give --match once for each, in the order of "
                 "--channels"
             )
+
+
+def require_the_segments_numbers(found: ScanField, classes: Mapping[str, int]) -> None:
+    """`classes` has the value that stands for each in the files."""
+    values = {name.casefold(): value for name, value in classes.items()}
+    for scan in (scan for record in found.records for scan in record.scans):
+        for key, name in scan.meaning.class_names.items():
+            own = int(key.split()[1])
+            if (stated := values.get(name.casefold(), own)) != own:
+                raise SetupError(
+                    f"{scan.path} has {name!r} as {key}, but the classes have it as {stated}: "
+                    "correct --classes, or number the segments as it does, in one layer"
+                )
+
+
+def _is_another_kind(name: str, kind: str) -> bool:
+    """`kind` is what the files' names or `dataset.json` call the channel."""
+    stated = {each for each in words_in(name) - {"mr"} if is_usual_channel(channel_named(each))}
+    return bool(stated) and is_usual_channel(kind) and kind != "MR" and not stated & words_in(kind)
 
 
 def _fits_only_another(name: str, at: int, words: Sequence[set[str]]) -> bool:

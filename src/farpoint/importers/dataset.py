@@ -1,7 +1,7 @@
 """Lines up an import's files record by record, and streams them into the store."""
 
 import dataclasses
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from farpoint.importers.channel_names import require_no_override
 from farpoint.importers.facts import to_keep
 from farpoint.importers.field import Field, convert
 from farpoint.importers.file_names import channel_named
+from farpoint.importers.grid import Array
 from farpoint.importers.labels import read_labels
 from farpoint.importers.options import Sources, class_parts
 from farpoint.importers.records import Record
@@ -93,7 +94,16 @@ def import_fields(
                 values = convert(piece, field.dtype, path)
                 writer.write(field_name, values)
                 advance(values.nbytes)
+            if field.scales:
+                is_open = append_to and not field.description.classes
+                field.scales.require_one(_records(steward, name, field_name) if is_open else ())
     return writer.description.version, writer.record_ids
+
+
+def _records(steward: Steward, name: str, field: str) -> Iterator[Array]:
+    stored = steward.store.open(name).fields[field]
+    for at in range(stored.shape[0]):
+        yield stored[at : at + 1].real.float().numpy()
 
 
 def _read_paths(

@@ -7,6 +7,7 @@ from pathlib import Path
 import torch
 
 from farpoint.errors import SetupError
+from farpoint.importers.masks import Scales
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.tensors import dtype_name
 
@@ -28,6 +29,9 @@ class Field:
     """What the records are called in their source. These never reach the store."""
     facts: Mapping[str, str] = dataclasses.field(default_factory=dict)
     """All of them. The description keeps those that it does not say otherwise."""
+    scans_a_record: int = 0
+    scales: Scales | None = None
+    """For masks: what `pieces` saw of them."""
 
 
 def convert(values: torch.Tensor, dtype: torch.dtype, source: Path) -> torch.Tensor:

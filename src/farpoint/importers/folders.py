@@ -1,5 +1,6 @@
 """Finds every scan under a folder, from the headers alone."""
 
+import collections
 import dataclasses
 import fnmatch
 import functools
@@ -121,12 +122,18 @@ def _series(slices: Sequence["Slice"], root: Path, patterns: Sequence[str]) -> l
     for each in proper:
         if (numbers := _matching(patterns, each.path, root, each.description)) or not patterns:
             by_series.setdefault((each.series, numbers), []).append(each)
-    patients = {series.patient or series.study for series, _ in by_series}
-    for each in proper if patients else ():
-        if (each.series.patient or each.series.study) not in patients:
+    studies = {(series.patient, series.study) for series, _ in by_series}
+    patients = collections.Counter(patient for patient, _ in studies)
+    for each in proper if studies else ():
+        patient, study = each.series.patient, each.series.study
+        # Studies that share an ID may be of different people, as after anonymising.
+        is_spare = patients[patient] and (
+            each.path.parent != root or (patient and patients[patient] == 1)
+        )
+        if (patient, study) not in studies and not is_spare:
             raise SetupError(
-                f"nothing of the patient of {each.path} matches {' or '.join(map(repr, patterns))}"
-                ": correct --match, or move that patient out"
+                f"nothing of the {'study' if patients[patient] else 'patient'} of {each.path} "
+                f"matches {' or '.join(map(repr, patterns))}: correct --match, or move it out"
             )
     return [
         Found(scan, is_one_file, series, first.description, numbers, first.is_localiser)

@@ -102,6 +102,11 @@ def _line_names(table: Table) -> list[str]:
     return names
 
 
+def without_checksum(name: str) -> str:
+    """As older maps name a row that has no id."""
+    return re.sub(r"(?<= line )([0-9]+) \([0-9a-f]{8}\)$", r"\1", name)
+
+
 def _rows_by_name(
     table: Table, records: Sequence[Record | str], id_column: str | None, columns: Sequence[int]
 ) -> list[Row]:

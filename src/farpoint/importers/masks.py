@@ -1,5 +1,6 @@
 """A mask holds whole classes on one scale, and what may be one is never blended."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
@@ -8,6 +9,7 @@ from farpoint.errors import SetupError
 from farpoint.importers.grid import Array
 
 _WHITES = (255, 65535)
+_STORED = "the dataset"
 _CLASSES_MAX = 256
 _FEW_CLASSES = 8
 _FLAT_SHARE_MIN = 0.75
@@ -38,23 +40,36 @@ def looks_like_a_mask(values: Array) -> bool:
 
 
 class Scales:
-    """Sees each record of a mask whose classes are not named."""
+    """Sees each record of a field of masks, to find a class that is 1 here and 255 there."""
 
-    def __init__(self, field: str) -> None:
+    def __init__(self, field: str, has_classes: bool) -> None:
         self._field = field
-        self._tops: dict[float, Path] = {}
+        self._has_classes = has_classes
+        self._marks: dict[int, str] = {}
         self._has_both = False
 
-    def add(self, values: Array, path: Path) -> None:
-        if (top := float(values.real.max())) in (1, *_WHITES):
-            self._tops.setdefault(top, path)
-            self._has_both |= top > 1 and bool((values == 1).any())
+    def add(self, values: Array, source: str) -> bool:
+        """Whether the record shows its scale."""
+        marks = [1] if (values == 1).any() else []
+        if not self._has_classes or source == _STORED:
+            marks += {*_WHITES} & {float(values.real.max())}
+        self._marks = dict.fromkeys(map(int, marks), source) | self._marks
+        self._has_both |= len(marks) > 1
+        return bool(marks)
 
-    def require_one(self) -> None:
-        """Beside class 1 in one file, 255 is a class of its own, such as "unsure"."""
-        if len(self._tops) > 1 and not self._has_both:
-            (low, one), *_, (high, other) = sorted(self._tops.items())
+    def require_one(self, earlier: Iterable[Array]) -> None:
+        """The `earlier` records agree with each other, so one that fits speaks for all."""
+        for values in earlier if self._marks else ():
+            if self.add(values, _STORED) and self._is_one():
+                return
+        if not self._is_one():
+            (low, one), *_, (high, other) = sorted(self._marks.items())
+            both = f", or give --classes {self._field}=0:none,{low}:a,{high}:b"
             raise SetupError(
-                f"{one} marks with {low:g} and {other} with {high:g}, which could be one class or "
-                f"two: save them alike, or give --classes {self._field}=0:none,{low:g}:a,{high:g}:b"
+                f"{one} marks with {low} and {other} with {high}, which could be one class or "
+                f"two: number them alike{'' if _STORED in (one, other) else both}"
             )
+
+    def _is_one(self) -> bool:
+        """Beside class 1 in one file, 255 is a class of its own, such as "unsure"."""
+        return len(self._marks) < 2 or self._has_both

@@ -31,6 +31,10 @@ class Declared:
     channels: tuple[str, ...] | None = None
     classes: tuple[str, ...] | None = None
 
+    def channel_of(self, name: str) -> str | None:
+        found = _CHANNEL_FILE.fullmatch(name)
+        return dict(enumerate(self.channels or ())).get(int(found[2])) if found else None
+
 
 def training_folders(folder: Path) -> list[tuple[str | None, Path]] | None:
     """The fields of a whole nnU-Net or Decathlon dataset, if the folder is one."""

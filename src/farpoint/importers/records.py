@@ -78,6 +78,8 @@ def find_records(sources: Sources) -> list[ScanField]:
                 field.is_mask,
                 sources.patterns.get(field.name, ()),
                 field.name in sources.own_grids,
+                found.series.study if found.series else "",
+                found.scan.frame_of_reference,
             )
             for field, record in zip(fields, records, strict=True)
             for found in record.origins
@@ -238,7 +240,8 @@ def _field(
         channels = None
     records = [_record(each, is_mask) for each in sorted(groups, key=lambda each: each[0].name)]
     channels = None if is_mask or patterns else declared.channels or channels
-    said = ({each.kind for each in scans} for scans in zip(*groups, strict=True))
+    by_channel = zip(*groups, strict=True)
+    said = ({declared.channel_of(e.name) or e.kind for e in scans} for scans in by_channel)
     kinds = tuple(each.pop() if len(each) == 1 else None for each in said)
     return ScanField(name, folder, records, is_mask, channels, declared.classes, kinds)
 

@@ -9,7 +9,7 @@ import torch
 from farpoint.errors import SetupError
 from farpoint.importers import masks, units
 from farpoint.importers.alignment import aligned
-from farpoint.importers.channel_names import require_the_scans_order
+from farpoint.importers.channel_names import require_the_scans_order, require_the_segments_numbers
 from farpoint.importers.facts import facts_of
 from farpoint.importers.field import Field
 from farpoint.importers.fitting import Fit, channels_of, fitted
@@ -56,16 +56,22 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
         is_measured=name in sources.modalities,
     )
 
+    scales = masks.Scales(name, fit.classes is not None) if found.is_mask else None
+
+    if fit.classes is not None:
+        given = sources.classes_of(name)
+        titles = [title for _, title in class_parts(given)] if given else found.classes or ()
+        require_the_segments_numbers(found, dict(zip(titles, fit.classes, strict=True)))
+
     def pieces() -> Iterator[tuple[Path, torch.Tensor]]:
-        scales = masks.Scales(name)
         for path, values in fitted(records, fit):
-            if found.is_mask and fit.classes is None:
-                scales.add(values, path)
+            if scales:
+                scales.add(values, str(path))
             yield path, torch.from_numpy(values)
-        scales.require_one()
 
     names, facts = [each.name for each in found.records], facts_of(found, sources)
-    return Field((len(records), *fit.shape), torch.float32, pieces, description, names, facts)
+    shape = (len(records), *fit.shape)
+    return Field(shape, torch.float32, pieces, description, names, facts, len(records[0]), scales)
 
 
 def _class_values(found: ScanField, sources: Sources) -> Sequence[int] | None:

@@ -30,7 +30,10 @@ class FieldDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=
     pad_value: float | None = None
     """Import cropped the records about their centres, or padded them with this."""
     facts: tuple[tuple[str, str], ...] = ()
-    """What import knew of each channel and class, which an append must agree with."""
+    """What import knew of each channel and class, which an append must agree with.
+
+    They stay at the site, since one record may be the source of one.
+    """
 
 
 def checked(

@@ -330,6 +330,8 @@ class Gate:
         if grant:
             terms = (grant.release, grant.min_records, grant.expires)
             described = dict.fromkeys(dataset.fields, FieldDescription()) | dataset.descriptions
+            # A fact may come from a single record.
+            described = {field: replace(each, facts=()) for field, each in described.items()}
             info = DatasetInfo(dataset.name, dataset.fields, None, *terms, described)
         if grant and grant.release == "private":
             balance = self._budgets.balance(dataset.name, self._researcher)
