@@ -1,10 +1,13 @@
 """A researcher's profile and a site's settings, as read from and written to TOML."""
 
+import contextlib
 import hashlib
+import math
 import os
 import re
 import stat
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
@@ -32,6 +35,7 @@ _NAME_RULES: dict[Role, tuple[str, str]] = {
     ),
 }
 _ADDRESS = re.compile(r"(?:\[(?P<ipv6>[0-9A-Fa-f:.]+)\]|(?P<host>[\w.-]+)):(?P<port>[0-9]{1,5})")
+_OWN_CGROUPS, _CGROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 
 _Positive = Annotated[int, msgspec.Meta(gt=0)]
 _Settings = TypeVar("_Settings", bound=msgspec.Struct)
@@ -45,7 +49,40 @@ def check_name(role: Role, name: str) -> None:
 
 
 def usable_cores() -> int:
-    return len(os.sched_getaffinity(0))
+    """Those that this process may run on, or fewer if its container or service has a quota."""
+    quotas = [
+        *_cgroup_limits("", "cpu.max"),
+        *_cgroup_limits("cpu", "cpu.cfs_quota_us", "cpu.cfs_period_us"),
+    ]
+    cores = (math.ceil(quota / period) for quota, period in quotas)
+    return min([len(os.sched_getaffinity(0)), *cores])
+
+
+def usable_memory_bytes() -> int:
+    """The machine's, or less if this process's container or service has a limit."""
+    limits = [
+        *_cgroup_limits("", "memory.max"),
+        *_cgroup_limits("", "memory.high"),
+        *_cgroup_limits("memory", "memory.limit_in_bytes"),
+    ]
+    return min([int(psutil.virtual_memory().total), *(limit for (limit,) in limits)])
+
+
+def _cgroup_limits(controller: str, *names: str) -> Iterator[list[int]]:
+    """The numbers in those files, for this process's cgroup and each above it that sets them.
+
+    Version 2 of cgroups has no controller's name. In a container, the top may be all that shows.
+    """
+    for line in _OWN_CGROUPS.read_text().splitlines() if _OWN_CGROUPS.exists() else ():
+        _, controllers, own = line.split(":", 2)
+        if controller in controllers.split(","):
+            group = Path(own.lstrip("/"))
+            for each in (group, *group.parents):
+                with contextlib.suppress(OSError):
+                    texts = [(_CGROUPS / controller / each / name).read_text() for name in names]
+                    # No limit is written "max" or "-1".
+                    if all(map(str.isdigit, words := " ".join(texts).split())):
+                        yield [int(word) for word in words]
 
 
 class Address:
@@ -108,9 +145,7 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The folder for grants, the audit log and run-time files."""
     peers: dict[str, Address] = {}
     """The only sites that this one dials."""
-    memory_bytes: _Positive = msgspec.field(
-        default_factory=lambda: psutil.virtual_memory().total // 2
-    )
+    memory_bytes: _Positive = msgspec.field(default_factory=lambda: usable_memory_bytes() // 2)
     """What all sessions together may hold."""
     session_memory_bytes: _Positive = 0
     """What one session may hold. Left out, it becomes a quarter of `memory_bytes`."""

@@ -29,6 +29,20 @@ def load(folder, text=SITE, encoding="utf-8"):
     return config.load_site_config(folder / "site.toml")
 
 
+@pytest.fixture
+def cgroups(tmp_path, monkeypatch):
+    """Writes a file of a made-up tree of cgroups, which sets no limit at first."""
+
+    def write(name, text):
+        (path := tmp_path / "cgroups" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(f"{text}\n")
+
+    monkeypatch.setattr(config, "_CGROUPS", tmp_path / "cgroups")
+    monkeypatch.setattr(config, "_OWN_CGROUPS", tmp_path / "cgroups" / "own")
+    return write
+
+
+@pytest.mark.usefixtures("cgroups")
 def test_paths_are_relative_to_the_file_and_defaults_are_resolved(tmp_path):
     site = load(tmp_path)
     assert site.stores == [tmp_path / "a", Path("/disks/b")]
@@ -37,6 +51,46 @@ def test_paths_are_relative_to_the_file_and_defaults_are_resolved(tmp_path):
     assert site.memory_bytes == psutil.virtual_memory().total // 2
     assert site.executors_max == len(os.sched_getaffinity(0))
     assert load(tmp_path, "memory_bytes = 4000" + SITE).session_memory_bytes == 1000
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"own": "0::/", "memory.max": 1 << 28, "cpu.max": "150000 100000"},
+        {
+            "own": "0::/system.slice/farpoint.service",
+            "system.slice/memory.max": 1 << 30,
+            "system.slice/cpu.max": "20000 10000",
+            "system.slice/farpoint.service/memory.max": "max",
+            "system.slice/farpoint.service/memory.high": 1 << 28,
+            "system.slice/farpoint.service/cpu.max": "max 100000",
+        },
+        {
+            "own": "4:memory:/docker/1f\n3:cpuset:/\n2:cpu,cpuacct:/docker/1f\n0::/",
+            "memory/memory.limit_in_bytes": 1 << 28,
+            "cpu/cpu.cfs_quota_us": 200_000,
+            "cpu/cpu.cfs_period_us": 100_000,
+            "cpu/docker/cpu.cfs_quota_us": -1,
+            "cpu/docker/cpu.cfs_period_us": 100_000,
+        },
+    ],
+    ids=["container", "service", "version 1"],
+)
+def test_defaults_follow_the_limits_of_a_container(tmp_path, monkeypatch, cgroups, files):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(64))
+    for name, text in files.items():
+        cgroups(name, text)
+    site = load(tmp_path)
+    assert (site.memory_bytes, site.cache_bytes) == (1 << 27, 1 << 26)
+    assert (site.executors_max, site.threads_max) == (2, 8)
+
+
+def test_a_limit_above_the_machine_changes_no_default(tmp_path, cgroups):
+    unlimited = load(tmp_path)
+    cgroups("own", "0::/")
+    cgroups("memory.max", 1 << 60)
+    cgroups("cpu.max", "1000000000 1000")
+    assert load(tmp_path) == unlimited
 
 
 def test_a_byte_order_mark_is_ignored(tmp_path):
