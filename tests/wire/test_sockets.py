@@ -1,11 +1,14 @@
 """Real TLS connections on one loop, over loopback."""
 
+import contextlib
 import errno
 import random
+import resource
 import socket
 import struct
 import threading
 import time
+import weakref
 
 import psutil
 import pytest
@@ -306,6 +309,27 @@ def test_unfinished_handshakes_give_way_to_later_ones(bench, monkeypatch):
     with socket.create_connection((HOST, bench.port), PATIENCE_S) as stranger:
         bench.pair()
         assert stranger.recv(1) == b""
+
+
+def test_unfinished_handshakes_leave_most_descriptors_free(bench, monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (8, 8))
+    with contextlib.ExitStack() as stack:
+        strangers = [
+            stack.enter_context(socket.create_connection((HOST, bench.port), PATIENCE_S))
+            for _ in range(8)
+        ]
+        bench.pair()
+        assert len(bench.served.endings) == 7
+        assert strangers[6].recv(1) == b""
+
+
+def test_nothing_is_kept_for_strangers_who_have_hung_up(bench):
+    for _ in range(200):
+        socket.create_connection((HOST, bench.port), PATIENCE_S).close()
+    bench.run(lambda: len(bench.served.endings) == 200)
+    gone = [weakref.ref(each) for each in bench.served.endings]
+    bench.served.endings.clear()
+    assert not any(each() for each in gone) and len(bench.loop._timers) < 5
 
 
 def test_part_of_a_record_shows_that_the_connection_lives(bench):

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import logging
+import resource
 import socket
 import ssl
 import threading
@@ -23,8 +24,10 @@ from farpoint.wire.replies import Failure
 _LISTEN_BACKLOG = 4096
 _ACCEPTS_A_ROUND_MAX = 16
 _ACCEPT_PAUSE_S = 1.0
-_HANDSHAKES_MAX = 2048
-"""A handshake is given up once so many later connections have come."""
+_HANDSHAKES_MAX, _DESCRIPTORS_A_HANDSHAKE = 2048, 4
+"""A handshake is given up once so many later connections have come. Strangers need no certificate
+to begin one, so they get only one in so many of the process's descriptors."""
+_SWEEP_S = 1.0
 
 _Candidate = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
 """What `getaddrinfo` gives."""
@@ -63,9 +66,23 @@ class TlsNetwork:
         _tune(sock)
         connection = TlsConnection(self._loop, self._workspace, handler)
         connection.shake_hands(sock, context, None)
+        if not self._answered:
+            self._loop.later(_SWEEP_S, self._end_late_handshakes)
         self._answered.append(weakref.ref(connection))
-        if len(self._answered) > _HANDSHAKES_MAX and (oldest := self._answered.popleft()()):
+        descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        most = min(_HANDSHAKES_MAX, max(descriptors // _DESCRIPTORS_A_HANDSHAKE, 1))
+        if len(self._answered) > most and (oldest := self._answered.popleft()()):
             oldest.end_if_insecure()
+
+    def _end_late_handshakes(self) -> None:
+        """One timer serves them all, since one each would keep every connection of a flood."""
+        while self._answered:
+            if (oldest := self._answered[0]()) and oldest.secure_by > self.now():
+                self._loop.later(_SWEEP_S, self._end_late_handshakes)
+                return
+            self._answered.popleft()
+            if oldest:
+                oldest.end_if_insecure()
 
 
 class _Dial(TlsConnection):

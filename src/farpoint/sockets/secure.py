@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+import time
 
 from farpoint.sockets.endpoint import READ_BYTES, Buffer, Endpoint
 from farpoint.sockets.loop import Loop
@@ -43,6 +44,8 @@ class TlsConnection(Endpoint):
         """Encrypted, and not yet taken by the socket."""
         self._is_secure = self._is_announced = False
         self._sealed_records = 0
+        self.secure_by = time.monotonic() + _HANDSHAKE_TIMEOUT_S
+        """When whoever answered it gives up its handshake. A caller times its own dials."""
 
     def identity(self) -> tls.Identity:
         assert self._tls
@@ -54,7 +57,6 @@ class TlsConnection(Endpoint):
         self.attach(sock)
         self._tls = context.wrap_bio(incoming, outgoing, host is None, host)
         self._sealed = b""
-        self._loop.later(_HANDSHAKE_TIMEOUT_S, self.end_if_insecure)
         self._decrypt(b"")
 
     def close(self) -> None:
