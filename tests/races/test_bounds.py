@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from farpoint import errors
-from farpoint.site.door import envelopes, parking
+from farpoint.site.door import envelopes, holdings, parking
 from farpoint.site.executor import definitions
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames, limits
@@ -172,3 +172,61 @@ def test_a_plan_is_charged_for_the_operands_of_its_calls():
         raw.send(ins.Define(0, b""), ins.Register(1, 1, 0, [], [call]))
         world.wait(lambda: raw.failure)
         assert "plans pass" in raw.failure.message
+
+
+def test_a_dialled_peer_cannot_begin_a_message_against_the_flow(world, ada):
+    assert ones(ada, "a").to(ada.device("b")).tolist() == [1] * 4
+    (link,), peers = world.sites["b"].door._links.values(), world.sites["a"].door.peers
+    link.lease.flows.channel.send(bytes(MIB), world.now, is_last=False)
+    world.run(1)
+    assert not any(each.caller.flows.channel.unfinished_bytes for each in peers._every_link())
+    assert ones(ada, "a").to(ada.device("b")).tolist() == [1] * 4
+
+
+def test_only_the_start_of_an_endings_message_is_remembered(world):
+    raw, layout = greeted(world, "eve"), ["x" * 8000, [], []]
+    raw.say(chunk(0, [4, 1, layout, b""]))
+    assert len(raw.refusal.message) > 8000
+    again = greeted(world, "eve")
+    assert again.refusal.kind == "ProtocolError" and len(again.refusal.message) < 1000
+
+
+def unfinished_message(raw):
+    piece = memoryview(bytes(200 * KIB))
+    raw.say(*(frames.Chunk(number, 0, False, False, 0, piece) for number in range(5)))
+
+
+def backlog_behind_a_wait(raw):
+    four, large = upload(1).layout, Layout.contiguous("uint8", (200 * KIB,))
+    waits = chunk(0, ins.Receive(1, four, "b" * 32, 0), ins.Fetch(1, 1, 0, four))
+    raw.say(waits, *(chunk(at, ins.Upload(2, large, bytes(200 * KIB))) for at in range(1, 6)))
+
+
+def unread_answers(raw):
+    large = Layout.contiguous("uint8", (200 * KIB,))
+    fetches = (ins.Fetch(request, 1, 0, large) for request in range(5))
+    raw.say(chunk(0, ins.Upload(1, large, bytes(200 * KIB)), *fetches))
+
+
+def parcels_for_a_silent_site(raw):
+    large = Layout.contiguous("uint8", (200 * KIB,))
+    sends = (ins.Send(1, 0, large, "b", "c" * 32, ticket) for ticket in range(5))
+    raw.say(chunk(0, ins.Upload(1, large, bytes(200 * KIB)), *sends))
+
+
+@pytest.mark.parametrize(
+    "fill", [unfinished_message, backlog_behind_a_wait, unread_answers, parcels_for_a_silent_site]
+)
+def test_more_sessions_give_a_researcher_no_more_room_for_messages(fill):
+    with World(memory_bytes=7 * MIB) as world:
+        world.patch(holdings, "_BYTES_MIN", 0)
+        world.cut("a", "b", 20)
+        bystander, sessions = greeted(world, "bob", "f" * 32), []
+        fill(bystander)
+        for digit in "01234":
+            sessions.append(greeted(world, "eve", digit * 32))
+            fill(sessions[-1])
+        world.run(1)
+        refusals = [each.refusal.kind for each in sessions if each.refusal]
+        assert (refusals, bystander.refusal) == (["QuotaExceeded"] * 2, None)
+        world.run(limits.LEASE_S + 2)

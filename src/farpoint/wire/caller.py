@@ -65,8 +65,9 @@ class Caller:
         owner: Owner,
         threads: int = 1,
         name: str = "this process",
+        message_bytes_max: int = MESSAGE_BYTES_MAX,
     ) -> None:
-        """`name` is what messages call this end."""
+        """`name` is what messages call this end. `message_bytes_max` bounds what it takes."""
         self._name = name
         self.id = secrets.token_hex(16)
         self.round_trip_s: float | None = None
@@ -85,7 +86,7 @@ class Caller:
         self._site = site
         self._owner = owner
         self._threads = threads
-        self.flows = Multiplexer(MESSAGE_BYTES_MAX, network.now, site)
+        self.flows = Multiplexer(message_bytes_max, network.now, site)
         self._flow = self.flows.open(lambda: None)
         self._reader = frames.FrameReader(frames.decode_site_frame, FRAME_BYTES_MAX)
         self._dials: dict[Connection, float] = {}

@@ -4,14 +4,16 @@ touches the disk, so nothing that an executor does can delay a renewal."""
 import contextlib
 import logging
 import secrets
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from farpoint import errors
 from farpoint.config import SiteConfig
 from farpoint.site import orders
-from farpoint.site.door import envelopes
+from farpoint.site.door import envelopes, holdings
 from farpoint.site.door.accounts import Accounts
 from farpoint.site.door.compressing import Compressing
 from farpoint.site.door.inbound import Inbound
@@ -29,7 +31,7 @@ from farpoint.wire.network import Connection, Network
 from farpoint.wire.replies import Failure, Reached, Undelivered, Usage
 
 _HELLO_TIMEOUT_S = 20.0
-_ENDINGS_REMEMBERED = 65_536
+_ENDINGS_REMEMBERED, _ENDING_CHARACTERS_MAX = 65_536, 400
 _UNGREETED_MAX = 256
 """One caller's connections that have not said hello."""
 _STALL_S = 1.0
@@ -64,6 +66,12 @@ class Tenancy:
     @property
     def backlog_bytes(self) -> int:
         return self.forwarded_bytes - (self.usage.consumed_bytes if self.usage else 0)
+
+    @property
+    def waiting_bytes(self) -> int:
+        """Its commands until they have run, and its replies until they are delivered."""
+        unfinished_bytes = self.lease.flows.channel.unfinished_bytes
+        return unfinished_bytes + self.backlog_bytes + sum(self.reply_sizes)
 
 
 def usage_of(sessions: Iterable[Tenancy]) -> Usage:
@@ -180,6 +188,7 @@ class Door:
             lambda: self.peers.tick(sum(now - each.lease.began_at < _NEW_S for each in sessions)),
             lambda: self._order_compression(now),
             lambda: self._tend_parking(now),
+            self._bound_holdings,
         )
         for duty in duties:
             with _isolated():
@@ -257,6 +266,17 @@ class Door:
             if stream not in self.sessions and stream not in self._links:
                 message = f"the session reached {self._name} over a lease after its first tensor"
                 self._remember_ending(stream, Failure.of(errors.LeaseExpired, message))
+
+    def _bound_holdings(self) -> None:
+        parcels_bytes = self.peers.waiting_bytes()
+        by_researcher: defaultdict[str, dict[str, int]] = defaultdict(dict)
+        for stream, session in self.sessions.items():
+            if session.ending is None:
+                size_bytes = session.waiting_bytes + parcels_bytes[stream]
+                by_researcher[session.identity.name][stream] = size_bytes
+        for held_bytes in by_researcher.values():
+            for stream, failure in holdings.excess(self._config, held_bytes):
+                self._end(self.sessions[stream], failure)
 
     def _lose_stopped(self, worker: Worker) -> None:
         """Its clients hear at once, since a process that is stuck on a disk is slow to die."""
@@ -461,7 +481,8 @@ class Door:
             self._turn_away(session.lease.connection, session.ending)
 
     def _remember_ending(self, stream: str, failure: Failure) -> None:
-        self._endings.setdefault(stream, failure)
+        message = failure.message[:_ENDING_CHARACTERS_MAX]
+        self._endings.setdefault(stream, replace(failure, message=message))
         if len(self._endings) > _ENDINGS_REMEMBERED:
             del self._endings[next(iter(self._endings))]
 

@@ -8,7 +8,7 @@ goes back to small parcels takes a fresh connection.
 
 import bisect
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -98,7 +98,7 @@ class _Link:
         self.flows: dict[str, _SessionFlow] = {}
         """By session. An idle one is kept a while, since it holds what the session owes."""
         self.used_at = self.began_at = network.now()
-        self.caller = Caller(network, site, self, name=peers.site_name)
+        self.caller = Caller(network, site, self, name=peers.site_name, message_bytes_max=0)
         self.is_paced = False
         self.throttle: Throttle | None = None
         self._light_ticks = 0
@@ -186,6 +186,15 @@ class Peers:
     def undelivered(self) -> int:
         held = sum(len(silence.held) for silence in self._silences.values())
         return held + sum(link.undelivered for link in self._every_link())
+
+    def waiting_bytes(self) -> Counter[str]:
+        """By session. The destinations of one parcel share its bytes."""
+        queues = (flow.undelivered for link in self._every_link() for flow in link.flows.values())
+        parcels = {id(each.data): each for queue in queues for each in queue}
+        sizes: Counter[str] = Counter()
+        for delivery in parcels.values():
+            sizes[delivery.source] += len(delivery.data)
+        return sizes
 
     def send(self, transfer: Transfer, researcher: str, expires_at: float) -> None:
         """`expires_at` is the end of the sending session's lease."""

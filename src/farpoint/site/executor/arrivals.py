@@ -3,8 +3,13 @@
 A parcel that comes before its receive is charged to the site's memory. A session may have as many
 as it has room for, and its credit's worth more, since credit lets any sender run that far ahead.
 When its own objects grow into that room, the latest parcels give way.
+
+What is kept about a transfer, beside its value, is a note. Notes are weighed now and then, and a
+session whose notes pass its quota by far is ended.
 """
 
+import itertools
+import sys
 from collections import deque
 
 import msgspec
@@ -18,8 +23,14 @@ from farpoint.site.policy.labels import OPEN
 from farpoint.wire import compression, tensors
 from farpoint.wire.frames import NO_BYTES, Parcel
 from farpoint.wire.instructions import Cancel
-from farpoint.wire.limits import CREDIT_BYTES, OBJECTS_MAX
+from farpoint.wire.limits import CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES, OBJECTS_MAX
 from farpoint.wire.replies import Failure
+
+_SPARE_NOTES_BYTES = 2 * CREDIT_BYTES
+"""Beyond the quota, so that a small one refuses nothing that a sender's credit allows."""
+_WEIGHINGS = 8
+"""Notes are weighed when new ones have taken one part in so many of their limit."""
+_MARK_BYTES = 128
 
 
 class _Awaited(msgspec.Struct, gc=False):
@@ -48,6 +59,8 @@ class Arrivals:
         self._cancelled: dict[int, Failure] = {}
         self._lost_sources: dict[str, Failure] = {}
         self._marks: deque[tuple[int, int]] = deque()
+        self._notes_bytes_max = heap.quota_bytes + _SPARE_NOTES_BYTES
+        self._unweighed_bytes = 0
 
     def __len__(self) -> int:
         return self.pending + len(self._lost_sources)
@@ -80,6 +93,7 @@ class Arrivals:
             return
         cell.ticket = ticket
         self._awaited[ticket] = _Awaited(cell, intake)
+        self._note(_weight_of_receive(intake))
         parcels.reverse()
         while parcels:
             # Each is freed as it is copied, so that the value is never held twice.
@@ -92,10 +106,12 @@ class Arrivals:
         ticket = parcel.ticket
         if ticket > self._last_ticket:
             self._keep_early(parcel)
+            self._note(_weight_of_header(parcel))
         elif (awaited := self._awaited.get(ticket)) is None:
             return
         elif parcel.failure:
             self._fail(ticket, parcel.failure)
+            self._note(_weight_of_header(parcel))
         elif parcel.start == awaited.filled_bytes:
             # Any other piece is a repeat, or follows one whose loss will cancel the receive.
             self._fill(awaited, parcel)
@@ -103,6 +119,7 @@ class Arrivals:
     def cancel(self, cancel: Cancel) -> None:
         if len(self) > OBJECTS_MAX:
             raise errors.ProtocolError("too many transfers are cancelled ahead of the stream")
+        self._note(_weight_of_failure(cancel.failure))
         if cancel.ticket is None:
             self._lost_sources[cancel.source] = cancel.failure
             for ticket, awaited in list(self._awaited.items()):
@@ -125,6 +142,7 @@ class Arrivals:
 
     def mark(self, request: int) -> None:
         self._marks.append((self._last_ticket, request))
+        self._note(_MARK_BYTES)
 
     def has_marks(self) -> bool:
         return bool(self._marks)
@@ -135,6 +153,22 @@ class Arrivals:
         while self._marks and next(iter(self._awaited), float("inf")) > self._marks[0][0]:
             completed.append(self._marks.popleft()[1])
         return completed
+
+    def _note(self, size_bytes: int) -> None:
+        self._unweighed_bytes += size_bytes
+        if self._unweighed_bytes * _WEIGHINGS < self._notes_bytes_max:
+            return
+        self._unweighed_bytes = 0
+        failures = itertools.chain(self._cancelled.values(), self._lost_sources.values())
+        notes_bytes = (
+            sum(_weight_of_receive(each.intake) for each in self._awaited.values())
+            + sum(map(_weight_of_header, itertools.chain(*self._early.values())))
+            + sum(map(_weight_of_failure, failures))
+            + _MARK_BYTES * len(self._marks)
+        )
+        # The errors of failed receives are charged to their cells, and cannot be refused there.
+        if notes_bytes + max(-self._heap.quota_left_bytes, 0) > self._notes_bytes_max:
+            raise errors.QuotaExceeded("its unfinished and failed transfers pass its memory quota")
 
     def _fill(self, awaited: _Awaited, parcel: Parcel) -> None:
         cell, intake, data = awaited.cell, awaited.intake, parcel.data
@@ -165,7 +199,7 @@ class Arrivals:
     def _fail(self, ticket: int, failure: Failure) -> None:
         cell = self._awaited.pop(ticket).cell
         if cell.ticket == ticket:
-            self._heap.poison(cell, failure)
+            self._heap.put_failure({ticket: cell}, ticket, failure)
 
     def _keep_early(self, parcel: Parcel) -> None:
         kept = self._early.get(parcel.ticket, [])
@@ -230,6 +264,20 @@ class Arrivals:
             f"{self._site_name}: drop pointers, or use smaller tensors",
         )
         self._early[parcel.ticket] = [replace(parcel, data=NO_BYTES, failure=failure)]
+
+
+def _weight_of_receive(intake: Intake) -> int:
+    return MESSAGE_OVERHEAD_BYTES + sys.getsizeof(intake.source) + len(intake.description)
+
+
+def _weight_of_header(parcel: Parcel) -> int:
+    size_bytes = MESSAGE_OVERHEAD_BYTES + sys.getsizeof(parcel.source) + len(parcel.layout)
+    return size_bytes + (_weight_of_failure(parcel.failure) if parcel.failure else 0)
+
+
+def _weight_of_failure(failure: Failure) -> int:
+    texts = (failure.kind, failure.message, failure.origin, *failure.other_kinds)
+    return MESSAGE_OVERHEAD_BYTES + sum(map(sys.getsizeof, texts))
 
 
 def _size_of(parcels: list[Parcel]) -> int:
