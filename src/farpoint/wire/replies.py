@@ -160,6 +160,8 @@ class Welcome(_Reply, tag=30):
     """A stream's first reply."""
 
     build: Build
+    quota_bytes: int = 0
+    """The session's memory quota, from which the allowance for its plans follows."""
 
 
 Reply = Welcome | Piece | Answer | Failed | Done | Undelivered | Reached
