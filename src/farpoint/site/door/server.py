@@ -15,6 +15,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from farpoint import native
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import logs, orders
@@ -232,6 +233,7 @@ def _claim_state(config: SiteConfig) -> None:
 def serve(config: SiteConfig, on_ready: Callable[[], None] = lambda: None) -> None:
     """Run a site until SIGTERM or SIGINT."""
     check_pytorch(importlib.metadata.version("torch"))
+    native.check_site()
     holder = tls.own_identity(config.credentials)
     if holder != tls.Identity("site", config.name):
         raise SetupError(
