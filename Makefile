@@ -4,14 +4,17 @@ INSTALLED := .venv/.installed
 C_SOURCES := $(shell find src -name '*.[ch]' -o -name '*.cpp')
 # Half the cores, because most tests start sites of their own; two even so, because many only wait.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n > 2 ? n : 2 )))
+PYTEST = $(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal
 
 # Sets of strings then have one order, so that a test meets the same cases in every run.
 export PYTHONHASHSEED := 0
 
 .PHONY: test demo lint install
 
+# The known bugs come last, so that they disturb no timing.
 test: $(INSTALLED)
-	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal $(PYTEST_ARGS)
+	$(PYTEST) --ignore tests/known_bugs $(PYTEST_ARGS)
+	$(if $(PYTEST_ARGS),,$(PYTEST) tests/known_bugs)
 
 demo: $(INSTALLED)
 	$(BIN)/farpoint demo

@@ -20,4 +20,4 @@ Seconds from the drop until the site had the memory back, in six drops each on a
 
 **Still open.** Where one collection alone takes about 4 s, the promise is missed. Python cannot collect a chosen set of objects,
 and `gc.freeze` would hide the cycles through them. A collection of only what lay on a storage's last path needs references to those
-objects, which plans would see. That has not been built.
+objects, which plans would see. That has not been built. `tests/known_bugs/test_large_heaps.py` shows it.

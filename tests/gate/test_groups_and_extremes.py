@@ -148,13 +148,8 @@ def fitted(ward, lookup, index, places, size, kind):
 
 @pytest.mark.parametrize("kind", [torch.optim.SGD, torch.optim.Adam])
 @pytest.mark.parametrize("size", [1, 4, 12, RECORDS])
-@pytest.mark.parametrize(
-    ("lookup", "is_field"),
-    [
-        *((name, True) for name in LOOKUPS),
-        *((name, False) for name in LOOKUPS if name != "one_hot"),
-    ],
-)
+@pytest.mark.parametrize("is_field", [True, False])
+@pytest.mark.parametrize("lookup", LOOKUPS)
 def test_a_parameter_with_a_row_for_each_patient_is_refused(ward, lookup, is_field, size, kind):
     index = ward.put(torch.arange(RECORDS))
     index = index + ward.data["y"] * 0 if is_field else index

@@ -219,7 +219,7 @@ def product(result: str, **factors: str) -> RuleFunction:
             free = [result.index(names[axis]) for axis in view.varying if names[axis] in result]
             # A row of a chosen matrix, such as a graph's, may pick a few records.
             is_chosen = found.role is Role.SUMMARY and view.kind is Kind.OPEN
-            if free and (is_chosen or groups.is_table_lookup(view, found, free)):
+            if free and (is_chosen or groups.is_table_lookup(call, view, found, free)):
                 picked = guess(call, [view for view, _ in operands], call.shape, Role.DATA)
                 found = scattered(call.trace, picked, free, call.name)
         if found.kind is Kind.PARTIAL and all(

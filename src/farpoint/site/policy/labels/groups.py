@@ -10,7 +10,7 @@ from torch import Tensor
 from farpoint.site.policy.labels import rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.geometry import Factor
-from farpoint.site.policy.labels.label import Form, Role
+from farpoint.site.policy.labels.label import Form, Kind, Role
 from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN, Operands, may_select
 from farpoint.site.policy.labels.view import View
 
@@ -124,10 +124,19 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
     return not call.trace.ask(are_large, source, values, index.varying[0], needed)
 
 
-def is_table_lookup(view: View, result: View, axes: Sequence[int]) -> bool:
+def is_table_lookup(call: RuleCall, view: View, result: View, axes: Sequence[int]) -> bool:
     """The same for the gradient of `one_hot(index) @ table`, whose rows lie along these axes."""
-    is_gradient = result.role is Role.GRADIENT and not result.factors
-    return is_gradient and view.role is Role.GROUPS and _is_table(result.shape[axes[0]], view.form)
+    places = result.shape[axes[0]]
+    if result.role is not Role.GRADIENT or result.factors or not result.form.sources:
+        return False
+    if view.role is Role.GROUPS:
+        return _is_table(places, view.form)
+    is_chosen = view.kind is Kind.OPEN and may_select(view) and _is_table(places, result.form)
+    return is_chosen and call.trace.ask(_is_one_hot, call.values(view.operand), places)
+
+
+def _is_one_hot(values: Tensor, places: int) -> bool:
+    return _is_binary(values) and int(values.count_nonzero()) * places == values.numel()
 
 
 def is_table_gradient(view: View) -> bool:
