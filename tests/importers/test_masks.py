@@ -72,6 +72,13 @@ def test_what_looks_like_a_mask_is_never_blended(imported, tmp_path, fields, val
     assert len(imported(*paths, spacing=(0.7,), modalities={"liver": "MR"})["liver"].unique()) > 2
 
 
+def test_a_mask_among_the_channels_is_never_blended(imported, scans):
+    write_series(scans / "p/ct", pixels=NOISE[0])
+    write_series(scans / "p/liver", pixels=LESION[:8, :8] * 255, SeriesNumber=2)
+    with pytest.raises(SetupError, match="looks like a mask"):
+        imported(scans, spacing=(0.7,))
+
+
 @pytest.mark.parametrize("first", [LESION.astype(bool), LESION, LESION + LESION.T])
 def test_masks_on_two_scales_are_refused(imported, scans, first):
     write_picture(scans / "a.png", first)

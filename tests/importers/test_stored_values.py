@@ -34,23 +34,24 @@ def write_itk(path, values, is_compressed=False):
 
 
 @pytest.mark.parametrize("name", ["p.nrrd", "p.nhdr", "p.mha", "p.nii.gz"])
-def test_a_wrong_checksum_is_refused(imported, scans, name):
-    write_itk(scans / name, VOLUME, is_compressed=True)
+def test_a_changed_bit_in_a_compressed_file_is_refused(imported, scans, name):
+    values = np.indices((20, 64, 64)).sum(0) * 3 + NOISE * np.arange(20)[:, None, None] % 19
+    write_itk(scans / name, values.astype(np.int16), is_compressed=True)
     path = max(scans.iterdir())
-    content = bytearray(path.read_bytes())
-    content[-1 if name == "p.mha" else -6] ^= 4
-    path.write_bytes(content)
-    with pytest.raises(SetupError, match="cannot read"):
-        imported(scans)
+    whole = path.read_bytes()
+    for at in range(len(whole) - 4000, len(whole), 101):
+        path.write_bytes(whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :])
+        with pytest.raises(SetupError, match="cannot read"):
+            imported(scans)
 
 
 @pytest.mark.parametrize(
     ("name", "options"), [("p.jpg", {}), ("p.jpg", {"progressive": True}), ("p.png", {})]
 )
 def test_a_picture_whose_copy_broke_off_is_refused(imported, scans, name, options):
-    write_picture(scans / name, NOISE, **options)
+    write_picture(scans / name, NOISE * 13, **options)
     whole = (scans / name).read_bytes()
-    (scans / name).write_bytes(whole[: len(whole) * 3 // 4].ljust(len(whole), b"\0"))
+    (scans / name).write_bytes(whole[: len(whole) // 2].ljust(len(whole), b"\0"))
     with pytest.raises(SetupError, match="cannot read"):
         imported(scans)
 
@@ -168,6 +169,11 @@ def test_unmarked_localisers_and_placed_screenshots_are_passed_over(imported, sc
 def test_a_radiograph_that_states_a_position_is_a_picture(imported, scans):
     write_series(scans, [0], Modality="DX", ImageOrientationPatient=[-1, 0, 0, 0, 0, -1])
     assert imported(scans)["scans"][0, 0].tolist() == PIXELS[:, ::-1].tolist()
+
+
+def test_radiographs_along_a_leg_are_no_volume(imported, scans):
+    write_series(scans, Modality="DX", ImageOrientationPatient=[1, 0, 0, 0, 0, -1])
+    assert imported(scans)["scans"].shape == (3, 1, 4, 5)
 
 
 @pytest.fixture

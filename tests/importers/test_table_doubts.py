@@ -64,6 +64,7 @@ def test_a_header_in_doubt_is_refused_with_both_lines(read):
             (f"id,label\n007,1\nP8,0\n{name},1\n", "line 4.*summary")
             for name in ("Total (n=2)", "Overall", "SD", "Std. dev.", "Yhteensä", "75%")
         ),
+        ("id,label\na,1\nb,0\0\0\0\0", "zero bytes"),
         ("id,label\nann,1\nbob,0\nMax,1\n", "line 4.*summary"),
         ("id,label\n007,1\nP8,0\n7,1\n", "also on line 2"),
         ("id,label\n007,1\nP8,0\np8,1\n", "also on line 3"),

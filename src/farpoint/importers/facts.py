@@ -27,8 +27,6 @@ def facts_of(found: ScanField, sources: Sources) -> dict[str, str]:
         if is_measured:
             said["units"] = {_unit(scan.meaning.units) for scan in scans}
             said["modality"] = {scan.meaning.modality for scan in scans}
-        if found.is_mask and not (found.classes or sources.classes_of(found.name)):
-            said["range"] = {scan.depth for scan in scans}
         if patterns or not found.is_mask:
             said["source"] = {_source(found.kinds[at], patterns[at] if patterns else "")}
         for topic, values in said.items():

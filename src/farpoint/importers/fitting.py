@@ -125,7 +125,7 @@ def _values(placed: Placed, fit: Fit) -> Array:
     if placed.target is scan.grid:
         return values
     if not (fit.is_mask or fit.is_measured):
-        _check_no_mask(values, scan, fit.field)
+        _check_no_mask(values, scan, fit)
     if values.dtype.kind == "c":
         raise SetupError(f"{scan.path} holds complex values, which --spacing cannot resample")
     if fit.is_mask and placed.within is not None:
@@ -139,9 +139,14 @@ def _values(placed: Placed, fit: Fit) -> Array:
     return moved
 
 
-def _check_no_mask(values: Array, scan: Scan, field: str) -> None:
-    # The name "scans" speaks against it, so that field must also be stored as masks are.
-    if field == "scans" and (values.dtype.kind not in "iu" or values.max() > _SMALL_CLASS_MAX):
+def _check_no_mask(values: Array, scan: Scan, fit: Fit) -> None:
+    # All that a record has as "scans" is seldom a mask, so it must also be stored as masks are.
+    field, is_alone = fit.field, len(values) == fit.shape[0]
+    if (
+        field == "scans"
+        and is_alone
+        and (values.dtype.kind not in "iu" or values.max() > _SMALL_CLASS_MAX)
+    ):
         return
     if masks.looks_like_a_mask(values):
         raise SetupError(

@@ -54,8 +54,6 @@ class Scan:
     read_palette: Callable[[], Mapping[str, str]] | None = None
     """For a picture: its `class_names` as a mask."""
     is_lossy: bool = False
-    depth: str | None = None
-    """For a picture: how white is stored."""
     directions: tuple[int, ...] = (1, 0, 0, 1)
     """For a picture: the matrix that NRRD and MetaImage may state, rounded."""
     origin: tuple[float, ...] | None = None

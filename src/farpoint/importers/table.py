@@ -99,6 +99,11 @@ def read_table(labels: Labels) -> Table:
     text = _read_text(path, labels.encoding)
     if not text.strip():
         raise SetupError(f"{path} is empty: save the labels again")
+    if "\0" in text:
+        raise SetupError(
+            f"{path} has zero bytes, as after a copy that broke off: copy it again, or give "
+            "--encoding utf-16-le if it is that"
+        )
     # Leniently at first, since a wrong separator makes right quotes look stray.
     naming = {each: _naming(_rows(path, text, each, False), wanted) for each in _SEPARATORS}
     separator = max(naming, key=lambda each: max((len(r.cells) for r in naming[each]), default=0))

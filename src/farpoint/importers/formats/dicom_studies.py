@@ -43,7 +43,8 @@ def _settled(series: Sequence[Slice]) -> Sequence[Slice]:
     planes = {int(np.abs(np.cross(each[:3], each[3:])).argmax()) for each in cosines}
     if first.meaning.modality in _PROJECTIONS:
         # A radiograph may state where the detector was. Tomosynthesis has a stack of slices.
-        if len(planes) > 1 or len({each.position for each in series}) < _STACK_SLICES_MIN:
+        depths = {each.position[at] for each in series for at in planes if len(each.position) == 3}
+        if len(planes) > 1 or len(depths) < _STACK_SLICES_MIN:
             return [dataclasses.replace(each, position=()) for each in series]
     elif first.meaning.modality in ("CT", "MR"):
         # MR scanners seldom mark their localisers as such.

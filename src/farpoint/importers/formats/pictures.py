@@ -49,7 +49,6 @@ def read_picture(path: Path) -> Scan:
             read_classes=functools.partial(_read, path, None) if image.mode in ("P", "1") else None,
             read_palette=None if is_colour and image.mode != "P" else palette,
             is_lossy=image.format in ("JPEG", "MPO") or codec in ("jpeg", "tiff_jpeg", "webp"),
-            depth="0 to 1" if image.mode == "1" else None if image.mode == "P" else unit or None,
         )
 
 
