@@ -109,3 +109,18 @@ def test_a_cast_stays_protected_and_has_no_room_to_be_written(site):
         scans[COHORT + 1][0, 0, 0, 0].item()
     with pytest.raises(fp.QuotaExceeded, match="to write to"):
         scans.div_(255)[0, 0, 0, 0].item()
+
+
+@pytest.mark.parametrize("part", [(slice(48, None),), (slice(None), slice(0)), (3, 1, slice(0))])
+def test_an_empty_part_of_a_cast_or_a_cohort_is_saved(site, fields, part):
+    for make in (lambda ct: ct.float(), lambda ct: ct[COHORT]):
+        site.save("nothing", {"x": make(site.dataset("d")["ct"])[part]}, overwrite=True)
+        assert site.dataset("nothing")["x"].shape == make(fields["ct"])[part].shape
+
+
+def test_an_empty_slice_of_a_cast_is_fetched_and_shared():
+    with fp.LocalCluster(1, 0, session_memory_bytes=16 * MIB) as cluster, cluster.connect() as s:
+        s.sites[SITE].save("mine", {"x": torch.ones(100, 65536, dtype=torch.uint8)})
+        cast = s.sites[SITE].dataset("mine")["x"].float()
+        for nothing in (cast[100:], cast[:, :0], cast[7, 9:9], cast.T[:0]):
+            assert nothing.cpu().shape == s.adopt(fp.share(nothing)).shape == nothing.shape

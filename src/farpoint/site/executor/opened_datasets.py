@@ -19,6 +19,7 @@ from typing import Any
 import torch
 
 from farpoint import errors
+from farpoint.site.executor.bands import Bands, bands_of
 from farpoint.site.executor.definitions import Runnable
 from farpoint.site.executor.disk_reads import Gather, Read, Stretches, gather_of
 from farpoint.site.executor.heap import Cell, Heap, fits
@@ -276,9 +277,13 @@ class OpenedDatasets:
             )
             lent[at] = lent_cell(cells[at], paged[at].clone() if is_read else stand_in(layout))
             check()
+        if bands := self._bands(kernel, call.scalars) if paged else None:
+            buffer = torch.empty(bands.size_bytes, dtype=torch.uint8, device="cpu")
 
         def run(operands: Sequence[torch.Tensor], scalars: Sequence[int | float]) -> Results:
             try:
+                if bands:
+                    return bands.run(paged[0], buffer, scalars)
                 return kernel.run(
                     [paged.get(at, each) for at, each in enumerate(operands)], scalars
                 )
@@ -295,6 +300,16 @@ class OpenedDatasets:
         pager, tensor = view.pager(self._paging_budget(view, count, stack))
         stack.callback(pager.close)
         return tensor, pager.check
+
+    def _bands(self, kernel: Kernel, scalars: Sequence[object]) -> Bands | None:
+        """They are charged as the paging is. Without room for them, paging alone may do."""
+        if bands := bands_of(kernel, scalars, self._heap.quota_left_bytes // 2):
+            try:
+                self._heap.make_room(bands.size_bytes, is_optional=True)
+            except errors.QuotaExceeded:
+                return None
+            self._charge(bands.size_bytes)
+        return bands
 
     def _is_paged(self, view: StoredView) -> bool:
         """Where paging is refused, a span that fits is read. For any other, `page` says why not."""

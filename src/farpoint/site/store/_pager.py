@@ -27,6 +27,10 @@ from farpoint.site.store._chunks import new_buffer
 from farpoint.wire.limits import MIB
 
 PAGING_BYTES_MIN = 4 * MIB
+PASSES_MAX = 32
+"""As many as a sum down the columns takes over a page, 128 bytes at a time."""
+_LOADS_MAX = PASSES_MAX * 3 // 2
+"""Of one piece. Reading ahead wastes some."""
 _READERS = 6
 _LOAD_BYTES_MAX = 4 * MIB
 _SEQUENTIAL_BYTES_MAX = 256 * MIB
@@ -97,6 +101,7 @@ class Pager:
         self._budget = budget_bytes // self._piece_bytes
         self._sequential_max = min(_SEQUENTIAL_BYTES_MAX // self._piece_bytes, self._budget // 4)
         self._is_loaded = bytearray(pieces)
+        self._times_loaded = np.zeros(pieces, np.uint8)
         self._loads: dict[bool, deque[_Load]] = {False: deque(), True: deque()}
         """Oldest first, by whether they were sequential."""
         self._counts = {False: 0, True: 0}
@@ -184,6 +189,14 @@ class Pager:
         return 0
 
     def _begin(self, pieces: range, is_sequential: bool) -> None:
+        times = self._times_loaded[pieces.start : pieces.stop]
+        times += 1
+        if times.max() > _LOADS_MAX:
+            raise QuotaExceeded(
+                "the operand does not fit in the session's quota, and this operation reads it in "
+                "an order that needs the same parts from the disk again and again: work on "
+                "slices of the records and combine the results, or reduce one axis at a time"
+            )
         loads, limit = self._loads[is_sequential], self._sequential_max
         if not is_sequential:
             limit = self._budget - limit

@@ -58,6 +58,8 @@ class ConvertedReader(Reader):
         """Its row-major order is the order of the copy's memory."""
 
     def read(self, start: int, into: memoryview) -> None:
+        if not into:
+            return
         item_bytes = self.layout.item_bytes
         if (before := start % item_bytes) or len(into) % item_bytes:
             whole = memoryview(bytearray(-(-(before + len(into)) // item_bytes) * item_bytes))

@@ -21,6 +21,7 @@ from farpoint.site.store._direct import Bypass
 from farpoint.site.store._manifest import Description, Extent
 from farpoint.site.store._pager import (
     PAGING_BYTES_MIN,
+    PASSES_MAX,
     Pager,
     can_page,
     paging_bytes,
@@ -34,6 +35,7 @@ from farpoint.wire.limits import MIB
 
 __all__ = [
     "PAGING_BYTES_MIN",
+    "PASSES_MAX",
     "FieldReader",
     "Group",
     "Reader",
@@ -126,6 +128,8 @@ class StoredView:
     def copy(self, layout: Layout) -> torch.Tensor:
         """Its value in a new tensor, whose layout is contiguous or else `tensors.packed`."""
         result = tensors.allocate(layout)
+        if not layout.elements:
+            return result
         if layout == self.layout:
             self.reader.read(self.offset, tensors.memory(result))
         elif self.layout.is_dense:
