@@ -209,6 +209,33 @@ def take_out_a_failed_store(scene):
     scene.carry_on()
 
 
+def copy_in_newer_files(scene, store):
+    subprocess.run(["cp", "-a", store / "format-2", scene.stores[0]], check=True)
+    scene.sees("that the site did not write")
+
+
+@cures('"Files of this dataset that the site did not write ..."')
+def take_out_a_store_with_another_sites_files(scene):
+    copy_in_newer_files(scene, disk_of_a_rehearsal(scene))
+    scene.set_stores(scene.stores[1])
+    scene.carry_on()
+
+
+@cures('"Files of this dataset that the site did not write ..."')
+def restart_with_a_newer_backup(scene):
+    scene.stop()
+    back_up(every := [scene.state, *scene.stores], "old")
+    scene.cluster._steward(SITE).append("chest", {"scans": SCANS})
+    back_up(scene.stores[:1], "current")
+    restore(every, ["old"] * 3)
+    scene.start()
+    if not scene.is_running:
+        scene.stop()
+    copy_in_newer_files(scene, Path(f"{scene.stores[0]}.current"))
+    scene.carry_on()
+    scene.expected = torch.cat([SCANS, SCANS])
+
+
 @cures("The log fails verification, and has a `loss` entry")
 def accept_the_loss(scene):
     scene.stop()

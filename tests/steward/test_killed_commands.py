@@ -180,3 +180,33 @@ def test_what_follows_a_killed_command_finishes_and_logs_it_once(fresh_site, com
         found.append(finish())
         assert found[-1] in (undone, done), point
     assert found[-1] == done
+
+
+def test_an_init_that_is_killed_at_any_point_can_be_run_again(tmp_path, monkeypatch):
+    def init():
+        with pytest.raises(SystemExit) as ended:
+            cli.main(["site", "init", SITE, "--name", SITE, "--listen", "127.0.0.1:1"])
+        os._exit(ended.value.code)
+
+    def init_until(point):
+        counter = itertools.count()
+
+        def wrap(call):
+            def then_perhaps_die(*arguments, **options):
+                result = call(*arguments, **options)
+                return os._exit(KILLED) if next(counter) == point else result
+
+            return then_perhaps_die
+
+        for name in (*CHANGES, "open"):
+            setattr(os, name, wrap(getattr(os, name)))
+        init()
+
+    for point in itertools.count():
+        (folder := tmp_path / str(point)).mkdir()
+        monkeypatch.chdir(folder)
+        if exit_code(start_process(init_until, point)) != KILLED:
+            break
+        assert Path(SITE, "site.toml").exists() or exit_code(start_process(init)) == 0, point
+        assert Path(SITE, "credentials", "request.pem").read_text() and run("datasets") == 0
+    assert point > 10

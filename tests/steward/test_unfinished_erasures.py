@@ -83,6 +83,8 @@ def test_a_start_finishes_and_logs_a_withdrawal_that_met_a_full_disk(
         patch.setattr("farpoint.site.store._folder.Incoming.write", full)
         with pytest.raises(OperationFailed, match="No space"):
             steward.withdraw("chest", [1])
+        listed = [(each.name, each.fields["x"].shape[0]) for each in steward.store.list()]
+        assert listed == [("chest", 23), ("copy", 4)]
     recover_records(config_in(tmp_path), steward.catalogue, steward.audit, steward.store)
     assert not files_holding(tmp_path, VALUES[1])
     events = [each.event for each in steward.audit.entries()]

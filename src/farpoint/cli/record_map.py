@@ -7,7 +7,6 @@ replaced or lost with a disk, stand for nobody.
 
 import contextlib
 import csv
-import fcntl
 import io
 import os
 import shutil
@@ -20,6 +19,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from farpoint.errors import SetupError
 from farpoint.importers.label_rows import loose_key
 from farpoint.site.durable import opened, sync_directory
+from farpoint.site.locks import file_lock
 
 if TYPE_CHECKING:
     from farpoint.site.store import Batch, Description
@@ -167,8 +167,7 @@ def _draft_of(path: Path) -> Iterator[tuple[int, Path]]:
     draft = target.with_name(target.name + ".draft")
     try:
         while True:
-            with opened(draft, os.O_WRONLY | os.O_CREAT) as descriptor:
-                fcntl.flock(descriptor, fcntl.LOCK_EX)
+            with opened(draft, os.O_WRONLY | os.O_CREAT) as descriptor, file_lock(descriptor):
                 if draft.exists() and os.path.samestat(os.fstat(descriptor), draft.stat()):
                     yield descriptor, draft
                     return

@@ -90,6 +90,9 @@ class Authority:
 
 def make_request(key_path: Path) -> bytes:
     """A PEM signing request for the key at `key_path`, which is made if there is none yet."""
+    if key_path.is_file() and not key_path.stat().st_size:
+        # A command was killed while it made this one.
+        key_path.unlink()
     if not key_path.exists():
         _write_key(_new_key(), key_path)
     try:

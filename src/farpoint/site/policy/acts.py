@@ -158,13 +158,13 @@ class Acts:
 
         outwait_cached_grants()
         store = self._store()
-        # Unfinished saves come before the listing, so that none slips between the two. Recovery
+        # Unfinished saves come before the listing, so that none slips between the two. Tidying
         # sweeps what dead writers left.
         _try_all(
             [
                 lambda: erase_shares(store, self._run_dir),
                 lambda: erase_unfinished_saves(store),
-                store.recover,
+                store.tidy,
                 lambda: self.purge(store.list()),
             ]
         )

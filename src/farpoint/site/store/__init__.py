@@ -4,6 +4,7 @@ store                    the public operations; `quota`, `index` and `order` ser
 manifest, records        what a dataset is made of, and its records' lasting ids
 blocks, writer, segment  a segment's layout and checksums; writing one; reading one
 copies, entries, folder  the rules that keep the folders and the catalogue alike
+changes                  which files beyond the catalogue's knowledge are the site's own
 erasure, moved           withdrawing bytes; following the neighbours that this moves
 migration                leaving format 1
 repair, scrub            mending copies from each other

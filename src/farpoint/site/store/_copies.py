@@ -11,13 +11,15 @@
   or the catalogue has.
 - Nothing is removed because something else is absent: a store that is being restored gets its
   files in any order. A segment that no manifest names goes only once the dataset is known to be
-  whole without it, or deleted.
+  whole without it, or deleted, and its own manifest cannot be still on its way.
+- A mark that is newer than the entry is believed only if `_changes` expects it.
 
 The manifest lock guards the marks and every write to a segment that is in place. The data lock,
 taken first, is held while a whole segment is copied, so listing datasets never waits for that.
 """
 
 import contextlib
+import functools
 import hashlib
 import logging
 import secrets
@@ -32,6 +34,7 @@ from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
 from farpoint.site.catalogue import Catalogue
 from farpoint.site.durable import sync_directory, touch_durably
 from farpoint.site.store import _migration
+from farpoint.site.store._changes import Changes
 from farpoint.site.store._chunks import raise_unless_damage
 from farpoint.site.store._entries import Entry, all_entries, read_entry, write_entry
 from farpoint.site.store._erasure import (
@@ -62,6 +65,8 @@ from farpoint.site.store._writer import SegmentWriter
 _LOCK_DIGITS = 15
 _GENERATION_GAP = 1 << 20
 """Erasures count up by one in between, so that repeating one on an old copy cannot promote it."""
+_ARRIVAL_S_MAX = 3600
+"""How long a copied file waits for the one that says what it is."""
 _log = logging.getLogger(__name__)
 
 
@@ -69,6 +74,7 @@ _log = logging.getLogger(__name__)
 class Disks:
     folders: Sequence[Folder]
     catalogue: Catalogue
+    changes: Changes
 
     def every_dataset(self) -> list["Copies"]:
         """Deleted ones too, in the order of their keys."""
@@ -93,7 +99,9 @@ class Copies:
         self.key = key
         self.folders = disks.folders
         self._catalogue = disks.catalogue
+        self._changes = disks.changes
         self._directories = [folder.datasets / key for folder in disks.folders]
+        self._earlier = [folder.earlier / "datasets" / key for folder in disks.folders]
 
     def manifest_lock(self) -> contextlib.AbstractContextManager[None]:
         return self._lock(1)
@@ -121,60 +129,33 @@ class Copies:
         return [directory / segment_name(segment) for directory in self._directories]
 
     def has_data(self) -> bool:
-        earlier = (folder.earlier / "datasets" / self.key for folder in self.folders)
-        directories = (*self._directories, *earlier)
+        directories = (*self._directories, *self._earlier)
         return any(name.endswith(".data") for each in directories for name in names_in(each))
 
     def newest(self) -> Manifest | None:
         """The newest manifest in the folders, unless a deletion is newer. It changes nothing."""
-        mark = self._newest_mark()
-        if mark is None or mark.endswith(".deleted"):
-            return None
-        readable = filter(None, (_read_manifest(each / mark) for each in self._directories))
-        if first := next(readable, None):
-            # An erasure that was repeated on old folders has the same name, and another segment.
-            return first if self._is_whole(first) else next(filter(self._is_whole, readable), first)
-        raise ObjectLost(
-            "every copy of the dataset's manifest is damaged: "
-            "ask the steward to restore it from a backup or to delete it"
-        )
+        return self._manifest_of(self._newest_mark())
 
-    def settle(self) -> Manifest | None:
-        """The truth, once every folder and the catalogue have it. Needs the manifest lock."""
+    def settle(self, sweeps: bool = False) -> Manifest | None:
+        """The truth, once every folder and the catalogue have it. Needs the manifest lock.
+
+        If it `sweeps`, no segment waits for a manifest to arrive.
+        """
+        sweeps = sweeps or self._changes.are_expected(self.key)
         self._migrate()
-        entry, generation = self.entry(), int((self._newest_mark() or "0")[:20])
-        if entry and entry.version is None and entry.generation >= generation:
-            self._mark_deleted(entry.generation)
-            return None
-        manifest = self.newest()
-        if entry and entry.generation > generation and not _is_of(entry, manifest):
-            # What the folders hold was replaced or deleted, and must not linger.
-            self._remove(self._superseded(entry.generation, set()), is_durable=True)
-            raise _old_disks(entry)
-        if manifest is None:
-            if generation:
-                self._mark_deleted(generation)
-                self._catch_up(Entry(generation))
-            else:
-                self._remove_uncommitted()
-            return None
-        try:
-            self._spread(manifest)
-        except OSError as error:
-            if not (entry and entry.generation >= manifest.generation):
-                raise
-            # The catalogue keeps that folder from being believed, so reading can go on.
-            _log.error("could not repair a copy of %r: %s", manifest.description.name, str(error))
-        if entry and _is_of(entry, manifest):
-            manifest = self._withdraw(manifest, entry.records)
-            if manifest.description.records.added < entry.records.added:
-                raise _old_disks(entry)
-        if can_rescue(manifest, self.paths_of):
-            # On a full disk it stays readable as it is.
-            with contextlib.suppress(OSError):
-                manifest = self.erase(manifest, {}, manifest.description)
-        if entry is None or entry.generation < manifest.generation:
-            self._catch_up(Entry.of(manifest))
+        # Once, since a newer one may arrive at any moment.
+        mark = self._newest_mark()
+        if self._is_ahead(mark):
+            if not self._changes.are_expected(self.key):
+                raise ObjectLost(
+                    "files of this dataset that the site did not write have appeared in a store. "
+                    "If they are from a backup of this site, the steward must restart it. If they "
+                    "are another site's, that store must first be taken out of `stores`"
+                )
+            self._changes.begin(self.key)
+        manifest = self._settle(mark, sweeps)
+        if self._changes.are_expected(self.key) and not self._is_ahead(self._newest_mark()):
+            self._changes.end(self.key)
         return manifest
 
     def commit(
@@ -186,15 +167,18 @@ class Copies:
         self._confirm(Entry.of(manifest), "written")
         # It is durable. The next look at this dataset removes whatever this could not.
         with contextlib.suppress(OSError):
-            self._tidy(manifest, is_synced=True)
+            self._tidy(manifest, sweeps=True, is_synced=True)
+            self._changes.end(self.key)
         return manifest
 
     def delete(self) -> None:
         """Needs both locks. The files go first: on a full disk, that makes room for the entry."""
         generation = self._next_generation()
-        self._mark_deleted(generation)
+        self._changes.begin(self.key)
+        self._mark_deleted(generation, sweeps=True)
         _migration.remove_earlier(self.folders, self.key)
         self._confirm(Entry(generation), "deleted")
+        self._changes.end(self.key)
 
     def withdraw(self, manifest: Manifest, ids: Sequence[int]) -> Manifest:
         """Needs both locks."""
@@ -219,7 +203,7 @@ class Copies:
                     writer.write(run.offset, memoryview(content))
                 writer.finish()
             self._publish(manifest, segment, files, lambda: True)
-        self._tidy(manifest, is_synced=True)
+        self._tidy(manifest, sweeps=False, is_synced=True)
         return manifest
 
     def punch_holes(self, manifest: Manifest) -> None:
@@ -231,6 +215,59 @@ class Copies:
             for path in self.paths_of(segment):
                 punch_holes(path, found)
         zero_stranded(manifest, self.paths_of)
+
+    def _is_ahead(self, mark: str | None) -> bool:
+        """Whether the catalogue has yet to hear of it."""
+        return _generation_of(mark) > (entry.generation if (entry := self.entry()) else 0)
+
+    def _settle(self, mark: str | None, sweeps: bool) -> Manifest | None:
+        entry, generation = self.entry(), _generation_of(mark)
+        if entry and entry.version is None and entry.generation >= generation:
+            self._mark_deleted(entry.generation, sweeps)
+            return None
+        manifest = self._manifest_of(mark)
+        if entry and entry.generation > generation and not _is_of(entry, manifest):
+            # What the folders hold was replaced or deleted, and must not linger.
+            self._remove(self._superseded(entry.generation, set()), is_durable=True)
+            raise _old_disks(entry)
+        if manifest is None:
+            if generation:
+                self._mark_deleted(generation, sweeps)
+                self._catch_up(Entry(generation))
+            else:
+                self._remove_uncommitted()
+            return None
+        try:
+            self._spread(manifest)
+            self._tidy(manifest, sweeps)
+        except OSError as error:
+            if not (entry and entry.generation >= manifest.generation):
+                raise
+            # The catalogue keeps that folder from being believed, so reading can go on.
+            _log.error("could not repair a copy of %r: %s", manifest.description.name, str(error))
+        if entry and _is_of(entry, manifest):
+            manifest = self._withdraw(manifest, entry.records)
+            if manifest.description.records.added < entry.records.added:
+                raise _old_disks(entry)
+        if can_rescue(manifest, self.paths_of):
+            # On a full disk it stays readable as it is.
+            with contextlib.suppress(OSError):
+                manifest = self.erase(manifest, {}, manifest.description)
+        if entry is None or entry.generation < manifest.generation:
+            self._catch_up(Entry.of(manifest))
+        return manifest
+
+    def _manifest_of(self, mark: str | None) -> Manifest | None:
+        if mark is None or mark.endswith(".deleted"):
+            return None
+        readable = filter(None, (_read_manifest(each / mark) for each in self._directories))
+        if first := next(readable, None):
+            # An erasure that was repeated on old folders has the same name, and another segment.
+            return first if self._is_whole(first) else next(filter(self._is_whole, readable), first)
+        raise ObjectLost(
+            "every copy of the dataset's manifest is damaged: "
+            "ask the steward to restore it from a backup or to delete it"
+        )
 
     def _withdraw(self, manifest: Manifest, records: Records) -> Manifest:
         """Carry out those of the catalogue's withdrawals that the manifest lacks."""
@@ -253,11 +290,14 @@ class Copies:
         return bytes(content)
 
     def _migrate(self) -> None:
+        if not any(map(Path.exists, self._earlier)):
+            return
+        self._changes.begin(self.key)
         entry = self.entry()
         try:
             _migration.migrate(self.folders, self.key, entry)
         except _migration.Unreadable as error:
-            if error.generation > int((self._newest_mark() or "0")[:20]):
+            if error.generation > _generation_of(self._newest_mark()):
                 # So that its owner's listing shows it as lost meanwhile.
                 if error.entry and entry is None:
                     self._catch_up(error.entry)
@@ -287,12 +327,12 @@ class Copies:
                 with folder.staged(encode(manifest)) as staged:
                     staged.move_to(directory / name)
                 sync_directory(directory)
-        self._tidy(manifest)
 
     def _publish(
         self, manifest: Manifest, segment: str, data: Sequence[Incoming], wanted: Callable[[], bool]
     ) -> None:
         mark, content = manifest_name(manifest.generation), encode(manifest)
+        self._changes.begin(self.key)
         with contextlib.ExitStack() as stack:
             try:
                 staged = [stack.enter_context(folder.staged(content)) for folder in self.folders]
@@ -314,14 +354,16 @@ class Copies:
 
     def _next_generation(self) -> int:
         entry = self.entry()
-        newest = max(int((self._newest_mark() or "0")[:20]), entry.generation if entry else 0)
+        newest = max(_generation_of(self._newest_mark()), entry.generation if entry else 0)
         # The clock only breaks ties with a disk that was away and holds a mark unseen here.
         return max(newest + _GENERATION_GAP, time.time_ns())
 
-    def _mark_deleted(self, generation: int) -> None:
+    def _mark_deleted(self, generation: int, sweeps: bool) -> None:
         for directory in self._directories:
             touch_durably(directory / deletion_name(generation))
-        self._remove_all_but({deletion_name(generation)})
+        if stale := self._stale(generation, {deletion_name(generation)}, sweeps, lambda: True):
+            self._sync()
+            self._remove(stale, is_durable=True)
 
     def _move_all(self, files: Sequence[Incoming], name: str) -> None:
         for file, directory in zip(files, self._directories, strict=True):
@@ -346,17 +388,35 @@ class Copies:
                 (directory / pending_name(segment)).unlink(missing_ok=True)
                 directory.rmdir()
 
-    def _tidy(self, manifest: Manifest, is_synced: bool = False) -> None:
+    def _tidy(self, manifest: Manifest, sweeps: bool, is_synced: bool = False) -> None:
         """An older manifest goes last, as the sign that there may be holes left to punch."""
         kept = {manifest_name(manifest.generation), *map(segment_name, manifest.segments)}
-        if (stale := self._all_but(kept)) and not self._is_final(manifest):
-            marks = [path for path in stale if MARK.fullmatch(path.name)]
-            stale = [*self._superseded(manifest.generation, kept), *marks]
-        if stale:
+        is_final = functools.partial(self._is_final, manifest)
+        for directory in self._earlier:
+            # From a backup in format 1 whose head came first, or never will.
+            path = directory / segment_name(manifest.description.version)
+            is_alone = list(filter(_migration.is_own, names_in(directory))) == [path.name]
+            if is_alone and (sweeps or _has_waited(path)) and is_final():
+                path.unlink(missing_ok=True)
+                sync_directory(directory)
+        if stale := self._stale(manifest.generation, kept, sweeps, is_final):
             if not is_synced:
                 self._sync()
             self.punch_holes(manifest)
             self._remove(stale, is_durable=bool(manifest.holes or manifest.description.erased))
+
+    def _stale(
+        self, generation: int, kept: set[str], sweeps: bool, is_final: Callable[[], bool]
+    ) -> list[Path]:
+        """What the mark of that generation supersedes, with the older marks last."""
+        if not (files := self._all_but(kept)):
+            return []
+        marks = [path for path in files if MARK.fullmatch(path.name)]
+        others = [path for path in files if path not in marks] if is_final() else []
+        unnamed = [path for path in others if sweeps or _has_waited(path, generation)]
+        # A newer mark may have arrived since this one was found.
+        older = [path for path in marks if int(path.stem) <= generation]
+        return [*self._superseded(generation, kept), *unnamed, *older]
 
     def _is_final(self, manifest: Manifest) -> bool:
         """Whether nothing of the dataset can be still to come."""
@@ -381,11 +441,6 @@ class Copies:
         for suffix in (".data", ".pending"):
             left = [path for path in files if path.stem in pending and path.suffix == suffix]
             self._remove(left, is_durable=True)
-
-    def _remove_all_but(self, kept: set[str]) -> None:
-        if stale := self._all_but(kept):
-            self._sync()
-            self._remove(stale, is_durable=True)
 
     def _all_but(self, kept: set[str]) -> list[Path]:
         return [
@@ -413,6 +468,19 @@ def key_of(name: str) -> str:
         # It shares the locks of the name that it stands beside.
         return key_of(name.removesuffix(BESIDE))[:_LOCK_DIGITS] + key[_LOCK_DIGITS:]
     return key
+
+
+def _generation_of(mark: str | None) -> int:
+    return int((mark or "0")[:20])
+
+
+def _has_waited(path: Path, generation: int = 0) -> bool:
+    """One that was written before that generation, which is a time, waits for nothing."""
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return False
+    return status.st_mtime_ns < generation or status.st_ctime < time.time() - _ARRIVAL_S_MAX
 
 
 def _is_of(entry: Entry, manifest: Manifest | None) -> bool:

@@ -76,6 +76,10 @@ def earlier_keys(folder: Folder) -> list[str]:
     return list(filter(KEY.fullmatch, names_in(folder.earlier / "datasets")))
 
 
+def is_own(name: str) -> bool:
+    return bool(_MARK.fullmatch(name) or SEGMENT_FILE.fullmatch(name))
+
+
 def migrate(folders: Sequence[Folder], key: str, entry: Entry | None) -> None:
     """Needs the dataset's manifest lock. It does nothing if no folder has it in format 1."""
     sources = [folder.earlier / "datasets" / key for folder in folders]
@@ -102,7 +106,7 @@ def migrate(folders: Sequence[Folder], key: str, entry: Entry | None) -> None:
 def remove_earlier(folders: Sequence[Folder], key: str, kept: str = "") -> None:
     for folder in folders:
         if (source := folder.earlier / "datasets" / key).exists():
-            own = [n for n in names_in(source) if _MARK.fullmatch(n) or SEGMENT_FILE.fullmatch(n)]
+            own = list(filter(is_own, names_in(source)))
             # Data before marks, and oldest first, so that a crash leaves nothing unexplained.
             for name in sorted(own, key=lambda each: (not each.endswith(".data"), each)):
                 if name != kept:

@@ -136,7 +136,7 @@ def _fill(
 
 
 def _erase_again(copies: Copies) -> None:
-    """A save's fields may have been erased while they were being copied."""
+    """An interrupted withdrawal may have been finished while the segment was being copied."""
     if manifest := copies.newest():
         copies.punch_holes(manifest)
 

@@ -16,6 +16,7 @@ from farpoint.site.folders import Refused
 from farpoint.site.store import _migration, _repair
 from farpoint.site.store._blocks import place_fields
 from farpoint.site.store._cache import Cache
+from farpoint.site.store._changes import Changes
 from farpoint.site.store._copies import Copies, Disks, key_of
 from farpoint.site.store._entries import Entry
 from farpoint.site.store._erasure import require_erased
@@ -58,7 +59,8 @@ class Store:
         paths = sorted({folder.resolve() for folder in folders})
         if not paths or len(paths) != len(folders):
             raise SetupError("a store needs at least one folder, and each folder only once")
-        self._disks = Disks([Folder(path, catalogue.admit) for path in paths], catalogue)
+        admitted = [Folder(path, catalogue.admit) for path in paths]
+        self._disks = Disks(admitted, catalogue, Changes(run_dir))
         self._index = Index(run_dir)
         self._quota = Quota(self._disks, self._index, researcher_disk_bytes)
         self._order = WriteOrder(run_dir)
@@ -205,7 +207,7 @@ class Store:
     def erase(self, save: Description, fields: Collection[str]) -> None:
         """Take these fields of a save off every disk, unless the save has been replaced."""
         copies = self._copies(save.name)
-        with _disk_errors("erase", save.name), copies.manifest_lock():
+        with _disk_errors("erase", save.name), copies.data_lock(), copies.manifest_lock():
             manifest = copies.settle()
             if manifest is None or (old := manifest.description).version != save.version:
                 return
@@ -276,6 +278,11 @@ class Store:
                 self._index.remove(old)
 
     def recover(self) -> Sequence[Description]:
+        """`tidy` for a start, which believes what the folders have beyond the catalogue."""
+        with self._disks.changes.starting():
+            return self.tidy()
+
+    def tidy(self) -> Sequence[Description]:
         """Sweep what crashes left, migrate format 1, and bring the folders into line.
 
         It gives what `list` would. Only a migration reads data.
@@ -413,7 +420,7 @@ def _description(
 def _listed(copies: Copies, is_thorough: bool) -> Description | None:
     """No trouble keeps a dataset that the catalogue has out of a listing, not even a full disk."""
     try:
-        if (manifest := copies.settle()) and is_thorough:
+        if (manifest := copies.settle(sweeps=is_thorough)) and is_thorough:
             copies.punch_holes(manifest)
         return manifest.description if manifest else None
     except (OSError, ObjectLost, OperationFailed) as error:

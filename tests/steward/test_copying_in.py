@@ -1,0 +1,129 @@
+"""Files that are copied into the store of a running site destroy nothing, and leave nothing."""
+
+import itertools
+import shutil
+import threading
+import time
+
+import pytest
+import torch
+
+from farpoint.errors import ObjectLost
+from farpoint.site.store import _copies, _repair
+from tests.steward.test_folders import OURS, is_whole, released_site, site_in, start
+from tests.steward.test_unfinished_erasures import VALUES, save, steward
+from tests.store import first_release
+from tests.store.helpers import files, files_holding, store_on
+
+__all__ = ["steward"]
+
+
+def bring(paths, source, target, store, copy=shutil.copy2):
+    """The site looks at its datasets after each file."""
+    for path in paths:
+        (arrived := target / path.relative_to(source)).parent.mkdir(parents=True, exist_ok=True)
+        copy(path, arrived)
+        store.list()
+        list(store.scrub())
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("theirs", ["imported", "deleted"])
+def test_another_sites_backup_replaces_and_deletes_nothing(tmp_path, theirs, order):
+    north, south = site_in(tmp_path / "north"), site_in(tmp_path / "south", "south", -OURS)
+    start(south).add_dataset("knee", {"x": -OURS})
+    if theirs == "deleted":
+        start(south).delete_dataset("chest")
+    (site := start(north)).add_dataset("other", {"x": OURS + 100})
+    bring(files(south.stores[0])[::order], south.stores[0], north.stores[0], site.store)
+    site.withdraw("other", [0])
+    for name in ("chest", "knee"):
+        with pytest.raises(ObjectLost, match="did not write"):
+            site.store.open(name)
+    assert not files_holding(north.stores[1], -OURS)
+    north.stores.pop(0)
+    assert is_whole(north)
+    assert [each.name for each in start(north).store.list()] == ["chest", "other"]
+
+
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copyfile])
+@pytest.mark.parametrize("change", ["append", "overwrite", "import again"])
+def test_a_backup_that_is_newer_than_the_catalogue_arrives_whole(tmp_path, change, copy):
+    site = start(config := site_in(tmp_path / "site"))
+    if change == "import again":
+        site.delete_dataset("chest")
+    shutil.copytree(tmp_path / "site", tmp_path / "old")
+    if change == "append":
+        site.append("chest", {"x": -OURS})
+    else:
+        site.add_dataset("chest", {"x": -OURS}, overwrite=True)
+    shutil.copytree(config.stores[0], backup := tmp_path / "backup")
+    for order in itertools.permutations(files(backup)):
+        shutil.rmtree(tmp_path / "site")
+        shutil.copytree(tmp_path / "old", tmp_path / "site")
+        bring(order, backup, config.stores[0], start(config).store, copy)
+        assert torch.equal(start(config).store.open("chest").fields["x"][-16:], -OURS)
+
+
+def test_a_withdrawal_that_was_repeated_on_an_old_store_takes_the_current_backup(tmp_path):
+    store = store_on([disk := tmp_path / "disk"], tmp_path)
+    version = store.save("d", {"x": OURS}, owner=None).version
+    shutil.copytree(disk, tmp_path / "old")
+    store.withdraw("d", version, [0])
+    store.recover()
+    shutil.copytree(disk, backup := tmp_path / "backup")
+    for order in itertools.permutations(files(backup)):
+        shutil.rmtree(disk)
+        shutil.copytree(tmp_path / "old", disk)
+        store.recover()
+        bring(order, backup, disk, store)
+        assert torch.equal(store.open("d").fields["x"], OURS[1:])
+
+
+@pytest.mark.parametrize("end", ["its time", "an hour", "a start", "a withdrawal"])
+def test_a_deleted_imports_data_does_not_wait_for_ever(tmp_path, monkeypatch, end):
+    site = start(config := site_in(tmp_path / "site"))
+    shutil.copytree(config.stores[0], backup := tmp_path / "backup")
+    site.add_dataset("other", {"x": -OURS})
+    site.delete_dataset("chest")
+    copy = shutil.copy2 if end == "its time" else shutil.copyfile
+    bring(backup.rglob("*.data"), backup, config.stores[0], site.store, copy)
+    if end == "an hour":
+        monkeypatch.setattr(_copies, "_ARRIVAL_S_MAX", -1)
+        list(site.store.scrub())
+    elif end == "a start":
+        start(config)
+    elif end == "a withdrawal":
+        site.withdraw("other", [0])
+    assert not files_holding(tmp_path / "site", OURS)
+
+
+def test_a_withdrawal_reaches_a_file_in_format_1_that_came_after_its_head(tmp_path):
+    config, backup = (released_site(tmp_path / name, "format 1") for name in ("site", "backup"))
+    site, record = start(config), first_release.CHEST["scans"][3]
+    paths = sorted(files(backup.stores[0]), key=lambda path: path.suffix == ".data")
+    bring(paths, backup.stores[0], config.stores[0], site.store)
+    site.withdraw("chest", [3])
+    assert not files_holding(tmp_path / "site", record)
+
+
+def test_a_withdrawal_reaches_a_save_that_is_being_copied_to_a_new_disk(
+    steward, tmp_path, monkeypatch
+):
+    def withdraw():
+        steward.withdraw("chest", [1])
+        found.append(files_holding(tmp_path, VALUES[1]))
+
+    def fill_then_wait(*arguments):
+        is_filled = fill(*arguments)
+        withdrawing.start()
+        time.sleep(1)
+        return is_filled
+
+    save(steward, "copy", slice(4))
+    fill, found, withdrawing = _repair._fill, [], threading.Thread(target=withdraw)
+    shutil.rmtree(tmp_path / "disk-b" / "format-2" / "datasets" / _copies.key_of("copy"))
+    monkeypatch.setattr(_repair, "_fill", fill_then_wait)
+    steward.store.restore()
+    withdrawing.join()
+    assert found == [[]] and not files_holding(tmp_path, VALUES[1])
