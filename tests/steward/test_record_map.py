@@ -1,6 +1,7 @@
 """The map of records names the right patient, or the command is refused."""
 
 import csv
+import re
 import shutil
 import unicodedata
 from pathlib import Path
@@ -15,6 +16,7 @@ from farpoint import cli
 from farpoint.cli import datasets, records
 from farpoint.errors import OperationFailed
 from farpoint.site.policy.steward import Steward
+from tests.importers.exports import write_picture
 from tests.steward.helpers import FOLDERS, back_up, restore, steward_in
 from tests.store import second_release
 from tests.store.helpers import files_holding
@@ -102,10 +104,22 @@ def test_another_spelling_of_a_name_is_no_new_patient(site, name, again):
 
 
 def test_a_withdrawal_does_not_guess_whether_two_spellings_are_one_patient(site):
-    site(table(p1=1, P1=2, **{unicodedata.normalize("NFD", "Zoë"): 3, "a/1": 4, "b/1": 5}))
+    # A table with both spellings is refused, but a folder may have both.
+    for value, name in enumerate(
+        ("p1", "P1", unicodedata.normalize("NFD", "Zoë"), "a/1", "b/1"), 1
+    ):
+        write_picture(Path(f"s/{name}.png"), np.full((1, 1), value, np.uint8))
+    site("import d v=s --each-scan")
     assert "both" in site("withdraw d p1 --yes", 1)
     site("withdraw d p1 P1 Zoë a/1 --yes")
-    assert left() == [5]
+    assert left() == [[[[5]]]]
+
+
+def test_rows_without_ids_are_known_by_an_older_map_too(site):
+    Path("t.csv").write_text("v\n1\n2\n")
+    site("import d t.csv --label v=v")
+    MAP.write_text(re.sub(r" \([0-9a-f]{8}\)", "", MAP.read_text()))
+    assert "as 't.csv line 2'" in site("import d t.csv --label v=v --append", 1)
 
 
 def test_values_without_names_are_not_appended_twice_by_accident(site):

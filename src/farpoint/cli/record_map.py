@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from farpoint.errors import SetupError
-from farpoint.importers.label_rows import loose_key
+from farpoint.importers.label_rows import loose_key, without_checksum
 from farpoint.site.durable import opened, sync_directory
 from farpoint.site.locks import file_lock
 
@@ -102,6 +102,7 @@ class RecordMap:
         """Those that a table of labels could mean by it, or that could mean it."""
         endings = _endings(name)
         found = self._by_ending[endings[0]].union(*(self._by_key[each] for each in endings))
+        found |= self._by_key[_endings(without_checksum(name))[0]]
         return {each for each in found if not self._ids[each] <= self._withdrawn}
 
     def _unknown(self, name: str) -> SetupError:
