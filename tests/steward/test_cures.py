@@ -138,6 +138,18 @@ def take_out_another_sites_store(scene):
     assert [path.name for path in (south / "store").iterdir()] == ["belongs-to-south"]
 
 
+@cures('"... holds a store, and no audit log"')
+def swap_the_disks_back(scene):
+    def swap():
+        scene.state.rename(aside := scene.root / "aside")
+        scene.stores[0].rename(scene.state)
+        aside.rename(scene.stores[0])
+
+    swap()
+    assert "holds a store" in scene.command("withdraw", "chest", "--id", 0, "--yes")
+    swap()
+
+
 def disk_of_a_rehearsal(scene):
     scene.stop()
     copy = scene.root / "rehearsal"

@@ -1,6 +1,8 @@
 """Each of the steward's commands is killed, and run again. The outcome is that of one run."""
 
 import contextlib
+import errno
+import io
 import itertools
 import os
 import random
@@ -24,6 +26,7 @@ SITE, KILLED = "site-00", 9
 POINTS_MAX = int(os.environ.get("FARPOINT_KILL_POINTS", 8))
 """For each command: a seeded sample of them. A large number tries every point."""
 CHANGES = ("mkdir", "pwrite", "ftruncate", "fsync", "fdatasync", "replace", "unlink")
+READS = ("open", "pread", "preadv", "listdir", "scandir", "stat")
 VALUES = torch.rand(20, 4, generator=torch.Generator().manual_seed(0))
 """Patient `p3` has row 3."""
 COLUMNS = "--label x=a,b,c,d"
@@ -134,9 +137,30 @@ def run_until(line, point):
     os._exit(code)
 
 
-def points_of(line):
+def run_with_a_read_error(line, point):
+    """That one of the calls that read the site's folders fails."""
+    counter, here = itertools.count(), os.getcwd()
+
+    def wrap(call):
+        def perhaps_fail(file, *arguments, **options):
+            path = os.readlink(f"/proc/self/fd/{file}") if isinstance(file, int) else str(file)
+            if path.startswith((here, SITE)) and next(counter) == point:
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return call(file, *arguments, **options)
+
+        return perhaps_fail
+
+    for name in READS:
+        setattr(os, name, wrap(getattr(os, name)))
+    io.open = wrap(io.open)
+    code = run(line)
+    Path("points").write_text(str(next(counter)))
+    os._exit(code)
+
+
+def points_of(line, runner=run_until):
     """Runs it once."""
-    assert exit_code(start_process(run_until, line, -1)) == 0
+    assert exit_code(start_process(runner, line, -1)) == 0
     count = int(Path("points").read_text())
     width = -(-count // POINTS_MAX)
     rng = random.Random(line)
@@ -152,6 +176,18 @@ def test_a_killed_command_that_is_run_again_ends_as_one_run_does(fresh_site, com
         fresh_site()
         assert exit_code(start_process(run_until, line, point)) == KILLED
         run(line)
+        assert outcome() == expected, point
+
+
+@pytest.mark.parametrize("command", ["append", "overwrite", "withdraw", "delete", "delete a save"])
+def test_a_command_that_meets_a_read_error_fails_or_is_right(fresh_site, command):
+    line = COMMANDS[command]
+    fresh_site()
+    points, expected = points_of(line, run_with_a_read_error), outcome()
+    for point in points:
+        fresh_site()
+        if exit_code(start_process(run_with_a_read_error, line, point)):
+            run(line)
         assert outcome() == expected, point
 
 

@@ -9,7 +9,8 @@ care here is for a folder that has no catalogue:
   point looks without its disk.
 - One with datasets is believed only if it cannot replace or delete what another store holds.
 
-Where that refuses a folder that is right, the steward claims it.
+Where that refuses a folder that is right, the steward claims it. A store is never taken for
+`state`, where no withdrawal would reach its records.
 """
 
 import contextlib
@@ -26,7 +27,9 @@ CATALOGUE = "catalogue"
 DISKS = "catalogue/disk/"
 """Before a folder's path, the catalogue's key for the file system that it last started on."""
 _STAMP = "belongs-to-"
-_CONTENTS = frozenset({CATALOGUE, "format-1", "format-2", "audit.sqlite", "grants.sqlite"})
+_DATASETS = frozenset({"format-1", "format-2"})
+_LOGS = frozenset({"audit.sqlite", "grants.sqlite"})
+_CONTENTS = _DATASETS | _LOGS | {CATALOGUE}
 
 Lookup = Callable[[str], bytes | None]
 
@@ -116,6 +119,12 @@ class Folders:
             ) from None
         if cause := self._strangers(names):
             raise Refused(folder, cause)
+        if folder not in self._stores and _DATASETS & names and not _LOGS & names:
+            raise Refused(
+                folder,
+                "holds a store, and no audit log: mount each disk in its own place, or correct "
+                "`state` and `stores`",
+            )
         if CATALOGUE in names:
             return
         if self._stamp not in names and not _CONTENTS & names:
