@@ -3,6 +3,7 @@
 import contextlib
 import re
 import signal
+import socket
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -12,6 +13,8 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.site.executor import sum_overseer
+from farpoint.site.executor.sum_messages import Done, Link, Ready
 from farpoint.site.policy.privacy import overruns
 from tests.private.conftest import SITE
 
@@ -74,6 +77,20 @@ def test_neither_an_executor_nor_the_fork_server_holds_a_record(clinic, running)
         assert not holds(pid, secret)
 
 
+@pytest.mark.filterwarnings("ignore:var")
+def test_what_a_kernel_prints_on_a_record_does_not_reach_the_door(clinic):
+    """The variance of one number warns, and only a real record gets as far as that."""
+    data, table = clinic.open({"x": torch.full((50, 1), 7)}), torch.ones(2, device=clinic.device)
+    log = clinic.cluster.log_path(SITE)
+    data.sum(lambda r: table[r["x"] - 7].var(), range(50), clip=1, noise=9).cpu()
+    # The log keeps its order, so a later line shows that the earlier ones have come.
+    opened = log.read_text().count("session opened")
+    with clinic.cluster.connect() as session:
+        session.sites[SITE].datasets()
+    soon(lambda: log.read_text().count("session opened") > opened)
+    assert "degrees of freedom" not in log.read_text()
+
+
 def test_it_holds_up_no_other_session_and_ends_with_its_own_at_no_cost(clinic, running):
     for number in range(20):
         assert torch.full((), number, device=clinic.device).item() == number
@@ -82,6 +99,32 @@ def test_it_holds_up_no_other_session_and_ends_with_its_own_at_no_cost(clinic, r
     soon(lambda: is_gone(running.overseer) and is_gone(running.worker), 5)
     soon(lambda: clinic.cluster.stats(SITE).bytes < 1000, 5)
     assert not clinic.overruns(running.name)
+
+
+def test_time_off_the_core_is_no_overrun(clinic):
+    """The worker stands still for longer than its turn is allowed."""
+    data = clinic.open({"x": torch.ones(128, 8)})
+    server = psutil.Process(clinic.cluster.executor_pids(SITE)[0]).parent()
+
+    def spent():
+        return clinic.steward.budgets.balance(data.name, "researcher").spent
+
+    def is_paused_in_its_turn():
+        before = spent()
+        total = data.sum(lambda r: r["x"].repeat(1 << 17).sum(), range(128), clip=1, noise=99)
+        pending, is_paused = fp.fetch(total), False
+        soon(lambda: spent() > before)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for worker in [each for child in server.children() for each in child.children()]:
+                worker.suspend()
+                time.sleep(3)
+                is_paused = worker.status() == psutil.STATUS_STOPPED
+                worker.resume()
+        assert pending.result().isfinite()
+        return is_paused
+
+    soon(is_paused_in_its_turn, 120)
+    assert not clinic.overruns(data.name)
 
 
 def test_it_ends_with_its_executor(clinic, running):
@@ -103,6 +146,28 @@ def test_it_ends_with_its_grant(clinic, running):
     clinic.cluster.revoke(SITE, running.name)
     assert isinstance(running.pending.exception(), fp.AccessDenied)
     assert not clinic.overruns(running.name)
+
+
+def test_a_cancellation_does_not_wait_while_the_worker_frees_its_memory(clinic, tmp_path):
+    """The next sum would wait too, and so show when the work on the records was over."""
+    with contextlib.ExitStack() as stack:
+        to_executor, executor, to_worker, worker = (
+            stack.enter_context(contextlib.closing(Link(end)))
+            for end in (*socket.socketpair(), *socket.socketpair())
+        )
+        lock = stack.enter_context((tmp_path / "lock").open("wb"))
+        request = SimpleNamespace(calls=[])
+        order = SimpleNamespace(researcher="ada", dataset="d", request=request, size_bytes=0)
+        exiting = SimpleNamespace(
+            link=to_worker, used_s=lambda: 0.0, end=lambda: pytest.fail("it waited")
+        )
+        overseer = sum_overseer._Overseer(
+            clinic.cluster.config(SITE), order, to_executor, exiting, lock.fileno()
+        )
+        worker.send(Done(0.0))
+        executor.close()
+        with pytest.raises(sum_overseer._Abandoned):
+            overseer._padded_turn(Ready(), 1, is_last=True)
 
 
 def test_a_site_stops_without_waiting_for_it(make_cluster):

@@ -107,6 +107,9 @@ class _Overseer:
         expected_s = records * timing.record_s
         if is_last:
             expected_s += timing.noising_s + padding.freeing_s(self._order.size_bytes)
+            # Wait for its exit, not its answer. If a cancellation had to wait in `end` while the
+            # memory is freed, the delay to the next sum would tell when the work was over.
+            self._either.modify(worker.link.pipe, select.POLLRDHUP)
         stretch = self._overruns.stretch(self._function)
         allowed_s = stretch * padding.allowance_s(expected_s, records)
         own_began_s = time.thread_time()

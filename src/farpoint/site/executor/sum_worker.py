@@ -47,6 +47,7 @@ class Worker:
                 linux.die_with_parent(overseer)
                 for descriptor in (*others, ours.detach()):
                     os.close(descriptor)
+                _silence()
                 self._serve(config, order, captured_file, Link(theirs))
             finally:
                 os._exit(1)
@@ -116,6 +117,14 @@ class Worker:
             assert order.request.clip
             noise.add_noise(total, order.request.noise * order.request.clip, key)
         self.result[:] = tensors.memory(total.to(tensors.DTYPES[order.output.dtype]))
+
+
+def _silence() -> None:
+    """Kernels print warnings on some records only. The door would copy them to the log, in time
+    that no padding covers and that any session could see."""
+    nowhere = os.open(os.devnull, os.O_WRONLY)
+    for descriptor in (1, 2):
+        os.dup2(nowhere, descriptor)
 
 
 def _shared(size_bytes: int) -> memoryview:
