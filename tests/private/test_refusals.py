@@ -77,6 +77,17 @@ def test_functions_that_do_not_fit(clinic, data):
     assert not any(each.cpu().any() for each in (total, totals, norm.running_mean))
 
 
+def test_a_list_operation_that_writes_to_a_captured_tensor(clinic, data):
+    kept = torch.zeros(4, device=clinic.device)
+
+    def adding(record):
+        torch._foreach_add_([record["x"].clone(), kept[:]], [record["x"]] * 2)
+        return kept * 1
+
+    with pytest.raises(fp.PlanError, match="may not write"):
+        data.sum(adding, range(20), **TERMS)
+
+
 def test_a_tensor_that_an_earlier_function_kept(clinic, data):
     cache = []
 

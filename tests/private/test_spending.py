@@ -62,6 +62,13 @@ def test_a_pass_is_paid_for_once_and_a_repeated_row_starts_another(clinic):
     assert budget.remaining == pytest.approx(accounting.cost_of(8) - spent)
 
 
+def test_a_replayed_sum_is_charged_and_noised_anew_each_time(clinic):
+    data, weights = clinic.open(FIELDS), torch.ones(64, device=clinic.device)
+    step = fp.plan(lambda w: data.sum(lambda r: r["x"].sum() * w, [0], clip=1, noise=4) * 2)
+    assert len({tuple(step(weights).tolist()) for _ in range(8)}) == 8
+    assert data.budget().spent == pytest.approx(8 / 16)
+
+
 def test_no_noise_makes_a_sum_free(clinic):
     data = clinic.open(FIELDS)
     for rows in ([0], [1], [2], [0]):
