@@ -17,13 +17,31 @@ fixed `liveness/private_sum_fails_on_a_field_of_no_bytes`.
 
 **Tests.** `tests/private/test_own_process.py`, which searches the processes' memory for a record.
 
-**Cost.** Processor time of one step in ms, on a machine with a load of 30 on 32 cores:
+**Cost.** These compare 9045a69 with this change and [the executor for each session](executors-served-several-researchers.md). The
+machine was busy, with a load of 25 to 85 on 32 cores, so times are rough. Processor time of one step in ms, from `benchmarks.private`:
 
 | Model, batch | Private, before | Private, after | Exact, before | Exact, after |
 |---|---|---|---|---|
-| MLP 64-128-10, 32 | 22 | 261 | 6 | 144 |
-| MLP 64-128-10, 2048 | 286 | 2415 | 66 | 583 |
-| Reference MLP, 256 | 92 | 1947 | 24 | 668 |
-| CNN on 256 x 256, 16 | 808 | 3090 | 340 | 978 |
+| MLP 64-128-10, 32 | 13 | 234 | 3 | 131 |
+| MLP 64-128-10, 2048 | 243 | 2000 | 68 | 460 |
+| Reference MLP, 256 | 69 | 1655 | 19 | 460 |
+| CNN on 256 x 256, 16 | 565 | 2270 | 270 | 630 |
 
-MEMORY A sum computes outside the executors' queue for cores. Its session is charged for that time when it finishes.
+Memory is the proportional set size of the sites' processes. The new figures include the keeper, which is one more process for each site.
+
+| | Before | After |
+|---|---|---|
+| One idle site | 189 MiB | 193 MiB |
+| With 32 sessions | 475 MiB | 492 MiB |
+| To connect and fetch one result, median | 30 ms | 78 ms |
+| The site's processor time for such a session | 10 ms | 64 ms |
+| A private sum of 32 rows, median | 15 ms | 176 ms |
+| What a running sum adds | 3 MiB | 17 MiB |
+| A `LocalCluster` of 40 sites: start | 7.1 s | 8.8 s |
+| Idle | 7,371 MiB, 120 processes | 7,699 MiB, 160 processes |
+| With one session | 7,513 MiB | 7,861 MiB |
+| With two, after some sums | 7,686 MiB | 8,386 MiB |
+| A private sum of 256 rows at all 40 | 0.12 s, 1.0 s of processor time | 0.76 s, 10.3 s of processor time |
+
+A captured tensor is copied for each sum and counts twice against the quota, so a slice of a 300 MB tensor no longer fits in 512 MiB.
+A sum computes outside the executors' queue for cores. Its session is charged for that time when it finishes.
