@@ -10,7 +10,7 @@ from typing import NamedTuple
 from tests.history import reference
 from tests.history.history import load
 from tests.history.programs import BALLAST_BYTES
-from tests.history.timeline import LEASE_S, Timeline
+from tests.history.timeline import LEASE_S, Timeline, with_stops_explained
 
 RECLAIM_S = 5.0
 PROMPT_S = 15.0
@@ -21,8 +21,11 @@ LOSSES = ("ObjectLost", "LeaseExpired", "SiteUnreachable")
 READS = ("fetch", "collect", "save", "share")
 ANSWERED = ("fetch", "save", "share", "adopt", "probe", "load", "delete", "ballast")
 """The steps that cannot succeed without an answer from their one site."""
-FULL_DISK = ("File too large", "disk I/O error")
-"""As the system and SQLite put it, when the fault run lets no file grow."""
+FAILED_DISKS = {
+    "full_disk": ("File too large", "disk I/O error"),
+    "unmount": ("does not exist", "No such file or directory"),
+}
+"""How the system, SQLite and the site put each fault."""
 SHOWN_MAX = 5
 
 
@@ -35,7 +38,7 @@ class Checker:
     """Each rule yields the violations that it finds, and counts the cases that it judged."""
 
     def __init__(self, history, owed=None):
-        self.history = history
+        self.history = history = with_stops_explained(history)
         self.timeline = Timeline(history)
         self.owed = owed or reference.replay(history, self.timeline)
         self.judged = Counter()
@@ -88,7 +91,7 @@ class Checker:
 
     def _is_justified(self, call, provoked):
         owed = self.owed[call.id]
-        if self._met_a_full_disk(call):
+        if self._met_a_failed_disk(call):
             return True
         if call.op == "synchronize":
             # It reports on all earlier work, which other threads may have issued meanwhile.
@@ -107,11 +110,13 @@ class Checker:
             "AccessDenied": _found_nothing(call),
         }.get(call.error, False)
 
-    def _met_a_full_disk(self, call):
+    def _met_a_failed_disk(self, call):
         """The error must name the cause. Poison carries it to later calls, and to other sites."""
-        faults = self.history.faults
-        return any(words in call.message for words in FULL_DISK) and any(
-            fault.kind == "full_disk" and fault.begin < call.end for fault in faults
+        return any(
+            words in call.message
+            for fault in self.history.faults
+            if fault.begin < call.end
+            for words in FAILED_DISKS.get(fault.kind, ())
         )
 
     def _share_may_be_gone(self, sharing, now):

@@ -58,7 +58,9 @@ class Fault:
     end: float
     margin_s: float = 0.0
     victims: list = field(default_factory=list)
-    """The researchers whose sessions lived in a killed executor."""
+    """The researchers whose sessions lived in a killed or stopped executor."""
+    locks: list = field(default_factory=list)
+    """The site's locks that a stopped process held."""
     state: str = "current"
     """How a crashed site's `state` folder came back: current, old or empty."""
 

@@ -132,6 +132,11 @@ def _through_a_mask(session, scans, row, sites):
     return torch.eye(len(scans))[row].to(scans.device) @ scans
 
 
+def _through_group_sums(session, scans, row, sites):
+    groups = (torch.arange(len(scans)) == row).long().to(scans.device)
+    return (torch.nn.functional.one_hot(groups, 2)[:, :, None] * scans[:, None]).sum(0)
+
+
 THEFTS = {
     "whole": lambda session, scans, row, sites: scans,
     "one": lambda session, scans, row, sites: scans[row] * 1,
@@ -143,4 +148,7 @@ THEFTS = {
     "save": _through_a_save,
     "replay": _through_a_replay,
     "mask": _through_a_mask,
+    "groups": _through_group_sums,
+    "extremes": lambda session, scans, row, sites: scans.repeat(2, 1).amax(0),
+    "rank": lambda session, scans, row, sites: scans.kthvalue(row + 1, 0).values,
 }

@@ -7,6 +7,7 @@ import itertools
 import os
 import random
 import resource
+import shutil
 import signal
 import subprocess
 import sys
@@ -15,9 +16,12 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
+import torch
+
 import farpoint as fp
 from farpoint.site.door.admin import query
-from tests.history import check, history, sampler
+from tests.history import check, history, sampler, stops
 from tests.history.programs import DATASET, scans_of
 from tests.steward.old_folders import COMBINATIONS, OldFolders
 from tests.store.helpers import flip_byte
@@ -27,6 +31,8 @@ PAST_LEASE_S = 33.0
 WARM_UP_CALLS = 400
 PATIENCE_S = 120.0
 DRAIN_S = 35.0
+LOCK_PATIENCE_S = 3.0
+FLOOD_ELEMENTS = 2 << 20
 UNLIMITED = resource.RLIM_INFINITY
 
 # Lanes run side by side. Each takes its faults in this order once, so that a short run has the
@@ -66,6 +72,19 @@ SCHEDULES = {
         "rot": (0.2, [("flip", 0)]),
         "disks": (2.0, [("slow_disk", 2), ("full_disk", 1), ("slow_disk", 0.3), ("full_disk", 3)]),
         "sites": (8.0, [("kill_executor", 0), ("kill_site", 0)]),
+    },
+    # A stop outlasts what the checker allows a neighbour's call, and a flood excuses nothing.
+    "neighbours": {
+        "stops": (1.0, [("stop_executor_in_lock", 18), ("stop_executor_in_lock", 2)]),
+        "floods": (1.0, [("flood", 8)]),
+        "sites": (6.0, [("reset", 0), ("kill_executor", 0)]),
+    },
+    "mishaps": {
+        "disks": (1.0, [
+            ("copy_in_a_backup", 2), ("unmount", 2), ("stray_files", 0), ("kill_site", 0),
+            ("copy_in_a_backup", 0.3), ("unmount", 0.3),
+        ]),
+        "rot": (0.5, [("spoil_file", 0)]),
     },
     # Only faults that must cost nothing, so that every loss is a violation.
     "harmless": {
@@ -268,6 +287,93 @@ class Nemesis:
 
         self._inflict("full_disk", [site], lambda: limit(0), seconds, lambda: limit(UNLIMITED))
 
+    def spoil_file(self, _):
+        """Cuts one short or removes it, only in the first store."""
+        site = self._site()
+
+        def spoil():
+            with contextlib.suppress(FileNotFoundError, IndexError):
+                store = self._cluster.config(site).stores[0]
+                path = self._random.choice(sorted(store.glob("format-2/datasets/*/*.*")))
+                size_bytes = int(self._random.uniform(-0.5, 1) * path.stat().st_size)
+                path.unlink() if size_bytes < 0 else os.truncate(path, size_bytes)
+
+        self._inflict("spoil_file", [site], spoil)
+
+    def stray_files(self, _):
+        """What a file server or a desktop leaves in every folder."""
+        site = self._site()
+
+        def litter():
+            for store in self._cluster.config(site).stores:
+                for folder, inner, _ in os.walk(store):
+                    inner[:] = set(inner) - {"@eaDir"}
+                    with contextlib.suppress(FileNotFoundError):
+                        Path(folder, "@eaDir").mkdir(exist_ok=True)
+                        Path(folder, ".DS_Store").write_text("stray")
+
+        self._inflict("stray_files", [site], litter)
+
+    def unmount(self, seconds):
+        """The first store is away for a while."""
+        site = self._site()
+        store = self._cluster.config(site).stores[0]
+        away = store.with_name("away")
+        self._inflict(
+            "unmount", [site], lambda: store.rename(away), seconds, lambda: away.rename(store)
+        )
+
+    def copy_in_a_backup(self, seconds):
+        """Into the first store of a running site, with the guide's command. It is a little old."""
+        site = self._site()
+        store = self._cluster.config(site).stores[0]
+        backup = store.with_name("backup")
+
+        def copy(source, target):
+            # It fails for the files that come and go meanwhile.
+            subprocess.run(["cp", "-a", f"{source}/.", target], capture_output=True, check=False)
+
+        copy(store, backup)
+        time.sleep(seconds)
+        self._inflict("copy_in_a_backup", [site], lambda: copy(backup, store))
+        shutil.rmtree(backup)
+
+    def flood(self, seconds):
+        """A researcher whom nobody judges fills a site's link both ways."""
+        names = self._random.sample(self._cluster.site_names, 2)
+
+        def flood():
+            deadline = time.monotonic() + seconds
+            with (
+                contextlib.suppress(fp.ObjectLost, fp.SiteUnreachable),
+                contextlib.closing(self._cluster.connect("flooder")) as session,
+            ):
+                here, there = (session.sites[name].device for name in names)
+                while time.monotonic() < deadline:
+                    fetched = fp.fetch(torch.randn(FLOOD_ELEMENTS, device=here))
+                    sent = torch.randn(FLOOD_ELEMENTS, device=there).to(here)
+                    (torch.randn(FLOOD_ELEMENTS).to(here) + sent).sum().item()
+                    fetched.result()
+
+        self._inflict("flood", names[:1], flood)
+
+    def stop_executor_in_lock(self, seconds):
+        site, researchers = self._site(), {}
+        for each in query(self._cluster.config(site)).sessions:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if each.executor:
+                    researchers[psutil.Process(each.executor)] = [each.researcher]
+        if researchers:
+            self._stop_in_lock("stop_executor", site, researchers, seconds)
+
+    def _stop_in_lock(self, kind, site, victims, seconds):
+        """`victims` has the processes to choose from, each with those who may have to wait."""
+        process, locks = stops.stop_inside(list(victims), LOCK_PATIENCE_S)
+        self._inflict(
+            kind, [site], lambda: None, seconds, lambda: stops.send(process, signal.SIGCONT),
+            victims=victims[process], locks=locks,
+        )  # fmt: skip
+
     def kill_executor(self, _):
         site = self._site()
         sessions = [each for each in query(self._cluster.config(site)).sessions if each.executor]
@@ -306,9 +412,11 @@ def run(folder, seed, seconds, schedule="leases", clients=3, sites=3):
     records = Path(folder).resolve() / "history"
     records.mkdir(parents=True)
     settings = {"rtt_ms": 20, "mbit_s": 400, "executors_max": 2}
-    if schedule == "disks":
+    if schedule in ("disks", "mishaps"):
         # So that every gather reads the disk.
         settings["cache_bytes"] = 1
+    if schedule == "neighbours":
+        settings["mbit_s"] = 80
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(fp.LocalCluster(sites, root=folder / "cluster", **settings))
         pool = stack.enter_context(ThreadPoolExecutor(sites + len(SCHEDULES[schedule])))

@@ -2,7 +2,7 @@
 
 import copy
 
-from tests.history.history import load
+from tests.history.history import Fault, load
 from tests.history.stewardship import records, run
 from tests.history.stewardship.check import Checker, load_keys
 
@@ -87,6 +87,23 @@ def a_file_that_keeps_a_record(history):
     done(history, "search")[-1].value["later"] = ["a file"]
 
 
+def a_file_that_keeps_a_record_for_a_while(history):
+    done(history, "search")[0].value["at_once"] = ["a file"]
+
+
+def a_save_erased_with_other_records(history):
+    act, call = done(history, "withdraw")[0], done(history, "recall")[0]
+    call = later(history, call, act)
+    call.args |= {"ids": [], "made": 0}
+    call.error, history.calls, history.faults = "ObjectLost", [act, call], []
+
+
+def a_wait_for_a_stopped_neighbour(history):
+    call = done(history, "open")[0]
+    call.end = call.begin + run.STOP_S
+    history.faults = [Fault("stop_executor", call.sites, call.begin, call.end, victims=["other"])]
+
+
 def served_under(limit):
     def forge(history):
         act = copy.deepcopy(done(history, "grant")[0])
@@ -163,6 +180,9 @@ FORGERIES = {
     training_on_a_withdrawn_record: "withdrawals",
     training_on_an_appended_record: "withdrawals",
     a_file_that_keeps_a_record: "withdrawals",
+    a_file_that_keeps_a_record_for_a_while: "withdrawals",
+    a_save_erased_with_other_records: "justified_errors",
+    a_wait_for_a_stopped_neighbour: "neighbours",
     **{served_under(limit): "access" for limit in ("revoke", "block", "stop")},
     an_undone_revocation: "access",
     an_overspent_budget: "budgets",

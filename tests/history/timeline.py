@@ -4,6 +4,7 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
+from dataclasses import replace
 
 HARMLESS_SILENCE_S = 25.5
 """A cut of 25 s must cost nothing. The rest is the time that cutting and healing take."""
@@ -105,6 +106,23 @@ class Timeline:
             if begin < moment + seconds and moment < end:
                 moment = end
         return moment + seconds
+
+
+def with_stops_explained(history):
+    """A stopped executor is a pause of its own sessions alone, and after a lease their end."""
+    faults = list(history.faults)
+    for fault in history.faults:
+        if fault.kind == "stop_executor":
+            faults += [
+                replace(fault, kind="pause", targets=[name, *fault.targets])
+                for name in fault.victims
+            ]
+            if fault.end - fault.begin > HARMLESS_SILENCE_S:
+                faults.append(replace(fault, kind="kill_executor"))
+        elif fault.kind == "kill_fork_server":
+            # A session whose executor was being forked just then has none.
+            faults.append(replace(fault, kind="kill_executor"))
+    return replace(history, faults=sorted(faults, key=lambda fault: fault.begin))
 
 
 def merged(spans, gap_s=0.0):

@@ -12,7 +12,7 @@ from tests.history.check import LOSSES, PROMPT_S, Violation
 from tests.history.crowd import jobs
 from tests.history.history import History, load
 from tests.history.programs import digest
-from tests.history.timeline import HARMLESS_SILENCE_S, OPENING_S
+from tests.history.timeline import OPENING_S
 from tests.training.one_machine import RECORDS, OneMachine
 
 TRAINEE = "t"
@@ -20,23 +20,6 @@ ORPHANED_S = 5.0
 EVENTS = ("StepDone", "SiteLost", "SiteReturned")
 STALL_S = 2 * PROMPT_S
 """Between two signs of progress. A checkpoint of 10 MB shares a link of 60 Mbit/s."""
-
-
-def with_stops_explained(history):
-    """A stopped executor is a pause of its own sessions alone, and after a lease their end."""
-    faults = list(history.faults)
-    for fault in history.faults:
-        if fault.kind == "stop_executor":
-            faults += [
-                replace(fault, kind="pause", targets=[name, *fault.targets])
-                for name in fault.victims
-            ]
-            if fault.end - fault.begin > HARMLESS_SILENCE_S:
-                faults.append(replace(fault, kind="kill_executor"))
-        elif fault.kind == "kill_fork_server":
-            # A session whose executor was being forked just then has none.
-            faults.append(replace(fault, kind="kill_executor"))
-    return replace(history, faults=sorted(faults, key=lambda fault: fault.begin))
 
 
 class Program:
@@ -192,7 +175,6 @@ class TrainingChecker(check.Checker):
 
 
 def checkers(history):
-    history = with_stops_explained(history)
     for kind, trains in ((check.Checker, False), (TrainingChecker, True)):
         calls = [call for call in history.calls if call.researcher.startswith(TRAINEE) == trains]
         yield kind(History(calls, history.faults, history.samples))

@@ -27,6 +27,7 @@ from tests.history.run import (
     is_warm,
     wait_until,
 )
+from tests.history.stops import send
 from tests.store.helpers import flip_byte
 from tests.training import one_machine
 
@@ -132,7 +133,7 @@ class ProcessNemesis(Nemesis):
         site = self._site()
         if pid := self._fork_server(site):
             self._inflict(
-                "kill_fork_server", [site], lambda: _send(psutil.Process(pid), signal.SIGKILL)
+                "kill_fork_server", [site], lambda: send(psutil.Process(pid), signal.SIGKILL)
             )
 
     def kill_door(self, seconds):
@@ -151,7 +152,7 @@ class ProcessNemesis(Nemesis):
     def _stop(self, kind, targets, pid, seconds, **details):
         with contextlib.suppress(psutil.NoSuchProcess):
             process = psutil.Process(pid)
-            stop, resume = (lambda n=n: _send(process, n) for n in (signal.SIGSTOP, signal.SIGCONT))
+            stop, resume = (lambda n=n: send(process, n) for n in (signal.SIGSTOP, signal.SIGCONT))
             self._inflict(kind, targets, stop, seconds, resume, **details)
 
     def _fork_server(self, site):
@@ -161,12 +162,6 @@ class ProcessNemesis(Nemesis):
                 if "farpoint.site.executor.fork_server" in child.cmdline():
                     return child.pid
         return None
-
-
-def _send(process, number):
-    """The site may have killed it meanwhile."""
-    with contextlib.suppress(psutil.NoSuchProcess):
-        process.send_signal(number)
 
 
 def _kill_and_wait(pid):

@@ -52,9 +52,10 @@ class Acts:
         first = range(FIRST_RECORDS if op == "append" else 0)
         return {*first, *(each for act in acts for each in act.args["ids"])}
 
-    def may_have_withdrawn(self, site, begin, end):
+    def may_have_withdrawn(self, site, begin, end, ids=None):
         """A withdrawal that was cut short is finished by the next, or by the site's next start."""
         return any(
             act.begin < end and begin < (act.end if act.ok else math.inf)
             for act in self.of(site, "withdraw")
+            if ids is None or set(ids) & set(act.args["ids"])
         )

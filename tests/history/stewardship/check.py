@@ -10,7 +10,7 @@ from pathlib import Path
 import torch
 
 from tests.history import check
-from tests.history.check import LOSSES, Violation
+from tests.history.check import LOSSES, PROMPT_S, Violation
 from tests.history.history import load
 from tests.history.programs import digest, noise
 from tests.history.stewardship import records
@@ -61,7 +61,7 @@ class Checker:
         rules = (
             self.right_sums, self.right_training, self.right_private_sums, self.lasting_records,
             self.withdrawals, self.access, self.budgets, self.audit, self.room,
-            self.justified_errors, self.nothing_hangs,
+            self.justified_errors, self.nothing_hangs, self.neighbours,
         )  # fmt: skip
         return [Violation(rule.__name__, text) for rule in rules for text in rule()]
 
@@ -148,9 +148,8 @@ class Checker:
         yield from self._counted_records()
         for call in self.done("search"):
             self.judged["searches of files"] += 1
-            self.judged["searches that had to wait"] += bool(call.value["at_once"])
-            is_disturbed = self._faults(("crash", "pause"), call.sites, call.begin - 5, call.end)
-            if call.value["later"] and (call.args["is_last"] or not is_disturbed):
+            # The last search may meet an old store that is still catching up.
+            if call.value["later" if call.args["is_last"] else "at_once"]:
                 yield f"files hold withdrawn records: {call}"
 
     def _counted_records(self):
@@ -292,7 +291,9 @@ class Checker:
             return False
         if call.error == "ObjectLost" and ROLES.get(call.researcher, "  ")[1] == records.WARD:
             since = min(span[0], call.args.get("made", math.inf))
-            if any(acts.may_have_withdrawn(site, since, call.end) for site in call.sites):
+            # A copy of some records goes only with one of those.
+            ids = call.args["ids"] if call.op == "recall" else None
+            if any(acts.may_have_withdrawn(site, since, call.end, ids) for site in call.sites):
                 return True
         if call.error in LOSSES:
             return "block" in limits or self._may_be_lost(call)
@@ -349,12 +350,26 @@ class Checker:
             if name not in closed:
                 yield f"{name} never finished its program: see its log"
 
-    def _silent_s(self, call):
-        if call.end - call.begin < WAIT_S:
+    def neighbours(self):
+        """A stopped executor or steward holds up nobody else's short calls."""
+        for stop in self._faults(("stop_executor", "stop_steward"), SITES, 0, math.inf):
+            self.judged["stops inside locks"] += bool(stop.locks)
+            for call in self.history.calls:
+                is_neighbour = call.sites == stop.targets and call.op != "crowd"
+                overlap_s = min(call.end or 0, stop.end) - max(call.begin, stop.begin)
+                if is_neighbour and overlap_s > PROMPT_S + self._silent_s(call, PROMPT_S):
+                    yield f"waited {overlap_s:.1f} s for {stop}: {call}"
+
+    def _silent_s(self, call, least_s=WAIT_S):
+        if not call.end or call.end - call.begin < least_s:
             return 0
         silences = self._faults(SILENCES, [call.researcher, *SITES], call.begin, call.end)
+        silences += [each for each in self.history.faults if self._stops(each, call)]
         spans = [(max(each.begin, call.begin), min(each.end, call.end)) for each in silences]
         return sum(end - begin for begin, end in merged(spans))
+
+    def _stops(self, fault, call):
+        return fault.kind.startswith("stop_") and call.researcher in fault.victims
 
 
 def _charged_at_most(sums, moment):

@@ -68,6 +68,8 @@ class Researcher(Recorder):
 class Analyst(Researcher):
     """Sums records in many ways, and keeps some in pointers, shares and saves for later."""
 
+    SAVE = "kept"
+
     def __init__(self, *arguments):
         self.saved, self.python_calls = {}, []
         super().__init__(*arguments)
@@ -126,16 +128,16 @@ class Analyst(Researcher):
 
         self.attempt("total", sites, total, ids=ids, way=way)
 
-    def keep(self, site):
-        way = self.random.choice(["pointer", "share", "save"])
-        scans, rows, ids = self.choose(site, 64)
+    def keep(self, site, way=None, count=64):
+        way = way or self.random.choice(["pointer", "share", "save"])
+        scans, rows, ids = self.choose(site, count)
         table, made = self.saved if way == "save" else self.kept, time.time()
         table.pop((site, way), None)
 
         def keep():
             copy = scans[rows]
             if way == "save":
-                self.session.sites[site].save("kept", {"scans": copy}, overwrite=True)
+                self.session.sites[site].save(self.SAVE, {"scans": copy}, overwrite=True)
             handle = fp.share(copy, lifetime_s=20) if way == "share" else copy
             table[site, way] = None if way == "save" else handle, ids, made
 
@@ -150,7 +152,7 @@ class Analyst(Researcher):
 
         def recall():
             if way == "save":
-                copy = self.session.sites[site].dataset("kept")["scans"]
+                copy = self.session.sites[site].dataset(self.SAVE)["scans"]
             else:
                 copy = self.session.adopt(handle) if way == "share" else handle
             return {"digest": digest(copy.sum(0).cpu())}
@@ -160,6 +162,19 @@ class Analyst(Researcher):
             del self.kept[site, way]
         elif way == "save" and self.error is fp.ObjectLost and self.random.random() < 0.3:
             del self.saved[site, way]
+
+
+class Copier(Analyst):
+    """Saves records all the time, so that withdrawals meet saves at every stage."""
+
+    SAVE = "copy"
+
+    def work(self, site):
+        if self.open(site, "dataset"):
+            self.keep(site, "save", self.random.choice([16, len(self.opened[site][1])]))
+        if self.error:
+            self.start_afresh()
+        self.recall(self.random.choice(SITES), "save")
 
 
 class Spender(Researcher):
@@ -337,7 +352,7 @@ class CrowdMember(Researcher):
 
 
 PROGRAMS = {
-    "analyst": [Analyst],
+    "analyst": [Analyst, Copier],
     "counter": [Counter],
     "learner": [Learner],
     "spender": [Spender, Spender],

@@ -12,12 +12,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
+
 import farpoint as fp
 from tests.history import run, sampler
 from tests.history.stewardship import check, client, records, steward
 from tests.steward.helpers import back_up, restore
 from tests.store.helpers import flip_byte
 
+STOP_S = 20
 SCHEDULES = {
     "faults": {
         "links": (5.0, [("cut_client", 2), ("cut_sites", 1), ("cut_site", 3), ("cut_client", 0.3)]),
@@ -37,6 +40,11 @@ SCHEDULES = {
         "resets": (4.0, [("reset", 0)]),
         "sites": (15.0, [("pause", 10), ("age_folders", 0), ("kill_executor", 0)]),
         "clients": (5.0, [("freeze", run.PAST_LEASE_S), ("kill_client", 0), ("freeze", 20)]),
+    },
+    "stops": {
+        "executors": (1.0, [("stop_executor_in_lock", STOP_S), ("stop_executor_in_lock", 1)]),
+        "stewards": (2.0, [("stop_steward_in_lock", 1), ("stop_steward_in_lock", STOP_S)]),
+        "resets": (2.0, [("reset", 0)]),
     },
     # No fault here excuses an error, so only the stewards' acts do.
     "harmless": {
@@ -100,6 +108,12 @@ class Nemesis(run.Nemesis):
         site = self._site()
         self._inflict("kill_steward", [site], lambda: end(self._clients.stewards[site]))
         self._clients.start_steward(site)
+
+    def stop_steward_in_lock(self, seconds):
+        """As Ctrl-Z would."""
+        site = self._site()
+        process = psutil.Process(self._clients.stewards[site].pid)
+        self._stop_in_lock("stop_steward", site, {process: [f"steward-{site}"]}, seconds)
 
     def age_folders(self, _):
         """The backups are from the last such crash, so they lack all the work since."""

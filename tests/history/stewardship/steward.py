@@ -24,7 +24,7 @@ ACTS = {
 EPSILON_FIRST, EPSILON_A_SECOND, EPSILON_AMPLE = 8.0, 0.1, 400.0
 """The spender's budget grows more slowly than it is spent, so it runs out again and again."""
 ERASURE_PATIENCE_S = 5.0
-"""A save that is being written during a withdrawal erases the records once it has landed."""
+"""A store that came back old is brought up to date in the background."""
 
 
 class Acts:
