@@ -23,7 +23,7 @@ ANSWERED = ("fetch", "save", "share", "adopt", "probe", "load", "delete", "balla
 """The steps that cannot succeed without an answer from their one site."""
 FAILED_DISKS = {
     "full_disk": ("File too large", "disk I/O error"),
-    "unmount": ("does not exist", "No such file or directory"),
+    "unmount": ("mount its disk",),
 }
 """How the system, SQLite and the site put each fault."""
 SHOWN_MAX = 5

@@ -302,7 +302,8 @@ class Program:
         elif self.random.random() < 0.7:
             self.make("draw", [site], PLAN_SIZE, writes=[self.generators[site]], size=PLAN_SIZE)
         elif a := self.pick(site):
-            self.call("scramble", [site], writes=[a, self.generators[site]])
+            op = self.random.choice(["scramble", "recompute"])
+            self.call(op, [site], writes=[a, self.generators[site]])
 
     def replay(self):
         if len(self.plans) < 3:

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import torch
 import torch.nn.functional as F
+from torch.utils.checkpoint import checkpoint
 
 DATASET = "chest"
 RECORDS, FEATURES, CLASSES, BATCH = 256, 24, 4, 16
@@ -14,12 +15,24 @@ PLAN_SIZE = 32
 BALLAST_BYTES = 16 << 20
 """More than all of a session's other objects together, so that a site's byte count shows it."""
 
+
+def _autocast_gradient(a, b):
+    """The first pass leaves a cast of the weight in autocast's cache."""
+    weight = a.clone().requires_grad_()
+    with torch.autocast("cpu"):
+        with torch.no_grad():
+            target = (b @ weight).sin()
+        loss = ((b @ weight).tanh() * target).mean()
+    return torch.autograd.grad(loss, weight)[0].tanh()
+
+
 COMPUTATIONS = {
     "product": lambda a, b: torch.tanh(a @ b),
     "blend": lambda a, b: a * 0.25 - b.sigmoid(),
     "softmax": lambda a, b: (a + b).softmax(0),
     "select": lambda a, b: torch.where(a > b, a, b.cumsum(1).sin()),
     "centre": lambda a, b: a - b.mean(1, keepdim=True),
+    "autocast": _autocast_gradient,
 }
 VIEWS = {
     "transpose": (1, lambda a: a.t()),
@@ -85,6 +98,13 @@ class Machine:
     def scramble(self, a, generator, sites):
         with self.generator(generator):
             a.add_(torch.bernoulli(a.sigmoid()))
+
+    def recompute(self, a, generator, sites):
+        """The backward pass must draw the forward pass's mask again."""
+        leaf = a.clone().requires_grad_()
+        with self.generator(generator):
+            checkpoint(lambda x: F.dropout(x).sin(), leaf, use_reentrant=False).sum().backward()
+        a.add_(leaf.grad)
 
     def define(self, sites, style):
         home, away = sites[0], sites[-1]

@@ -130,11 +130,13 @@ def test_a_drop_passes_the_bulk_on_its_link(make_cluster, mbit_s, strangers):
         assert not bulk[0][0].done()
 
 
-def test_a_killed_clients_bulk_on_a_thin_link_goes_with_its_lease(make_cluster):
+def test_a_killed_clients_transfer_on_a_thin_link_goes_with_its_lease(make_cluster):
+    """The client never reaches the receiving site, which so has no lease of its own to go by."""
     cluster = make_cluster(sites=2, rtt_ms=40, mbit_s=[1, None])
+    cluster.profile()
+    cluster.cut("researcher", SITE)
     body = """
-        fetched = fp.fetch(torch.randn(1 << 20, device=site.device))
-        sent = torch.randn(1 << 19, device=other[0].device).to(site.device)
+        sent = torch.randn(1 << 18, device=other[0].device).to(site.device)
         time.sleep(2)
         print(flush=True)
         input()
