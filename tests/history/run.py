@@ -319,9 +319,12 @@ class Nemesis:
         site = self._site()
         store = self._cluster.config(site).stores[0]
         away = store.with_name("away")
-        self._inflict(
-            "unmount", [site], lambda: store.rename(away), seconds, lambda: away.rename(store)
-        )
+
+        def mount():
+            assert not store.exists(), f"{site} made its missing store again"
+            away.rename(store)
+
+        self._inflict("unmount", [site], lambda: store.rename(away), seconds, mount)
 
     def copy_in_a_backup(self, seconds):
         """Into the first store of a running site, with the guide's command. It is a little old."""
