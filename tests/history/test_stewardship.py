@@ -94,7 +94,7 @@ def a_file_that_keeps_a_record_for_a_while(history):
 def a_save_erased_with_other_records(history):
     act, call = done(history, "withdraw")[0], done(history, "recall")[0]
     call = later(history, call, act)
-    call.args |= {"ids": [], "made": 0}
+    call.args |= {"ids": [], "made": 0, "way": "save"}
     call.error, history.calls, history.faults = "ObjectLost", [act, call], []
 
 

@@ -291,8 +291,10 @@ class Checker:
             return False
         if call.error == "ObjectLost" and ROLES.get(call.researcher, "  ")[1] == records.WARD:
             since = min(span[0], call.args.get("made", math.inf))
-            # A copy of some records goes only with one of those.
-            ids = call.args["ids"] if call.op == "recall" else None
+            # A save or a share goes only with one of its own records. Nothing acknowledges a
+            # pointer, which may have been computed from a field that was lost already.
+            is_confirmed = call.op == "recall" and call.args["way"] != "pointer"
+            ids = call.args["ids"] if is_confirmed else None
             if any(acts.may_have_withdrawn(site, since, call.end, ids) for site in call.sites):
                 return True
         if call.error in LOSSES:
