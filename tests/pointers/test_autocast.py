@@ -141,3 +141,31 @@ def test_autocast_under_vmap(matches):
             return torch.vmap(lambda row: row @ x)(x)
 
     matches(program)
+
+
+@pytest.mark.parametrize("form", ["view", "leaf"])
+def test_a_moved_tensor_is_cast_as_often_as_on_the_cpu(matches, form):
+    def program(device):
+        given = torch.randn(8, 8)
+        if form == "view":
+            leaf = weight = given.t().to(device).requires_grad_()
+        else:
+            leaf, weight = given.requires_grad_(), given.to(device)
+        with torch.autocast("cpu"):
+            product = weight @ weight @ weight
+        product.float().square().sum().backward()
+        return leaf.grad
+
+    matches(program)
+
+
+def test_a_module_moves_inside_a_block_that_has_cast_its_weights(session, matches):
+    def program(device):
+        other = device if device.type == "cpu" else session.sites["site-01"].device
+        layer, x, results = torch.nn.Linear(4, 4), torch.randn(3, 4), []
+        with torch.autocast("cpu"):
+            for place in ("cpu", device, other):
+                results.append(layer.to(place)(x.to(place)).detach())
+        return results
+
+    matches(program)

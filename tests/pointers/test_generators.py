@@ -169,3 +169,31 @@ def test_a_session_does_not_repeat_one_that_was_seeded_while_open(cluster, sessi
     first = draw(session.sites["site-00"])
     with cluster.connect() as second:
         assert draw(second.sites["site-00"]) != first == seeded(12)
+
+
+def test_compiled_code_for_the_cpu_can_save_a_state(device):
+    def gradient(wrap):
+        torch.manual_seed(1)
+        x = torch.ones(32, requires_grad=True)
+        wrap(
+            lambda: checkpoint(lambda x: F.dropout(x).sin(), x, use_reentrant=False)
+        )().sum().backward()
+        return x.grad
+
+    torch.rand(1, device=device)
+    compiled = gradient(lambda function: torch.compile(function, backend="aot_eager"))
+    assert torch.equal(compiled, gradient(lambda function: function))
+    torch.rand(1, device=device)
+
+
+@pytest.mark.parametrize("backend", ["eager", "inductor"])
+def test_a_compiled_function_with_dropout_runs_op_by_op(matches, backend):
+    def step(x):
+        return F.dropout(x).sin() * 2
+
+    def program(device):
+        torch.compiler.reset()
+        run = step if device.type == "cpu" else torch.compile(step, backend=backend)
+        return run(torch.ones(32, device=device))
+
+    matches(program)

@@ -6,6 +6,7 @@ import sys
 
 import pytest
 import torch
+import torch.nn.functional as F
 from torch import nn
 
 import farpoint as fp
@@ -153,3 +154,53 @@ with contextlib.closing(fp.connect(sys.argv[1])) as session:
 
 def test_a_convolution_that_leaves_its_buffers_does_not_harm_the_client(cluster):
     subprocess.run([sys.executable, "-c", FAULTY, cluster.profile()], check=True, timeout=120)
+
+
+@pytest.mark.parametrize("casts", [False, True])
+@pytest.mark.parametrize("form", ["plain", "causal", "masked", "biased", "dropped", "flat"])
+def test_attention_under_vmap(matches, form, casts):
+    def program(device):
+        x = torch.randn(3, 2, 4, 8, 8).to(device).requires_grad_()
+        bias = torch.randn(8, 8).to(device)
+        options = {
+            "causal": {"is_causal": True, "scale": 0.3},
+            "masked": {"attn_mask": bias > -1},
+            "biased": {"attn_mask": bias},
+            "dropped": {"dropout_p": 0.2},
+        }.get(form, {})
+
+        def attend(each):
+            each = each[0] if form == "flat" else each
+            return F.scaled_dot_product_attention(each, each, each, **options)
+
+        torch.manual_seed(1)
+        with torch.autocast("cpu", enabled=casts):
+            y = torch.vmap(attend, randomness="different")(x)
+        y.float().square().sum().backward()
+        return y, x.grad
+
+    matches(program)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("randomness", ["same", "different"])
+def test_dropout_under_vmap(matches, randomness, dtype):
+    def program(device):
+        x = torch.randn(3, 9, 8).to(device, dtype).requires_grad_()
+        torch.manual_seed(1)
+        y = torch.vmap(lambda each: F.dropout(each.t(), 0.15), randomness=randomness)(x)
+        return y, torch.autograd.grad(y.square().sum(), x)
+
+    matches(program)
+
+
+def test_each_record_s_gradient_through_dropout(matches):
+    def program(device):
+        x, gradient = torch.randn(3, 40).to(device), torch.func.grad(loss)
+        torch.manual_seed(1)
+        return gradient(x), torch.vmap(gradient, randomness="different")(x)
+
+    def loss(x):
+        return F.dropout(x, 0.15).square().sum()
+
+    matches(program)

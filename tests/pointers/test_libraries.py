@@ -2,6 +2,7 @@
 
 import math
 
+import kornia
 import monai
 import pytest
 import torch
@@ -112,3 +113,23 @@ def test_torchmetrics_tells_scores_from_probabilities(matches, normalization, od
 @pytest.mark.parametrize("dtype", [torch.float16, torch.float32])
 def test_torchmetrics_correlation(matches, dtype):
     matches(lambda device: pearson_corrcoef(*torch.randn(2, 50, 8).to(device, dtype)))
+
+
+KORNIA = {
+    "box blur": lambda x: kornia.filters.box_blur(x, 5),
+    "laplacian": lambda x: kornia.filters.laplacian(x, 3),
+    "gaussian": lambda x: kornia.filters.gaussian_blur2d(x, (5, 5), (1.5, 1.5)),
+    "dilation": lambda x: kornia.morphology.dilation(x.round(), x.new_ones(3, 3)) * x,
+    "dice": lambda x: kornia.losses.dice_loss(x, x.argmax(1)),
+    "focal": lambda x: kornia.losses.focal_loss(x, x.argmax(1), alpha=0.5),
+}
+
+
+@pytest.mark.parametrize("name", KORNIA)
+def test_kornia_takes_its_branch_for_the_cpu(matches, name):
+    def program(device):
+        x = torch.rand(2, 3, 96, 96).to(device).requires_grad_()
+        y = KORNIA[name](x)
+        return y, torch.autograd.grad(y.square().sum(), x), x.device == device
+
+    matches(program)

@@ -159,7 +159,7 @@ class State(torch.Tensor):
 
 def _state(tensor: torch.Tensor, snapshot: _Snapshot) -> State:
     with pytorch.no_dispatch_modes(), pytorch.no_function_modes():
-        state = tensor.as_subclass(State)
+        state = pytorch.subclassed(State, tensor)
     state.snapshot = snapshot
     return state
 

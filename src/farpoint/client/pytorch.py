@@ -4,8 +4,10 @@ import contextlib
 import functools
 import importlib
 import logging
+import sys
 import threading
 import types
+import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
@@ -25,14 +27,18 @@ TENSOR_DATA: Any = vars(torch._C.TensorBase)["data"]
 DEVICE_KEY = "PrivateUse1"
 AUTOGRAD_KEY = "AutogradPrivateUse1"
 AUTOCAST_KEY = "AutocastPrivateUse1"
+VMAP_KEY = "FuncTorchVmapMode"
+TRANSFORMS_KEY = "FuncTorchDynamicLayerFrontMode"
 
 LinAlgError: Any = vars(torch.linalg)["LinAlgError"]
 STRIDED = torch.strided
+TENSOR_DEVICE: Any = vars(torch._C.TensorBase)["device"]
 TENSOR_GRAD: Any = vars(torch._C.TensorBase)["grad"]
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 increment_versions: Callable[[Any], None] = torch._C._increment_version
+clear_cpu_casts: Callable[[], None] = torch._C.clear_autocast_cache
 count_dispatch_modes: Callable[[], int] = torch._C._len_torch_dispatch_stack
 no_dispatch_modes: Any = torch._C._DisableTorchDispatch
 no_function_modes: Any = torch._C.DisableTorchFunction
@@ -100,6 +106,11 @@ def zero_wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch
     return tensor
 
 
+def subclassed(kind: type[T], tensor: torch.Tensor) -> T:
+    """Unlike `as_subclass` it gives no view, which compiled code would have to detach."""
+    return torch.Tensor._make_subclass(kind, tensor)
+
+
 def key_bits_of(tensor: torch.Tensor) -> int:
     return int(_C._dispatch_keys(tensor).raw_repr())
 
@@ -160,6 +171,13 @@ def onednn_convolution_format(arguments: dict[str, Any]) -> torch.memory_format 
 def is_view(tensor: torch.Tensor) -> bool:
     """As autograd tracks it."""
     return tensor._base is not None
+
+
+def leaf_copied_to(tensor: torch.Tensor) -> torch.Tensor | None:
+    """The leaf of which `to` made this copy, if it did."""
+    node = tensor.grad_fn
+    is_copy = node is not None and node.name() == "ToCopyBackward0"
+    return getattr(node.next_functions[0][0], "variable", None) if node and is_copy else None
 
 
 def stop_replaying_view(view: torch.Tensor) -> None:
@@ -397,6 +415,18 @@ def register_kernel(key: str, overload: Any, kernel: Callable[..., Any]) -> None
     _library("aten").impl(overload, kernel, key)
 
 
+def precede_kernel(key: str, overload: Any, kernel: Callable[..., Any]) -> None:
+    """For a key that all devices share. PyTorch's own kernel runs whenever `kernel` gives None."""
+    former: Any = torch.library.get_kernel(overload, _C._dispatch_key_parse(key))
+
+    def run(keys: Any, *args: Any, **kwargs: Any) -> Any:
+        result = kernel(*args, **kwargs)
+        return former.call_boxed(keys, *args, **kwargs) if result is None else result
+
+    with warnings.catch_warnings(action="ignore"):  # that a kernel is replaced
+        _library("aten").impl(overload, run, key, with_keyset=True)
+
+
 def register_fallthrough(key: str) -> None:
     _library("_").fallback(torch.library.fallthrough_kernel, key)
 
@@ -472,6 +502,25 @@ def register_backend(name: str, module: object) -> None:
     _average_weights_as_on_the_cpu(name)
     _refuse_storages(name)
     _refuse_script_files(name)
+
+
+def hide_from_the_compiler(package: str) -> None:
+    """`torch.compile` then runs the package's functions, and all that they call, as they are."""
+    frames = _C._dynamo.eval_frame
+    skipping = frames._FrameExecStrategy(frames._FrameAction.SKIP, frames._FrameAction.SKIP)
+    modules = [each for name, each in sys.modules.copy().items() if name.startswith(package)]
+    pending = [value for each in modules if each for value in vars(each).values()]
+    while pending:
+        value = pending.pop()
+        if type(value) is types.CodeType:
+            frames.set_code_exec_strategy(value, skipping)
+            pending += value.co_consts
+        elif type(value) is staticmethod:
+            pending.append(value.__func__)
+        elif type(value) is types.FunctionType and str(value.__module__).startswith(package):
+            pending.append(value.__code__)
+        elif isinstance(value, type) and value.__module__.startswith(package):
+            pending += [each for each in vars(value).values() if not isinstance(each, type)]
 
 
 def import_what_dispatch_needs() -> None:

@@ -12,6 +12,7 @@ import torch
 from farpoint import errors
 from farpoint.client import pytorch
 from farpoint.client.devices import DEVICE_TYPE
+from farpoint.client.dispatch import special
 
 _ONE_MACHINE = ("cpu", DEVICE_TYPE)
 _LOWERED = frozenset(
@@ -62,14 +63,30 @@ def _is_eligible(value: Any) -> bool:
     )
 
 
+def _is_weight(value: torch.Tensor) -> bool:
+    """A leaf that is no view. On the CPU a move gives the same tensor, so it changes neither."""
+    if value.dtype is not torch.float32 or not value.requires_grad or pytorch.is_view(value):
+        return False
+    if value.is_leaf:
+        return id(value) not in special.moved_views
+    leaf = pytorch.leaf_copied_to(value)
+    return leaf is not None and leaf.device != value.device and _is_weight(leaf)
+
+
+def forget(weight: torch.Tensor) -> None:
+    """Before a move. The CPU's cache cannot drop one entry, and its references forbid a move."""
+    _casts.pop(id(weight), None)
+    if weight.is_cpu:
+        pytorch.clear_cpu_casts()
+
+
 def _cast(value: Any, dtype: torch.dtype) -> Any:
     if type(value) is list:
         return [_cast(item, dtype) for item in value]
     if not _is_eligible(value) or value.dtype is dtype:
         return value
-    is_weight = value.dtype is torch.float32 and value.requires_grad and value.is_leaf
     is_cached = torch.is_autocast_cache_enabled() and not torch.is_inference_mode_enabled()
-    if not (is_weight and is_cached) or pytorch.is_view(value):
+    if not (is_cached and _is_weight(value)):
         return value.to(dtype)
     _used.ids.add(id(value))
     entry = _casts.get(id(value))
@@ -123,7 +140,7 @@ def _refuse(overload: Any, *args: Any, **kwargs: Any) -> Any:
 
 def _link_switches() -> None:
     """`torch.autocast` works through these functions."""
-    set_enabled, clear_cache = torch.set_autocast_enabled, torch.clear_autocast_cache
+    set_enabled = torch.set_autocast_enabled
 
     def set_both(*args: Any) -> None:
         if len(args) == 2 and args[0] in _ONE_MACHINE:
@@ -137,7 +154,7 @@ def _link_switches() -> None:
     def clear_both() -> None:
         while _used.ids:
             _casts.pop(_used.ids.pop(), None)
-        clear_cache()
+        pytorch.clear_cpu_casts()
 
     def on_the_cpu(function: Any) -> Any:
         return lambda device_type, *args: function(

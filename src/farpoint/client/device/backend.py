@@ -8,7 +8,15 @@ from collections.abc import Iterator
 import torch
 
 from farpoint.client import devices, generators, pytorch
-from farpoint.client.device import autocast, composites, derivatives, libraries, modules, node_hooks
+from farpoint.client.device import (
+    autocast,
+    composites,
+    cpu_branches,
+    derivatives,
+    libraries,
+    modules,
+    node_hooks,
+)
 from farpoint.client.dispatch import dispatch, repeats, special
 from farpoint.client.pointer import Pointer, handlers, location_of, point_at
 
@@ -82,5 +90,7 @@ def register() -> None:
     autocast.register_kernels()
     modules.keep_parameters_when_moving()
     libraries.adapt_on_import()
+    cpu_branches.adapt_on_import()
     node_hooks.watch()
+    pytorch.hide_from_the_compiler("farpoint.client")
     pytorch.import_what_dispatch_needs()

@@ -1,13 +1,16 @@
 """Makes composite operations, which are C++ code that calls others, take the CPU's path."""
 
 import functools
+import math
 from collections.abc import Callable
 from typing import Any
 
 import torch
+from torch.nn.attention import SDPBackend
 
 from farpoint.client import pytorch
 from farpoint.client.device import facades
+from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.dispatch.dispatch import replaces
 from farpoint.client.pointer import Pointer
 from farpoint.wire.operations import MEAN
@@ -59,6 +62,41 @@ def _max_pool1d(values: torch.Tensor, *args: Any) -> Any:
     return result.clone(memory_format=torch.contiguous_format)
 
 
+def _unfused_dropout(values: torch.Tensor, p: float, is_training: bool) -> Any:
+    """`torch.func` has a dropout of its own, which it fuses on any device but the CPU."""
+    if not (values.device.type == DEVICE_TYPE and is_training and 0 < p < 1 and values.numel()):
+        return None
+    model = torch.empty((), dtype=values.dtype, device=values.device).expand(values.shape)
+    return values * torch.bernoulli(model, 1 - p).div_(1 - p)
+
+
+def _fused_attention(
+    query: torch.Tensor,
+    key: torch.Tensor,
+    value: torch.Tensor,
+    mask: torch.Tensor | None = None,
+    *options: Any,
+    **more: Any,
+) -> Any:
+    """Under `vmap`, where facades cannot go. None if the CPU would not choose that kernel."""
+    if query.device.type != DEVICE_TYPE:
+        return None
+    outlines = map(_outline, (query, key, value, mask))
+    choice = aten._fused_sdp_choice.default(*outlines, *options, **more)
+    if choice != SDPBackend.FLASH_ATTENTION.value or (mask is not None and mask.requires_grad):
+        return None
+    if mask is not None and mask.dtype is torch.bool:
+        mask = torch.where(mask, 0.0, query.new_full((), -math.inf))
+    kernel = aten._scaled_dot_product_flash_attention_for_cpu.default
+    return kernel(query, key, value, *options, attn_mask=mask, scale=more.get("scale"))[0]
+
+
+def _outline(tensor: torch.Tensor | None) -> torch.Tensor | None:
+    if tensor is None:
+        return None
+    return torch.empty_strided(tensor.shape, tensor.stride(), dtype=tensor.dtype, device="cpu")
+
+
 def _is_nonzero(value: torch.Tensor) -> Any:
     """A branch asks only for a yes or no, which may leave where the number itself may not."""
     is_number = value.dtype != torch.bool and value.numel() == 1
@@ -105,6 +143,9 @@ def register_kernels() -> None:
     kernels[aten.is_nonzero.default] = _is_nonzero
     kernels[aten.cross_entropy_loss.default] = _cross_entropy
     kernels[aten.ctc_loss.Tensor] = _ctc_loss
+    attention = aten.scaled_dot_product_attention.default
+    pytorch.precede_kernel(pytorch.VMAP_KEY, attention, _fused_attention)
+    pytorch.precede_kernel(pytorch.TRANSFORMS_KEY, aten.dropout.default, _unfused_dropout)
     pytorch.register_catcher(facades.forward)
     for overload, kernel in kernels.items():
         pytorch.register_kernel(pytorch.AUTOGRAD_KEY, overload, kernel)

@@ -16,6 +16,7 @@ from torch import Tensor, nn
 
 from farpoint import errors
 from farpoint.client import pytorch
+from farpoint.client.device import autocast
 from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.pointer import OWN_ATTRIBUTES, Pointer, attributes_of, point_at
 from farpoint.client.transport import untracking
@@ -103,6 +104,7 @@ class _Move:
     def _replace(self, parameter: Tensor, moved: Tensor) -> Tensor:
         gradient = None if parameter.grad is None else self._change(parameter.grad)
         new = nn.Parameter(moved, parameter.requires_grad)
+        autocast.forget(parameter)
         _become(parameter, new)
         self._done[id(parameter)], self.replaced[id(new)] = parameter, (new, parameter)
         if gradient is not None:

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import weakref
 from typing import Any
 
 import torch
@@ -26,6 +27,9 @@ _WITH_A_CPU_KERNEL = ("mish_backward", "native_channel_shuffle", "silu_backward"
 """Composites that autograd splits on any device with no kernel of its own for them."""
 _LIKE = ("empty", "full", "ones", "rand", "randn", "zeros")
 _NEW = ("empty", "empty_strided", "full", "ones", "zeros")
+
+moved_views: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
+"""By id: copies of views. On the CPU they would still be views, which autocast treats apart."""
 
 
 def _bring(tensor: torch.Tensor, place: Place) -> Pointer:
@@ -54,12 +58,14 @@ def _to_copy(tensor: torch.Tensor, *, device: torch.device | None = None, **opti
         moved = futures.value_now(*tensor._location).to(device)  # type: ignore[attr-defined]
     dtype, memory_format = options.get("dtype") or tensor.dtype, options.get("memory_format")
     keeps_strides = memory_format in (None, torch.preserve_format)
-    if keeps_strides and (dtype, tensor.stride()) == (moved.dtype, moved.stride()):
-        return moved
-    wanted = aten._to_copy.default(_meta_like(tensor), **options)
-    if (dtype, wanted.stride()) == (moved.dtype, moved.stride()):
-        return moved
-    return moved.new_empty_strided(wanted.shape, wanted.stride(), dtype=dtype).copy_(moved)
+    if not keeps_strides or (dtype, tensor.stride()) != (moved.dtype, moved.stride()):
+        wanted = aten._to_copy.default(_meta_like(tensor), **options)
+        if (dtype, wanted.stride()) != (moved.dtype, moved.stride()):
+            moved = moved.new_empty_strided(wanted.shape, wanted.stride(), dtype=dtype).copy_(moved)
+    is_same = dtype is tensor.dtype and (keeps_strides or moved.stride() == tensor.stride())
+    if is_same and pytorch.is_view(tensor):
+        moved_views[id(moved)] = moved
+    return moved
 
 
 @replaces(aten.copy_.default)
