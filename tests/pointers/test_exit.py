@@ -95,3 +95,23 @@ def test_a_forked_worker_runs_backward_and_frees_its_session_when_it_ends(make_c
     while cluster.stats("site-00") != Usage() and time.monotonic() < deadline:
         time.sleep(0.05)
     assert cluster.stats("site-00") == Usage()
+
+
+def test_a_collection_that_has_begun_is_finished_at_exit(cluster):
+    script = """
+session, ones = connect()
+has_begun = threading.Event()
+class Cycle:
+    def __del__(self):
+        has_begun.set()
+        time.sleep(1)
+        print("freed")
+import gc
+gc.disable()
+cycle = Cycle()
+cycle.parts = cycle, ones * 2
+session.synchronize()
+del cycle
+has_begun.wait()
+"""
+    assert output_of(script, cluster) == "freed\n"

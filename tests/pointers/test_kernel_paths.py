@@ -204,3 +204,22 @@ def test_each_record_s_gradient_through_dropout(matches):
         return F.dropout(x, 0.15).square().sum()
 
     matches(program)
+
+
+@pytest.mark.parametrize("is_moved_first", [False, True])
+def test_a_traced_convolution(matches, is_moved_first):
+    def program(device):
+        layer, x = torch.nn.Conv2d(4, 4, 3), torch.randn(2, 4, 5, 5)
+        place = device if is_moved_first else "cpu"
+        with torch.no_grad():
+            traced = torch.jit.trace(layer.to(place), torch.ones_like(x).to(place))
+            return traced.to(device)(x.to(device))
+
+    matches(program)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.trace")
+def test_a_trace_that_would_take_a_result_for_a_constant_is_refused(device):
+    cell, x = torch.nn.GRUCell(4, 4).to(device), torch.ones(4, 4, device=device)
+    with torch.no_grad(), pytest.raises(fp.OperationFailed, match="recurrent cell"):
+        torch.jit.trace(cell, x, check_trace=False)

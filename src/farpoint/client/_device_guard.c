@@ -12,14 +12,30 @@ static int8_t guard_type(void) { return first_device.type; }
 static Device guard_device(void) { return first_device; }
 static Stream guard_stream(void) { return (Stream){first_device, 0}; }
 
+/* A stream guard exchanges twice: for the only stream, and then for what it was first given. */
+static _Thread_local long open_guards;
+static Stream guard_exchange(void *self, Stream stream) {
+    open_guards += stream.id ? -1 : 1;
+    return (Stream){first_device, 1};
+}
+
+static PyObject *count_stream_guards(PyObject *module, PyObject *unused) {
+    return PyLong_FromLong(open_guards);
+}
+
 static PyObject *guard_methods(PyObject *module, PyObject *device_type) {
     first_device.type = (int8_t)PyLong_AsLong(device_type);
     if (PyErr_Occurred()) return NULL;
-    return Py_BuildValue("{sNsNsN}", "type", PyLong_FromVoidPtr(guard_type), "device",
-                         PyLong_FromVoidPtr(guard_device), "stream", PyLong_FromVoidPtr(guard_stream));
+    return Py_BuildValue("{sNsNsNsN}", "type", PyLong_FromVoidPtr(guard_type), "device",
+                         PyLong_FromVoidPtr(guard_device), "stream", PyLong_FromVoidPtr(guard_stream),
+                         "exchange", PyLong_FromVoidPtr(guard_exchange));
 }
 
-static PyMethodDef methods[] = {{"guard_methods", guard_methods, METH_O, NULL}, {0}};
+static PyMethodDef methods[] = {
+    {"guard_methods", guard_methods, METH_O, NULL},
+    {"count_stream_guards", count_stream_guards, METH_NOARGS, NULL},
+    {0},
+};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_device_guard", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__device_guard(void) { return PyModule_Create(&definition); }

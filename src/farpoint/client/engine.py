@@ -29,7 +29,7 @@ GUARD_METHODS = {
     "exchangeDevice": (1, "device"),
     "getDevice": (2, "device"),
     "getStream": (5, "stream"),
-    "exchangeStream": (9, "stream"),
+    "exchangeStream": (9, "exchange"),
 }
 """Their places in `c10::impl::DeviceGuardImplInterface`, and what each gives."""
 _GUARD_REGISTRY = "_ZN3c104impl26device_guard_impl_registryE"
@@ -40,9 +40,26 @@ _signal: Any = importlib.import_module("_signal")
 """Its public wrapper takes microseconds to try each handler as an enumeration's member."""
 _SIGNALS = sorted(map(int, signal.valid_signals()))
 
+
+class _Passes(threading.local):
+    outer_guards = 0
+    """The stream guards that were open when this thread's innermost backward pass began."""
+
+
+_passes = _Passes()
 _accumulating = threading.local()
 
 _table = (ctypes.c_void_p * 64)()
+
+
+@functools.cache
+def _guard() -> Any:
+    return native.load(native.DEVICE_GUARD)
+
+
+def is_adding_gradients() -> bool:
+    """The engine holds a stream guard while it runs a node, and a second while it adds results."""
+    return bool(_guard().count_stream_guards() == _passes.outer_guards + 2)
 
 
 def answer_natively(device_type: int) -> None:
@@ -53,7 +70,7 @@ def answer_natively(device_type: int) -> None:
     assert table_address.value
     prefix_bytes = _TABLE_PREFIX * ctypes.sizeof(ctypes.c_void_p)
     ctypes.memmove(_table, table_address.value - prefix_bytes, ctypes.sizeof(_table))
-    answers = native.load(native.DEVICE_GUARD).guard_methods(device_type)
+    answers = _guard().guard_methods(device_type)
     for slot, answer in GUARD_METHODS.values():
         _table[_TABLE_PREFIX + slot] = answers[answer]
     table_address.value = ctypes.addressof(_table) + prefix_bytes
@@ -154,10 +171,15 @@ def on_the_calling_thread(run_backward: Callable[..., Any]) -> Callable[..., Any
         if kwargs.get("accumulate_grad") and (visit := getattr(_accumulating, "visit", None)):
             for leaf in _leaves(args[0]):
                 visit(leaf)
-        with (
-            holding_interrupts(lambda frame: frame.f_code is run_backward.__code__),
-            torch.autograd.set_multithreading_enabled(False),
-        ):
-            return run_backward(*args, **kwargs)
+        outer = _passes.outer_guards
+        try:
+            _passes.outer_guards = _guard().count_stream_guards()
+            with (
+                holding_interrupts(lambda frame: frame.f_code is run_backward.__code__),
+                torch.autograd.set_multithreading_enabled(False),
+            ):
+                return run_backward(*args, **kwargs)
+        finally:
+            _passes.outer_guards = outer
 
     return run_here

@@ -109,6 +109,8 @@ def _close_all() -> None:
             close(courier)
     # Another thread may have begun to close one.
     loop.stop_all()
+    if _collector:
+        _collector.stop()
 
 
 def _disown_after_fork() -> None:

@@ -27,6 +27,7 @@ TENSOR_DATA: Any = vars(torch._C.TensorBase)["data"]
 DEVICE_KEY = "PrivateUse1"
 AUTOGRAD_KEY = "AutogradPrivateUse1"
 AUTOCAST_KEY = "AutocastPrivateUse1"
+TRACER_KEY = "Tracer"
 VMAP_KEY = "FuncTorchVmapMode"
 TRANSFORMS_KEY = "FuncTorchDynamicLayerFrontMode"
 
@@ -38,6 +39,7 @@ TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 increment_versions: Callable[[Any], None] = torch._C._increment_version
+is_tracing: Callable[[], bool] = torch._C._is_tracing
 clear_cpu_casts: Callable[[], None] = torch._C.clear_autocast_cache
 count_dispatch_modes: Callable[[], int] = torch._C._len_torch_dispatch_stack
 no_dispatch_modes: Any = torch._C._DisableTorchDispatch
@@ -68,6 +70,8 @@ _ALWAYS_INCLUDED = _keys("BackendSelect", "ADInplaceOrView")
 _VIEW_TRACKING = _keys("ADInplaceOrView")
 _SIGNS = _keys("Conjugate", "Negative")
 _ENTRY = _keys("PythonTLSSnapshot")
+_REFERENCES_IN_A_HANDLER = 4
+"""Those of its caller, its Python object, and the stacks on which PyTorch passes it."""
 
 is_known_zero: Callable[[torch.Tensor], bool] = vars(_C.TensorBase)["_is_zerotensor"]
 DEVICE_NUMBER = int(_C._autograd.DeviceType.PrivateUse1)
@@ -171,6 +175,11 @@ def onednn_convolution_format(arguments: dict[str, Any]) -> torch.memory_format 
 def is_view(tensor: torch.Tensor) -> bool:
     """As autograd tracks it."""
     return tensor._base is not None
+
+
+def is_held_only_by_its_caller(operand: torch.Tensor) -> bool:
+    """In a handler. A view's base holds its memory too."""
+    return not is_view(operand) and _C.TensorBase._use_count(operand) <= _REFERENCES_IN_A_HANDLER
 
 
 def leaf_copied_to(tensor: torch.Tensor) -> torch.Tensor | None:

@@ -27,6 +27,7 @@ _ON_FACADES = """
     linalg_matrix_rank.out linalg_matrix_rank.out_tol_tensor
 """.split()  # noqa: SIM905
 _IGNORED_BY_DEFAULT = -100
+_CUDNN_OPTIONS = False, False, True, True
 
 
 def _on_facades(overload: Any, *args: Any, **kwargs: Any) -> Any:
@@ -97,6 +98,18 @@ def _outline(tensor: torch.Tensor | None) -> torch.Tensor | None:
     return torch.empty_strided(tensor.shape, tensor.stride(), dtype=tensor.dtype, device="cpu")
 
 
+def _traced_convolution(images: torch.Tensor, *args: Any) -> Any:
+    """The tracer records only the call inside this one, without which it sees a constant."""
+    if images.device.type != DEVICE_TYPE:
+        return None
+    return aten._convolution.default(images, *args, *_CUDNN_OPTIONS)
+
+
+@replaces(aten._convolution.default)
+def _inner_convolution(*args: Any) -> Any:
+    return aten.convolution.default(*args[: -len(_CUDNN_OPTIONS)])
+
+
 def _is_nonzero(value: torch.Tensor) -> Any:
     """A branch asks only for a yes or no, which may leave where the number itself may not."""
     is_number = value.dtype != torch.bool and value.numel() == 1
@@ -146,6 +159,7 @@ def register_kernels() -> None:
     attention = aten.scaled_dot_product_attention.default
     pytorch.precede_kernel(pytorch.VMAP_KEY, attention, _fused_attention)
     pytorch.precede_kernel(pytorch.TRANSFORMS_KEY, aten.dropout.default, _unfused_dropout)
+    pytorch.precede_kernel(pytorch.TRACER_KEY, aten.convolution.default, _traced_convolution)
     pytorch.register_catcher(facades.forward)
     for overload, kernel in kernels.items():
         pytorch.register_kernel(pytorch.AUTOGRAD_KEY, overload, kernel)

@@ -30,8 +30,12 @@ def run(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
     given = [it for it in _leaves((args, kwargs)) if isinstance(it, torch.Tensor) and not it.is_cpu]
     if any(type(tensor) is not Pointer for tensor in given):
         raise errors.OperationFailed(
-            "sites cannot run attention or a recurrent layer inside `torch.func` or "
-            "`torch.compile`: use `torch.autograd` and `fp.plan`"
+            "sites cannot run attention or a recurrent layer inside `torch.func`: use "
+            "`torch.autograd`"
+        )
+    if pytorch.is_tracing():  # It pauses inside each call that it records whole.
+        raise errors.OperationFailed(
+            "`torch.jit.trace` cannot record a recurrent cell at a site: use `torch.jit.script`"
         )
     if pytorch.count_dispatch_modes():
         pytorch.register_catcher_for_modes(forward)

@@ -9,7 +9,7 @@ import torch
 from farpoint import errors
 from farpoint.client import pytorch
 from farpoint.client.devices import DEVICE_TYPE
-from farpoint.client.dispatch import calls, views
+from farpoint.client.dispatch import calls, gradient_sums, views
 from farpoint.client.dispatch.traits import traits_of
 from farpoint.client.pointer import Handler
 from farpoint.wire import tensors
@@ -65,6 +65,8 @@ def _plain_handler_for(overload: Any) -> Handler:
         return _spread(functools.partial(pytorch.run_as_called, overload, _run_custom, overload))
     if overload is torch.ops.aten.mul.Scalar:
         return _scale
+    if overload is torch.ops.aten.add.Tensor:
+        return gradient_sums.add
     traits = traits_of(overload)
     return views.handler_for(traits) if traits.is_view else calls.handler_for(overload)
 

@@ -28,6 +28,7 @@ _COSTLY_ROUND_S = COLLECT_S / 2
 _SOON_S = 0.3
 """The second comes this soon if a storage has left its path. In a process that has loaded many
 libraries, the search and the collection take 1.4 s, and promise 4 needs that time."""
+_LAST_ROUND_S_MAX = 10.0
 _OBJECTS_MAX = 1_000_000
 """A search off the known paths gives up here, which leaves time for the collection."""
 _SKIPS_MAX = 16
@@ -68,6 +69,7 @@ class Collector:
 
     def __init__(self, streams: Callable[[], Iterable[Stream]], untracker: Untracker) -> None:
         self.collections = 0
+        self._in_a_round = threading.Lock()
         self._streams = streams
         self._untracker = untracker
         self._own_threshold: int | None = None
@@ -86,6 +88,10 @@ class Collector:
         arguments = (each_second,)
         threading.Thread(None, self._run, "farpoint-collector", arguments, daemon=True).start()
         return self
+
+    def stop(self) -> None:
+        """For good. Python ends a daemon thread at exit, which aborts if it is freeing a tensor."""
+        self._in_a_round.acquire(timeout=_LAST_ROUND_S_MAX)
 
     def run_round(self) -> None:
         streams, proven = list(self._streams()), self._proven
@@ -164,7 +170,8 @@ class Collector:
             if self._has_lost_one:
                 due = time.monotonic() + _SOON_S
             time.sleep(max(due - time.monotonic(), 0))
-            self.run_round()
-            if due - second > 1 - _ROUND_S / 2:
-                second = max(second + 1, due - _ROUND_S)
-                each_second()
+            with self._in_a_round:
+                self.run_round()
+                if due - second > 1 - _ROUND_S / 2:
+                    second = max(second + 1, due - _ROUND_S)
+                    each_second()
