@@ -7,9 +7,12 @@
 
 **Fix.** The pager counts the loads of each piece, and raises `QuotaExceeded` at the 49th. So no kernel reads more than 48 times its
 operand, and a walk is found within its first column of pieces. Reductions that finish one output at a time (`std`, `var`, norms,
-extremes along an axis) run on up to 32 bands of columns, each copied into memory, and give the same bits.
+extremes along an axis) run on up to 32 bands of columns, each copied into memory, and give the same bits. So do sums and means over the
+leading axes of a contiguous field, cut between the groups of columns that PyTorch adds together.
+
+**Failed try.** With the limit alone, `mean(0)` of 3,000 by 5,000 numbers was refused only after 53 s, on a busy machine.
 
 **Test.** `tests/store/test_column_walks.py`, with one thread and three.
 
-**Not done.** Sums and means are not cut into bands. A column's order of additions depends on its place among its neighbours, so their
-bits could change. The two scripts for means now get the refusal, which they accept.
+**Not done.** Other sums and means are not cut, since a column's order of additions depends on its place among its neighbours.
+The script for the permuted mean gets the refusal, which it accepts.

@@ -1,10 +1,13 @@
-"""Reductions of a paged operand that would read all of it again for each of their outputs.
+"""Reductions of a paged operand that would read all of it again for every few outputs.
 
-These kernels finish one output before they begin the next, so `x.std(0)` walks down one column
-after another. No output depends on another column. They therefore give the same bits on a band of
-columns at a time, copied into memory.
+`x.std(0)` walks down one column after another, and `x.mean(0)` down 128 bytes of them. No output
+depends on another column's values. So they run on a band of columns at a time, copied into memory,
+wherever the cut leaves the order of the arithmetic, and with it the bits, as they were.
 """
 
+import itertools
+import math
+import mmap
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -14,52 +17,89 @@ from farpoint.site.executor.workspace import Results
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.store.reader import PASSES_MAX
 from farpoint.wire import tensors
+from farpoint.wire.layout import Layout
 
 _BY_COLUMN = (
     *("std", "var", "std_mean", "var_mean", "linalg_vector_norm"),
     *("max", "min", "aminmax", "argmax", "argmin"),
 )
+_BY_GROUPS = ("sum", "mean")
+"""They add whole groups of columns in one order, and the columns left at the end in another."""
+_GROUP_COLUMNS = 32
 
 
 class Bands(NamedTuple):
     kernel: Kernel
+    shape: tuple[int, ...]
+    """The operand's, or that of a table with its elements."""
+    reduced: tuple[int, ...]
     axis: int
-    """The operand's axis that is cut, which the results keep."""
-    reduced: frozenset[int]
-    number: int
-    size_bytes: int
-    """Of the largest."""
+    cuts: Sequence[int]
+    """Along that axis, with both ends."""
+
+    @property
+    def size_bytes(self) -> int:
+        """Of the largest."""
+        width = max(stop - start for start, stop in itertools.pairwise(self.cuts))
+        slice_elements = math.prod(self.shape) // self.shape[self.axis]
+        return width * slice_elements * self.kernel.operands[0].item_bytes
 
     def run(
         self, operand: torch.Tensor, buffer: torch.Tensor, scalars: Sequence[int | float]
     ) -> Results:
-        kernel, layouts = self.kernel, self.kernel.results or ()
-        results = [tensors.allocate(layout) for layout in layouts]
-        axis = self.axis
-        if len(layouts[0].shape) < operand.dim():
-            axis -= sum(each < axis for each in self.reduced)
-        places = zip(*(each.tensor_split(self.number, axis) for each in results), strict=True)
-        for band, into in zip(operand.tensor_split(self.number, self.axis), places, strict=True):
+        results = [tensors.allocate(layout) for layout in self.kernel.results or ()]
+        kept = [1 if axis in self.reduced else size for axis, size in enumerate(self.shape)]
+        for start, stop in itertools.pairwise(self.cuts):
+            band = operand.view(self.shape).narrow(self.axis, start, stop - start)
             # The order of its memory decides the order of the arithmetic.
             stride = torch.empty_like(band, device="meta").stride()
             copy = buffer.view(band.dtype).as_strided(band.shape, stride).copy_(band)
-            arguments = kernel.arguments([copy], scalars)
-            returned = kernel.operation.overload(arguments.pop("self"), **arguments)
-            for place, part in zip(into, tensors.flatten(returned), strict=True):
-                place.copy_(part)
+            arguments = self.kernel.arguments([copy], scalars) | {"keepdim": True}
+            if self.kernel.operation.packet in _BY_GROUPS:
+                arguments["dim"] = self.reduced
+            returned = self.kernel.operation.overload(arguments.pop("self"), **arguments)
+            for result, part in zip(results, tensors.flatten(returned), strict=True):
+                result.view(kept).narrow(self.axis, start, stop - start).copy_(part)
         return results
 
 
 def bands_of(kernel: Kernel, scalars: Sequence[object], room_bytes: int) -> Bands | None:
     """None unless the call is such a reduction, and few enough bands fit in that room."""
-    if kernel.operation.packet not in _BY_COLUMN or kernel.written or not kernel.results:
+    packet, (operand, *others) = kernel.operation.packet, kernel.operands
+    if packet not in (*_BY_COLUMN, *_BY_GROUPS) or others or kernel.written or not kernel.results:
         return None
-    operand, *others = kernel.operands
-    dim = kernel.arguments(range(len(kernel.operands)), scalars).get("dim")
-    named = [dim] if isinstance(dim, int) else dim
-    if others or not named or operand.is_signed:
+    dim = kernel.arguments([0], scalars).get("dim")
+    if not (named := [dim] if isinstance(dim, int) else dim) or operand.is_signed:
         return None
-    reduced = frozenset(each % len(operand.shape) for each in named)
+    reduced = tuple(sorted(each % max(len(operand.shape), 1) for each in named))
+    pages_bytes = math.prod(operand.shape[:1]) * torch.get_num_threads() * mmap.PAGESIZE
+    if reduced == (0,) and operand.is_contiguous() and pages_bytes <= room_bytes:
+        # The pager can keep a piece of every row.
+        return None
+    if packet in _BY_GROUPS:
+        return _of_a_table(kernel, reduced, kernel.results[0], room_bytes)
+    return _along_an_axis(kernel, reduced, room_bytes)
+
+
+def _of_a_table(
+    kernel: Kernel, reduced: tuple[int, ...], result: Layout, room_bytes: int
+) -> Bands | None:
+    operand = kernel.operands[0]
+    is_table = reduced == tuple(range(len(reduced))) and operand.is_contiguous()
+    if not (is_table and operand.dtype == result.dtype in ("float32", "float64")):
+        return None
+    rows, columns = operand.elements // result.elements, result.elements
+    # Threads share a band's columns, and the last must get a whole group before what is left.
+    unit = _GROUP_COLUMNS * 2 * torch.get_num_threads()
+    units = columns // unit
+    widest = (room_bytes // (rows * operand.item_bytes) - columns % unit) // unit
+    if not (cuts := _cuts(units, widest)):
+        return None
+    return Bands(kernel, (rows, columns), (0,), 1, [*(unit * each for each in cuts[:-1]), columns])
+
+
+def _along_an_axis(kernel: Kernel, reduced: tuple[int, ...], room_bytes: int) -> Bands | None:
+    operand = kernel.operands[0]
     axes = [axis for axis, size in enumerate(operand.shape) if size > 1]
     axes.sort(key=operand.stride.__getitem__)
     # Along the innermost axis it reads straight through. Expanded axes have no order to keep.
@@ -67,10 +107,16 @@ def bands_of(kernel: Kernel, scalars: Sequence[object], room_bytes: int) -> Band
         return None
     for axis in reversed([each for each in axes if each not in reduced]):
         size = operand.shape[axis]
-        slice_bytes = operand.elements // size * operand.item_bytes
-        # With one output, PyTorch would share its elements among threads. Axes of one merge, too.
-        if (width := room_bytes // slice_bytes) >= min(3, size):
-            number = -(-size // width)
-            if number <= PASSES_MAX:
-                return Bands(kernel, axis, reduced, number, -(-size // number) * slice_bytes)
+        widest = room_bytes // (operand.elements // size * operand.item_bytes)
+        # No band may be one wide: PyTorch shares a single output's elements among threads.
+        if widest >= min(3, size) and (cuts := _cuts(size, widest)):
+            return Bands(kernel, operand.shape, reduced, axis, cuts)
     return None
+
+
+def _cuts(size: int, widest: int) -> list[int]:
+    """Into the fewest equal parts. Empty if those are too many."""
+    if not 0 < size <= widest * PASSES_MAX:
+        return []
+    count = -(-size // widest)
+    return [size * at // count for at in range(count + 1)]
