@@ -9,8 +9,11 @@
 Nothing is killed, and no lock is broken, so no write can come late. One process that does all the writes would be a larger change, and
 commands must work without a running site.
 
+Two more forms were found later. A command that closes the audit log's last connection holds SQLite's own lock, so opening the log
+watches that file too. A debugger's hold ignores SIGCONT, so a holder that has not run for 5 s in one is killed.
+
 **Test.** `tests/steward/test_stopped_holders.py`.
 
 **Cost.** A wait for a lock starts a thread. A command that was suspended inside a lock goes on in the background.
 
-**Open.** A holder that a debugger or a cgroup has frozen, or that is in another container, still holds the others up.
+**Open.** A holder that a cgroup has frozen, or that is in another container, still holds the others up.

@@ -1,14 +1,18 @@
 """A process that is stopped inside one of the site's locks holds nobody up for long."""
 
+import ctypes
 import os
 import signal
+import sqlite3
 
 import pytest
 import torch
 
+from farpoint.site import locks
 from tests.steward.helpers import steward_in
 from tests.store.helpers import exit_code, start_process
 
+PTRACE_TRACEME = 0
 ACTS = {
     "catalogue": ("/catalogue/", lambda steward, name: steward.block(name)),
     "audit log": ("/catalogue/", lambda steward, name: steward.audit.record("open", name, [])),
@@ -48,6 +52,36 @@ def test_both_the_holder_and_the_waiter_finish(tmp_path, lock):
         for each in (waiter, holder):
             each.join(20)
         assert (waiter.exitcode, holder.exitcode, bystander.exitcode) == (0, 0, None)
+    finally:
+        for each in processes:
+            each.kill()
+            each.join()
+
+
+def hold_sqlites_lock(folder):
+    connection = sqlite3.connect(folder / "state" / "audit.sqlite")
+    connection.executescript("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE")
+    os.kill(os.getpid(), signal.SIGSTOP)
+
+
+def stop_under_a_debugger(folder):
+    def stop(_):
+        assert ctypes.CDLL(None).ptrace(PTRACE_TRACEME, 0, None, None) == 0
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+    steward_in(folder).catalogue.update(stop)
+
+
+@pytest.mark.parametrize("hold", [hold_sqlites_lock, stop_under_a_debugger])
+def test_the_stop_switch_passes_other_stopped_holders(tmp_path, monkeypatch, hold):
+    monkeypatch.setattr(locks, "TRACED_S_MAX", 0)
+    assert exit_code(start_process(lambda: steward_in(tmp_path).block("earlier"))) == 0
+    processes = [start_process(hold, tmp_path)]
+    try:
+        assert os.WIFSTOPPED(os.waitpid(processes[0].pid, os.WUNTRACED)[1])
+        processes.append(waiter := start_process(lambda: steward_in(tmp_path).stop_releases(True)))
+        waiter.join(20)
+        assert waiter.exitcode == 0
     finally:
         for each in processes:
             each.kill()

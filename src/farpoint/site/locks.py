@@ -2,7 +2,8 @@
 
 A lock cannot be taken from a holder that is stopped, as by Ctrl-Z: it might go on later, in the
 middle of a write. Killing it would lose a session or a command. So whoever has to wait for it
-sends it SIGCONT, and it finishes what it was doing.
+sends it SIGCONT, and it finishes what it was doing. A debugger's hold ignores that signal, so a
+holder that stays in one is killed after all.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import logging
 import os
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -19,6 +21,7 @@ import psutil
 from farpoint.site.durable import inode_of
 
 PATIENCE_S = 0.5
+TRACED_S_MAX = 5.0
 _LOOK_S_MAX = 2.0
 _BYTE = struct.Struct("hhqqi4x")
 """Linux's struct flock: type, whence, start, length, pid."""
@@ -51,30 +54,44 @@ def byte_lock(descriptor: int, byte: int) -> Iterator[None]:
         take(False, fcntl.F_UNLCK)
 
 
-def _acquire(descriptor: int, take: Callable[[bool], None]) -> None:
-    with contextlib.suppress(BlockingIOError):
-        return take(False)
+@contextlib.contextmanager
+def resuming_holders(inode: tuple[int, int]) -> Iterator[None]:
+    """For a block that may wait for a lock in that file."""
     is_over = threading.Event()
-    watcher = threading.Thread(target=_watch, args=(inode_of(descriptor), is_over), daemon=True)
-    # While a kernel's memory is limited, an executor may have no room for another stack.
+    # An executor may have no room for another stack.
     with contextlib.suppress(RuntimeError):
-        watcher.start()
+        threading.Thread(target=_watch, args=(inode, is_over), daemon=True).start()
     try:
-        take(True)
+        yield
     finally:
         is_over.set()
 
 
+def _acquire(descriptor: int, take: Callable[[bool], None]) -> None:
+    with contextlib.suppress(BlockingIOError):
+        return take(False)
+    with resuming_holders(inode_of(descriptor)):
+        take(True)
+
+
 def _watch(inode: tuple[int, int], is_over: threading.Event) -> None:
     rest_s = PATIENCE_S
+    traced_since: dict[object, float] = {}
+    """By process and by how often it has run, since one under `strace` stops at every call."""
     while not is_over.wait(rest_s):
         rest_s = min(2 * rest_s, _LOOK_S_MAX)
         for pid in psutil.pids():
             with contextlib.suppress(psutil.Error, OSError):
                 process = psutil.Process(pid)
-                if process.status() == psutil.STATUS_STOPPED and _holds_a_lock(pid, inode):
+                status = process.status()
+                if status == psutil.STATUS_STOPPED and _holds_a_lock(pid, inode):
                     process.resume()
                     _log.warning("resumed process %d, which was stopped inside a lock", pid)
+                elif status == psutil.STATUS_TRACING_STOP and _holds_a_lock(pid, inode):
+                    key, now = (process, process.num_ctx_switches()), time.monotonic()
+                    if now - traced_since.setdefault(key, now) > TRACED_S_MAX:
+                        process.kill()
+                        _log.error("killed process %d, which a debugger held inside a lock", pid)
 
 
 def _holds_a_lock(pid: int, inode: tuple[int, int]) -> bool:

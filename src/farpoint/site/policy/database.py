@@ -9,7 +9,7 @@ from pathlib import Path
 
 from farpoint.errors import OperationFailed, SetupError
 from farpoint.site.durable import make_directory, opened, sync_directory
-from farpoint.site.locks import file_lock
+from farpoint.site.locks import file_lock, resuming_holders
 
 SCHEMA_VERSION = 1
 BUSY_SECONDS_MAX = 30
@@ -54,16 +54,19 @@ class Database:
         if self._connection is None:
             make_directory(self._path.parent)
             with self._turn():
-                self._connection = self._open()
-                self._inode = self._path.stat().st_ino
+                if not self._path.exists():
+                    self._path.touch(0o600)
+                status = self._path.stat()
+                # A command that closes the last connection holds SQLite's own lock meanwhile.
+                with resuming_holders((status.st_dev, status.st_ino)):
+                    self._connection = self._open()
+                self._inode = status.st_ino
         elif self._path.stat().st_ino != self._inode:
             # SQLite would go on using a file that nobody else can see.
             raise sqlite3.OperationalError("it was replaced while the site was running")
         return self._connection
 
     def _open(self) -> sqlite3.Connection:
-        if not self._path.exists():
-            self._path.touch(0o600)
         connection = sqlite3.connect(self._path, timeout=BUSY_SECONDS_MAX, check_same_thread=False)
         connection.execute("PRAGMA journal_mode = WAL")
         connection.execute("PRAGMA synchronous = FULL")
