@@ -5,6 +5,8 @@ tenth of the quota was left for workspace. It now counts the largest workspace o
 one is unknown.
 
 `recording_pushes_a_session_over_its_quota`: recordings were charged to the quota. They now have an allowance of a quarter of it, so
-a session can take that much more of its site's memory. Recordings beyond the allowance still count against the quota.
+a session can take that much more of its site's memory. The client registers none beyond the allowance, and sends those calls op by op.
+`Welcome` names the quota, and `wire/plan_costs.py` has the charge for both ends. The allowance is at least 4 MiB, so that a client can
+register before it has been welcomed. Evicting at the site was not tried: a replay that is under way could not be run without its plan.
 
 `tests/plans/test_quotas.py` shows both.

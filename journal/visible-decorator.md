@@ -8,3 +8,5 @@
 | `plan_forbids_resizing_a_captured_tensor` | A snapshot's reference counted as another view | Snapshots are dropped before growth is refused |
 
 `tests/plans/test_decorator.py` shows them.
+
+A plan also refused a keyword argument named `self`, which its own `__call__` took. The same file tests that.

@@ -48,7 +48,9 @@ def test_an_answer_that_changes_during_an_observation(device, monkeypatch):
 
     monkeypatch.setattr(Observation, "sample", sample_after_a_change)
     try:
-        assert [scaled()[0].item() - limit for _ in range(20)] == [0, 0, 0, 1] + [2] * 16
+        # An observation may be put off by a call, so the changes have no fixed place.
+        asked, given = zip(*[(limit_now(), scaled()[0].item()) for _ in range(20)], strict=True)
+        assert given == asked and asked.count(limit + 1) and asked[-WARM_CALLS] == limit + 2
     finally:
         sys.setrecursionlimit(limit)
     assert_skipped(scaled)
@@ -109,6 +111,25 @@ def test_any_outcome_is_guarded_exactly_or_not_skipped(device, name):
     finally:
         sys.setrecursionlimit(usual)
     assert (plan.replays, bool(plan.skips)) == (WARM_CALLS, ANSWERS[name][1])
+
+
+def _ask_above_the_usual_depth():
+    return _raised_or_seven(sys.getrecursionlimit() < 3000)
+
+
+def test_an_answer_that_turns_into_an_exception_is_raised_where_it_is_asked(device):
+    x = torch.zeros(2, device=device)
+    plan = fp.plan(lambda: (x.add_(1), fp.consult(_ask_above_the_usual_depth), x.add_(100))[1])
+    usual = sys.getrecursionlimit()
+    try:
+        sys.setrecursionlimit(2000)
+        assert [plan() for _ in range(WARM_CALLS)] == [7] * WARM_CALLS and plan.skips
+        sys.setrecursionlimit(4000)
+        with pytest.raises(IndexError):
+            plan()
+    finally:
+        sys.setrecursionlimit(usual)
+    assert x.tolist() == [101 * WARM_CALLS + 1] * 2
 
 
 def test_a_plan_can_be_called_before_the_first_connect():

@@ -143,3 +143,7 @@ def test_an_observed_call_does_not_keep_what_it_drops(device, is_captured):
         shards.append(torch.ones(4, device=device))
         _watched.append(weakref.ref(shards[0]._location[0]))
         assert step(*[shards] * (not is_captured))
+
+
+def test_a_keyword_may_be_named_self():
+    assert fp.plan(lambda self: self)(self=7) == 7

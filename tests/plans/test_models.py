@@ -41,8 +41,9 @@ MODELS = {
 }
 
 
+@pytest.mark.parametrize("returns_graph", [False, True])
 @pytest.mark.parametrize("name", MODELS)
-def test_training_replays(device, name):
+def test_training_replays(device, name, returns_graph):
     def program(plan):
         model, shape, loss_of = MODELS[name]()
         optimizer = optim.AdamW(model.to(device).parameters())
@@ -53,13 +54,13 @@ def test_training_replays(device, name):
             loss = loss_of(model(batch.to(device)))
             loss.backward()
             optimizer.step()
-            return loss.detach()
+            return loss if returns_graph else loss.detach()
 
         return [step(torch.randn(shape)) for _ in range(WARM_CALLS)], model.state_dict()
 
     step = compare(program)
     assert step.replays == WARM_CALLS - 2
-    if name not in ("unet", "spectral norm"):
+    if name not in ("unet", "spectral norm") and not returns_graph:
         assert_skipped(step)
 
 

@@ -85,3 +85,105 @@ def test_a_ring_does_not_flood_a_site_that_is_paused(connect):
     pass_on()
     resuming.join()
     assert [each[-1].item() for each in totals] == [rounds * (calls_before + 1)] * 6
+
+
+def test_recordings_stay_within_their_allowance(connect):
+    _, (device,) = connect(1, 16)
+    scans = torch.zeros(16 * MIB - 600 * KIB, dtype=torch.uint8, device=device)
+
+    def count(total):
+        for _ in range(2000):
+            total = total + 1
+        return total
+
+    for _ in range(2):
+        plans = [fp.plan(count) for _ in range(8)]
+        totals = [each(scans[0].float()).item() for each in plans for _ in range(3)]
+        assert totals == [2000] * 24
+        assert plans[0].replays and not plans[-1].replays
+        assert "allowance" in plans[-1].reason
+        for each in plans:
+            each.reset()
+
+
+@pytest.mark.parametrize("is_full_from_the_start", [True, False])
+def test_small_sends_bring_no_large_values_forward(connect, is_full_from_the_start):
+    _, (here, there) = connect(2, 256)
+    volume, ballast = torch.ones(MIB, device=here), []
+
+    @fp.plan
+    def weigh():
+        total = torch.zeros((), device=here)
+        for gain in range(8):
+            scaled = volume * gain
+            total += (scaled * scaled[0].to(there).neg().to(here))[0]
+        return total
+
+    if not is_full_from_the_start:
+        assert [weigh().item() for _ in range(WARM_CALLS)] == [-140] * WARM_CALLS
+        assert weigh.skips
+    ballast.append(torch.zeros(232 * MIB, dtype=torch.uint8, device=here))
+    assert ballast[0][0].item() == 0
+    replays = weigh.replays
+    assert [weigh().item() for _ in range(WARM_CALLS)] == [-140] * WARM_CALLS
+    assert weigh.replays >= replays + WARM_CALLS // 2
+
+
+@pytest.mark.parametrize("piece_bytes", [MIB // 2, 6 * MIB])
+def test_an_upload_waits_for_the_room_that_is_made_for_it(connect, piece_bytes):
+    _, (device,) = connect(1, 16)
+    ballast = torch.ones(8 * MIB, dtype=torch.uint8, device=device)
+    pieces, kept = [torch.ones(piece_bytes, dtype=torch.uint8)] * (6 * MIB // piece_bytes), []
+
+    @fp.plan
+    def load():
+        kept.clear()
+        first = ballast[0] + 1
+        kept.extend(each.to(device) for each in pieces)
+        return first + kept[-1][-1]
+
+    assert [load().item() for _ in range(WARM_CALLS)] == [3] * WARM_CALLS
+
+
+def test_inputs_that_are_dropped_in_ever_new_ways_make_room_at_once(connect):
+    _, (device,) = connect(1, 16)
+    ballast = torch.ones(9 * MIB, dtype=torch.uint8, device=device)
+
+    @fp.plan
+    def consume(large, small):
+        total = large.pop()[0] + 0
+        while small:
+            total = total + small.pop()
+        return (ballast[: 4 * MIB] + total)[0].clone()
+
+    for choice in range(16):
+        small = [ballast[0].clone() for _ in range(4)]
+        kept = [each for bit, each in enumerate(small) if choice >> bit & 1]
+        assert consume([ballast[: 4 * MIB].clone()], small).item() == 6
+        del kept
+
+
+def test_a_skip_that_adds_to_one_gradient_does_not_keep_another_that_it_drops(connect):
+    _, (device,) = connect(1, 16)
+    weight, bias = (
+        torch.ones(size, device=device, requires_grad=True) for size in (6 * MIB // 4, 1)
+    )
+
+    @fp.plan
+    def step():
+        weight.grad = None
+        (weight[:2].sum() + bias).backward()
+
+    for call in range(1, 2 * WARM_CALLS):
+        step()
+        assert (weight.grad[0].item(), bias.grad.item()) == (1, call)
+
+
+def test_a_captured_tensor_can_be_replaced_near_the_quota(connect):
+    _, (device,) = connect(1, 16)
+    volumes = {}
+    step = fp.plan(lambda: volumes["next"][0] + 1)
+    for level in range(3):
+        volumes.clear()
+        volumes["next"] = torch.full((10 * MIB,), level, dtype=torch.uint8, device=device)
+        assert [step().item() for _ in range(WARM_CALLS)] == [level + 1] * WARM_CALLS

@@ -1,5 +1,8 @@
 """A result's graph and its version counters are those that running the function leaves."""
 
+import gc
+import weakref
+
 import pytest
 import torch
 from torch import nn
@@ -80,6 +83,21 @@ def test_a_loss_still_depends_on_the_logits_beside_it(device):
         ]
 
     assert compare(program).replays == WARM_CALLS - 1
+
+
+def test_a_graph_that_was_read_goes_with_its_loss(device):
+    model, step = training(device, RESULTS["loss"])
+    step = fp.plan(step)
+    loss = [step() for _ in range(WARM_CALLS)][-1]
+    drawing([loss], model)
+    marker = loss.grad_fn.next_functions[0][0].metadata["marker"] = nn.Identity()
+    inner = weakref.ref(marker)
+    gc.disable()
+    try:
+        del loss, marker
+        assert inner() is None
+    finally:
+        gc.enable()
 
 
 def test_an_inner_node_is_pytorchs_own(device):

@@ -6,7 +6,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.client.plans.matching import overlap
+from farpoint.client.plans.matching import overlap, room
 from farpoint.training import routes
 
 LOCAL_KINDS, KINDS = 11, 17
@@ -61,3 +61,11 @@ def test_random_transfers_that_count_as_large(cluster, monkeypatch, seed):
     with cluster.connect() as session:
         devices = [site.device for site in session.sites.values()][:3]
         assert torch.equal(results(seed, devices, fp.plan), results(seed, devices, lambda f: f))
+
+
+@pytest.mark.parametrize("seed", [*DEADLOCKED_ONCE, *range(8)])
+def test_one_site_without_room_has_all_keep_their_order(session, devices, monkeypatch, seed):
+    full = list(session.sites)[seed % 3]
+    monkeypatch.setattr(room, "fits", lambda stream, _: stream.site != full)
+    devices = devices[:3]
+    assert torch.equal(results(seed, devices, fp.plan), results(seed, devices, lambda f: f))

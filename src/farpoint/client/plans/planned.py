@@ -24,6 +24,7 @@ R = TypeVar("R")
 _is_settled = operator.attrgetter("is_settled")
 _MISSES_TO_EXPLAIN, _MISSES_TO_WARN = 3, 256
 _NO_REPEATS = "its calls do not issue the same operations, on the same shapes, as earlier ones"
+_NO_ROOM = "a site has too little spare memory, or its allowance for recordings is used up"
 
 
 class PlanWarning(UserWarning):
@@ -109,14 +110,15 @@ class Plan(Generic[P, R]):
         """Why its calls keep going op by op, or None if they do not."""
         if self._tally.settled().misses_in_a_row < _MISSES_TO_EXPLAIN:
             return None
-        return f"{_line_of(self._function)}: {_NO_REPEATS}"
+        lacks_room = any(each.lacks_room for each in list(self._matchers.values()))
+        return f"{_line_of(self._function)}: {_NO_ROOM if lacks_room else _NO_REPEATS}"
 
     @property
     def why_not_skipped(self) -> str | None:
         """Why its Python still runs, once that is known."""
         return self._skipper.obstacle
 
-    def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
+    def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> R:
         if issue.captures and issue.current_capture() is not None:
             return self._function(*args, **kwargs)
         result: R

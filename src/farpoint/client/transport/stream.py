@@ -15,7 +15,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from farpoint import errors
-from farpoint.wire import frames, limits
+from farpoint.wire import frames, limits, plan_costs
 from farpoint.wire import instructions as ins
 from farpoint.wire.builds import Build
 from farpoint.wire.caller import Caller
@@ -40,6 +40,8 @@ _BACKLOG_S = 1.0
 _BATCH_BYTES = limits.MIB
 _BATCH_INSTRUCTIONS = 16_384
 _FREES_A_FRAME = 8192
+_SPARE_BYTES_UNHEARD = 2 * limits.MIB
+"""What a site is taken to have until it has said."""
 _NO_BYTES = Raw(b"")
 
 _decode_replies: frames.Decoder[list[Reply]] = frames.Decoder(list[Reply])
@@ -144,8 +146,12 @@ class Stream:
         self.failure: Failure | None = None
         self.room = WORK_MIN
         self.room_bytes = limits.CREDIT_BYTES
-        self.spare_bytes = 0
+        self.spare_bytes = _SPARE_BYTES_UNHEARD
         """Of the session's quota, as the site last said. Plans send further ahead with more."""
+        self.quota_bytes = 0
+        """Until the site has said."""
+        self._plan_charges: dict[int, int] = {}
+        """By id, for each plan that has been added and not freed."""
         self.live: dict[int, Callable[[], object]] = {}
         """For each id that is still to be freed, what gives None once its holder has died."""
         self.defined: dict[int, Definition] = {}
@@ -170,6 +176,15 @@ class Stream:
     @property
     def has_requests(self) -> bool:
         return bool(self._requests)
+
+    @property
+    def plan_room_bytes(self) -> int:
+        """What is left of the allowance for plans."""
+        return plan_costs.allowance_bytes(self.quota_bytes) - sum(self._plan_charges.values())
+
+    def add_plan(self, register: ins.Register, note: Note, charge_bytes: int) -> None:
+        self._plan_charges[register.result] = charge_bytes
+        self.add(register, note)
 
     def add(self, instruction: ins.Instruction | Raw, note: Note) -> None:
         if self.failure:
@@ -209,6 +224,8 @@ class Stream:
 
     def free(self, object_id: int) -> None:
         self.live.pop(object_id, None)
+        if object_id in self._plan_charges:
+            del self._plan_charges[object_id]
         if object_id in self._held:
             del self._held[object_id]
         if not self.failure:
@@ -265,6 +282,7 @@ class Stream:
                 case Reached():
                     self._watcher.reached(reply)
                 case Welcome():
+                    self.quota_bytes = reply.quota_bytes
                     self._watcher.welcomed(self.site, reply.build)
 
     def ended(self, failure: Failure) -> None:

@@ -12,7 +12,7 @@ from farpoint.site.executor.failed_ids import FailedIds
 from farpoint.site.memory.reservations import Reservation, RoomQueue
 from farpoint.site.policy.labels import OPEN, Label
 from farpoint.site.store.reader import Reader
-from farpoint.wire import tensors
+from farpoint.wire import plan_costs, tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import Failure
 
@@ -24,8 +24,6 @@ _MESSAGE_BYTES = 200
 """What is left of that for a failed one's message."""
 _FREE_OBJECTS = 1024
 """So many count as the session's own overhead, and are charged only their elements."""
-_PLANS_SHARE = 4
-"""Plans may take one part in so many of the quota on top of it, so that they crowd out nothing."""
 NOTHING = torch.empty(0)
 
 
@@ -141,7 +139,8 @@ class Heap:
         """A negative size is for one that is freed."""
         self.other_bytes += size_bytes
         self._plan_bytes += size_bytes
-        self._plan_allowance_bytes = min(self._plan_bytes, self.quota_bytes // _PLANS_SHARE)
+        allowance_bytes = plan_costs.allowance_bytes(self.quota_bytes)
+        self._plan_allowance_bytes = min(self._plan_bytes, allowance_bytes)
 
     def used_bytes(self) -> int:
         return self.size_bytes + self.other_bytes + self.overhead_bytes

@@ -13,13 +13,11 @@ from farpoint.site.executor.program import Fused, Intake, Item, reads_and_result
 from farpoint.site.executor.workspace import Workspace
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
-from farpoint.wire.limits import KIB, PLAN_INSTRUCTIONS_MAX
+from farpoint.wire.limits import PLAN_INSTRUCTIONS_MAX
+from farpoint.wire.plan_costs import KEPT_UPLOAD_BYTES_MAX, charge_bytes
 from farpoint.wire.tensors import allocate, interned, memory, packed
 
-_KEPT_UPLOADS_MAX, _KEPT_BYTES_MAX = 8, 4 * KIB
-_INSTRUCTION_BYTES = 512
-_NUMBER_BYTES, _NUMBERS_AN_INSTRUCTION = 128, 16
-"""A call's slots and scalars beyond that many are charged apart, as are the held slots."""
+_KEPT_UPLOADS_MAX = 8
 
 
 class Landing:
@@ -27,7 +25,8 @@ class Landing:
 
     def __init__(self, slot: int, layout: Layout, may_keep: bool) -> None:
         self.slot, self.layout = slot, layout
-        is_kept = may_keep and layout == packed(layout) and layout.span_bytes <= _KEPT_BYTES_MAX
+        is_small = layout.span_bytes <= KEPT_UPLOAD_BYTES_MAX
+        is_kept = may_keep and is_small and layout == packed(layout)
         self.tensor = allocate(layout) if is_kept else NOTHING
         self.memory = memory(self.tensor) if is_kept else None
 
@@ -150,8 +149,6 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
     ]
     uploaded_bytes += sum(landing.tensor.nbytes for landing in uploads)
     lengths = (len(c.operands) + len(c.offsets) + len(c.scalars) + len(c.results) for c in calls)
-    numbers = register.held + sum(max(each - _NUMBERS_AN_INSTRUCTION, 0) for each in lengths)
-    extra_bytes = uploaded_bytes + _NUMBER_BYTES * numbers
     kinds = _value_kinds(body, definitions)
     runnables = (each for each in definitions.values() if isinstance(each, Runnable))
     return Plan(
@@ -169,7 +166,7 @@ def build_plan(register: ins.Register, known: Mapping[int, Defined]) -> Plan:
         outputs=outputs,
         value_indices=list(kinds),
         value_kinds=list(kinds.values()),
-        size_bytes=_INSTRUCTION_BYTES * (len(body) + len(uploads) + 1) + extra_bytes,
+        size_bytes=charge_bytes(len(body) + len(uploads), register.held, lengths) + uploaded_bytes,
     )
 
 

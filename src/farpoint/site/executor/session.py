@@ -87,7 +87,7 @@ class Session:
         self.heap = Heap(config.name, host.room, config.session_memory_bytes)
         self.arrivals = Arrivals(self.heap, config.name, host.room)
         self.replies = Replies(host, begin)
-        self.replies.add(Welcome(site_build()))
+        self.replies.add(Welcome(site_build(), self.heap.quota_bytes))
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
         policy = (host.grants, host.budgets, host.audit)
         gate = Gate(config.name, begin.researcher, begin.stream, *policy, host.store)

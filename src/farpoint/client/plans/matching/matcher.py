@@ -10,7 +10,7 @@ from weakref import WeakValueDictionary
 
 import numpy as np
 
-from farpoint.client.plans.matching import schedule
+from farpoint.client.plans.matching import room, schedule
 from farpoint.client.plans.matching.novelty import Novelty
 from farpoint.client.plans.matching.program import Program, TooLarge
 from farpoint.client.plans.matching.recording import Recording
@@ -100,12 +100,21 @@ class _SiteRecordings:
             len(self.replayed) >= RECORDINGS_MAX
             or recording.size + sum(each.size for each in self.replayed.values()) > INSTRUCTIONS_MAX
         ):
-            if next(iter(self.replayed.values())).used_at > recording.used_at - _IDLE_SEGMENTS:
+            if not self.drop_an_idle_one(recording.used_at):
                 return False
-            self.replayed.popitem(last=False)
         self.replayed[key] = self.sighted.pop(key)
         self._sighted_size -= recording.size
         return True
+
+    def drop_an_idle_one(self, now: int) -> bool:
+        """Whether there was one. Some recording must have been admitted."""
+        if is_idle := next(iter(self.replayed.values())).used_at <= now - _IDLE_SEGMENTS:
+            self.replayed.popitem(last=False)
+        return is_idle
+
+
+def _have_room_to_reorder(programs: list[Program]) -> bool:
+    return all(each.fits() for each in programs if each.placement.rounds)
 
 
 class Matcher:
@@ -113,6 +122,8 @@ class Matcher:
         self.courier = courier
         self.calls_max = holding.CALLS_MAX
         self.last_streams: list[Stream] = []
+        self.lacks_room = False
+        """Whether its last known segment went op by op to spare a site's memory."""
         self._has_faulted = False
         self._forget()
         self._segments = self._overruns = self._cut_calls = 0
@@ -202,7 +213,12 @@ class Matcher:
         for trace, recording, is_held in zip(traces, recordings, held, strict=True):
             recording.take(trace)
             recording.hold(is_held)
-        return self._programs(traces, recordings)
+        programs = self._programs(traces, recordings, self._place(traces))
+        # A case lasts, so it waits until its sites have the room to send ahead.
+        self.lacks_room = programs is not None and not (
+            _have_room_to_reorder(programs) and self._register(programs)
+        )
+        return None if self.lacks_room else programs
 
     def cover(self, traces: list[Trace]) -> None:
         """Have later programs for these outlines take these numbers too."""
@@ -233,7 +249,7 @@ class Matcher:
         for trace, recording in zip(traces, recordings, strict=True):
             values.append(recording.take(trace))
             recording.follow_ids(trace)
-        if (programs := self._programs(traces, list(recordings))) is None:
+        if (programs := self._fitting_programs(traces, list(recordings))) is None:
             return {}
         # Each new ticket is at least the one that it stands for, and below all later ones.
         last_ticket = max(max(trace.tickets, default=0) for trace in traces)
@@ -241,24 +257,50 @@ class Matcher:
         rows = zip(traces, recordings, programs, values, strict=True)
         return {row[0].stream: self._replacement(*row, first_ticket) for row in rows}
 
-    def _programs(self, traces: list[Trace], recordings: list[Recording]) -> list[Program] | None:
+    def _fitting_programs(
+        self, traces: list[Trace], recordings: list[Recording]
+    ) -> list[Program] | None:
+        """They are registered, and need no memory that op by op would have left to others."""
+        placements = self._place(traces)
+        programs = self._programs(traces, recordings, placements)
+        if programs and not _have_room_to_reorder(programs):
+            programs = self._programs(
+                traces, recordings, [Placement(it.tickets) for it in placements]
+            )
+        if programs is None:
+            return None
+        pairs = zip(programs, map(room.ahead_bytes, traces), strict=True)
+        may_upload_ahead = all(it.fits(size_bytes) for it, size_bytes in pairs if size_bytes)
+        self.lacks_room = not (may_upload_ahead and self._register(programs))
+        return None if self.lacks_room else programs
+
+    def _register(self, programs: list[Program]) -> bool:
+        """All of them, or none if one would pass its site's allowance."""
+        full = [it for it in programs if it.due_bytes and it.due_bytes > it.stream.plan_room_bytes]
+        for program in full:
+            self._site(program.stream).drop_an_idle_one(self._segments)
+        for program in () if full else programs:
+            program.register(self.courier)
+        return not full
+
+    def _programs(
+        self, traces: list[Trace], recordings: list[Recording], placements: list[Placement]
+    ) -> list[Program] | None:
         pairs = list(zip(traces, recordings, strict=True))
         if any(it.is_too_large or not self._site(t.stream).admit(t, it) for t, it in pairs):
             return None
         programs = []
-        for (trace, recording), placement in zip(pairs, self._place(traces), strict=True):
+        for (trace, recording), placement in zip(pairs, placements, strict=True):
             order = functools.partial(self._order, trace, placement)
             try:
                 programs.append(recording.program(trace, placement, order))
             except TooLarge:
                 recording.is_too_large = True
                 return None
-        for program in programs:
-            program.register(self.courier)
         return programs
 
     def _order(self, trace: Trace, placement: Placement) -> list[int]:
-        return self._dependencies_of(trace).order(placement) if trace.tickets else []
+        return self._dependencies_of(trace).order(placement) if placement.rounds else []
 
     def _dependencies_of(self, trace: Trace) -> Dependencies:
         return self._dependencies.get(trace.outline, lambda: Dependencies(trace.outline))

@@ -9,6 +9,7 @@ import torch
 from msgspec import Raw
 from msgspec.structs import replace
 
+from farpoint.client.plans.matching import room
 from farpoint.client.plans.matching.pattern import Pattern
 from farpoint.client.plans.matching.schedule import Placement
 from farpoint.client.plans.matching.trace import (
@@ -24,7 +25,7 @@ from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.holding import Carried
 from farpoint.client.transport.storage import Place, Storage
 from farpoint.client.transport.stream import Note
-from farpoint.wire import frames, limits
+from farpoint.wire import frames, limits, plan_costs
 from farpoint.wire import instructions as ins
 
 _WORK_MAX = 256
@@ -69,11 +70,19 @@ class Program:
         slots = self._renumbered(trace, is_bound)
         key = slots.tobytes(), pattern.key, placement
         if outline.last_body[0] != key:
-            outline.last_body = key, _body(outline, slots, pattern, placement, order())
+            indices = order()
+            body = _body(outline, slots, pattern, placement, indices)
+            outline.last_body = key, body, np.array(indices, np.int64)
         instructions: Any = outline.last_body[1]
+        self.peak_bytes = room.peak_bytes(trace, outline.last_body[2])
         layouts = [trace.uploads[index].layout for index in self.uploads]
         counts, spent = (len(self.held), len(self.passed)), slots[is_spent].tolist()
         self._register = ins.Register(0, *counts, layouts, instructions, spent)
+        lengths = (outline.rows[:, 1:] @ [2, 1, 1]).tolist()
+        self.due_bytes = plan_costs.charge_bytes(len(lengths), len(self.held), lengths) + sum(
+            min(each.span_bytes, plan_costs.KEPT_UPLOAD_BYTES_MAX) for each in layouts
+        )
+        """The most that registering it will take of the site's allowance."""
         self.note = self._replay_note(outline)
         self._definitions = list(outline.definitions.values())
         self._size_bytes = len(frames.encode(self._register))
@@ -85,13 +94,18 @@ class Program:
             raise TooLarge
         self._handle: Storage | None = None
 
+    def fits(self, extra_bytes: int = 0) -> bool:
+        """Whether its site has ample room for all that it makes, and for this much more."""
+        return room.fits(self.stream, self.peak_bytes + extra_bytes)
+
     def register(self, courier: Courier) -> int:
         """Its id at the site. The first call must be on the loop."""
         if self._handle is None:
             self._handle = Storage(Place(courier, self.stream, _NO_DEVICE), 0, is_plan=True)
             note = Note(self._definitions, size_bytes=self._size_bytes)
-            self.stream.add(replace(self._register, result=self._handle.id), note)
-            self._register.instructions = []
+            register = replace(self._register, result=self._handle.id)
+            self.stream.add_plan(register, note, self.due_bytes)
+            self._register.instructions, self.due_bytes = [], 0
         return self._handle.id
 
     def _renumbered(self, trace: Trace, is_bound: Mask) -> Integers:

@@ -71,8 +71,16 @@ class Recording:
         self, trace: Trace, placement: Placement, order: Callable[[], list[int]]
     ) -> Program:
         """It may raise `TooLarge`."""
-        # Inputs that are freed in ever new combinations wait for the end of the replay.
-        is_spent = trace.is_spent & (self._variations < _PROGRAMS_MAX)
+        if self._variations >= _PROGRAMS_MAX:
+            # Inputs that are freed in ever new combinations wait for the end of the replay.
+            program = self._program(trace, placement, order, np.zeros_like(trace.is_spent))
+            if program.fits():
+                return program
+        return self._program(trace, placement, order, trace.is_spent)
+
+    def _program(
+        self, trace: Trace, placement: Placement, order: Callable[[], list[int]], is_spent: Mask
+    ) -> Program:
         if (key := (placement, is_spent.tobytes())) not in self.programs:
             assert self._pattern and self._is_held is not None
             if len(self.programs) >= _PROGRAMS_MAX:

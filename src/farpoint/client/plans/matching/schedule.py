@@ -24,6 +24,7 @@ class Placement(NamedTuple):
     tickets: tuple[int, ...] = ()
     """Counted from the segment's first."""
     rounds: tuple[int, ...] = ()
+    """Empty if the instructions keep their order, which they do at all the sites or at none."""
 
 
 class Dependencies:

@@ -65,8 +65,8 @@ class Outline:
         self.is_created: Mask = _second_of_each_pair(self.rows[:, [1, 3]])[self.firsts]
         self.is_scalar = _second_of_each_pair(self.rows[:, [1, 2]])
         """For each number. The others are offsets."""
-        self.last_body: tuple[Hashable, Raw] = None, Raw()
-        """The latest program's instructions, which the next site is likely to get too."""
+        self.last_body: tuple[Hashable, Raw, Integers] = None, Raw(), np.empty(0, np.int64)
+        """The latest program's instructions and order, which the next site is likely to get too."""
 
     def walk(
         self, slots: list[int], numbers: list[Any]

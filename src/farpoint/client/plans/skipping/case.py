@@ -25,10 +25,12 @@ from farpoint.client.pytorch import increment_versions
 from farpoint.client.transport.courier import Courier, Entry
 from farpoint.client.transport.holding import has_room_for
 from farpoint.client.transport.storage import Storage
+from farpoint.client.transport.stream import Stream
 from farpoint.wire import instructions as ins
 from farpoint.wire.replies import Failure
 
 MISS = object()
+NO_ROOM = "a site has too little spare memory for it"
 HeldIds = list[tuple[int, ...]]
 """For each site."""
 _failure_of = operator.attrgetter("stream.failure")
@@ -54,6 +56,8 @@ class Scope:
     """Its key has their ids."""
     let_go: Callable[[], None]
     """Has its skipper drop it."""
+    sizes: dict[Stream, int]
+    """Of the snapshot's storages."""
     gradients: Gradients | None = None
     """Kept only after a replay that uses them, since it holds them."""
     lookups: dict[object, _Lookups] = field(default_factory=dict)
@@ -107,6 +111,9 @@ class Case:
         self._reads_gradients = reads_gradients = any(
             table is Table.GRADIENTS for table, _ in named
         )
+        keeps_old_gradients = reads_gradients and bool(effects.gradients)
+        self._lavish = [it for it in programs if it.placement.rounds or keeps_old_gradients]
+        """Those that may need more memory than the function's own calls."""
         self._ignores_gradients = not reads_gradients and not effects.gradients
         self._can_refill_gradients = not reads_gradients and all(
             isinstance(node, NewPointer) for _, node in effects.gradients
@@ -116,8 +123,10 @@ class Case:
         return any(map(_failure_of, self._programs))
 
     def has_room(self) -> bool:
-        """Matching sends a call in parts, each of which waits for credit."""
-        return all(has_room_for(each.stream, each.received_bytes) for each in self._receivers)
+        """Matching sends a call in parts, each of which waits for credit, and frees on time."""
+        return all(map(Program.fits, self._lavish)) and all(
+            has_room_for(each.stream, each.received_bytes) for each in self._receivers
+        )
 
     def replay(self, scope: Scope, gradients: Gradients, arguments: Arguments) -> Any:
         """The function's result, or `MISS` with nothing done if a condition fails."""
@@ -298,6 +307,8 @@ def case_from(samples: list[Sample]) -> Case:
         matcher.courier.run(register)
     except errors.FarpointError as error:
         raise NotClosed(str(error)) from None
+    if not programs and matcher.lacks_room:
+        raise NotClosed(NO_ROOM)
     if not programs:
         raise NotClosed("it is too large for one replay, or has too many cases")
     rows = [

@@ -7,10 +7,11 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from farpoint.client.plans.matching import room
 from farpoint.client.plans.matching.capture import CallCapture, Matchers
 from farpoint.client.plans.skipping import pytorch, walk
 from farpoint.client.plans.skipping.arguments import Arguments
-from farpoint.client.plans.skipping.case import MISS, Case, Scope, case_from
+from farpoint.client.plans.skipping.case import MISS, NO_ROOM, Case, Scope, case_from
 from farpoint.client.plans.skipping.exact import Fingerprints, NotClosed
 from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.observation import Holdings, Observation, Sample, Tracing
@@ -133,7 +134,7 @@ class Skipper:
             if case.is_lost():
                 continue
             if not case.has_room():
-                self.obstacle = "a site has too little spare memory for all that it receives"
+                self.obstacle = NO_ROOM
                 return None, CallCapture(self._matchers), None
             if (result := case.replay(scope, gradients, arguments)) is not MISS:
                 self.skips += 1
@@ -142,6 +143,11 @@ class Skipper:
                 self._snapshots.succeed()
                 return result, None, None
         if not self._is_worth_observing(key):
+            return None, CallCapture(self._matchers), None
+        if not room.may_keep(
+            room.sizes_by_stream(arguments.storages if arguments.mutables else ())
+        ):
+            self._refuse(NO_ROOM)
             return None, CallCapture(self._matchers), None
         observation = Observation(self._matchers, self._ran, scope.snapshot, gradients, arguments)
         add_cache(observation.holdings)
@@ -175,12 +181,16 @@ class Skipper:
                 return None
             self._snapshots.fail()
             forget = functools.partial(_forget, weakref.ref(self), key)
-            scope = Scope(self._snapshot(roots, courier), roots, forget)
+            snapshot = self._snapshot(roots, courier)
+            scope = Scope(snapshot, roots, forget, room.sizes_by_stream(snapshot.storages))
             _remember(self._scopes, key, scope, _SCOPES_MAX)
             add_cache(scope)
             if ending := courier.guard(scope):
                 scope.break_off(ending)
             _later(courier, _expire, scope)
+        if not room.may_keep(scope.sizes):
+            scope.let_go()
+            raise NotClosed(NO_ROOM)
         scope.used_at = courier.loop.now()
         return scope
 
