@@ -10,3 +10,7 @@ a session can take that much more of its site's memory. The client registers non
 register before it has been welcomed. Evicting at the site was not tried: a replay that is under way could not be run without its plan.
 
 `tests/plans/test_quotas.py` shows both.
+
+The fuzzer's `--tight` seed 82000 then showed a plan failing where op by op had passed its quota unnoticed. The heap skipped the check
+for memory that was reserved already, and early arrivals and dropped plans leave more reserved than the quota. It now checks first,
+at the cost of one sum for each call. The same file tests the dropped plan.

@@ -187,3 +187,19 @@ def test_a_captured_tensor_can_be_replaced_near_the_quota(connect):
         volumes.clear()
         volumes["next"] = torch.full((10 * MIB,), level, dtype=torch.uint8, device=device)
         assert [step().item() for _ in range(WARM_CALLS)] == [level + 1] * WARM_CALLS
+
+
+def test_the_allowance_of_a_dropped_plan_is_not_left_to_tensors(connect):
+    _, (device,) = connect(1, 16)
+    scans = torch.zeros(15 * MIB, dtype=torch.uint8, device=device)
+
+    @fp.plan
+    def count(total):
+        for _ in range(4000):
+            total = total + 1
+        return total
+
+    assert [count(scans[0].float()).item() for _ in range(4)] == [4000] * 4
+    count.reset()
+    with pytest.raises(fp.QuotaExceeded):
+        scans[: 2 * MIB].clone()[0].item()

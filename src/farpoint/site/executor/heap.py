@@ -158,11 +158,11 @@ class Heap:
         used_bytes = self.size_bytes + self.other_bytes
         if (charged_count := len(self.cells) - _FREE_OBJECTS) > 0:
             used_bytes += _OBJECT_BYTES * charged_count
+        # First, since early arrivals and plans that are gone can leave more than that reserved.
+        if used_bytes + size_bytes > (allowed_bytes := self._allowed_bytes):
+            raise self.over_quota(f"{size_bytes} more bytes")
         if reservation.floor_bytes < used_bytes <= reservation.high_bytes - size_bytes:
             return
-        allowed_bytes = self._allowed_bytes
-        if used_bytes + size_bytes > allowed_bytes:
-            raise self.over_quota(f"{size_bytes} more bytes")
         self.before_growth(allowed_bytes - used_bytes - size_bytes)
         if not reservation.ask(size_bytes, allowed_bytes, is_optional=is_optional):
             raise errors.QuotaExceeded(
