@@ -7,7 +7,8 @@
 
 **Fix.** Only elementwise kernels and constant factories are still exempt. The others keep their fast call, with zeroing around it.
 Records no longer enter a session's process for [a sum](sums-own-process.md). An executor that held records under a wider grant zeroes every
-allocation once that grant ends, and drops its scratch memory.
+allocation once that grant ends, and drops its scratch memory. A later reading found that it did not begin to zero if the import had been
+deleted before the grant ended. Now it does.
 
 **Tests.** `test_a_product_that_writes_nothing_gives_zeros_at_every_call`, `tests/private/test_freed_memory.py`, and
 `test_no_call_breaks_with_types_sizes_options_and_values_changed_together`, in which an exempt kernel that leaves junk fails.

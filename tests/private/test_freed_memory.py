@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 PROGRAM = """
 from types import SimpleNamespace
 import torch
@@ -20,18 +22,27 @@ def leftovers():
     return found
 
 Allocator(has_kernel_threads=True)
-gate = SimpleNamespace(ended=lambda source: None)
+gate = SimpleNamespace(ended=lambda source: None, has_grant=lambda source: True)
 revocations = Revocations(gate, SimpleNamespace(cells={}))
 revocations.remember(of_aggregate({Source("scans", 10, "version", 0)}, 10))
 revocations.tick()
 before = leftovers()
-gate.ended = lambda source: AccessDenied("it has ended")
+ENDING
 revocations.tick()
 print(before > 0, leftovers())
 """
 
 
-def test_memory_that_no_kernel_writes_is_zero_after_a_grant_ends():
+@pytest.mark.parametrize(
+    "ending",
+    [
+        'gate.ended = lambda source: AccessDenied("it has ended")',
+        "gate.has_grant = lambda source: False",
+    ],
+    ids=["import remains", "import is gone"],
+)
+def test_memory_that_no_kernel_writes_is_zero_after_a_grant_ends(ending):
     """In a process of its own, since the change lasts."""
-    output = subprocess.run([sys.executable, "-c", PROGRAM], capture_output=True, text=True)
+    program = PROGRAM.replace("ENDING", ending)
+    output = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert output.stdout.split() == ["True", "0"], output.stderr

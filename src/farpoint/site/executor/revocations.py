@@ -29,6 +29,8 @@ class Revocations:
         self._unannounced: dict[frozenset[Source], Label] = {}
         self._summed: dict[Source, Label] = {}
         self._held: set[Source] = set()
+        self._gone: set[Source] = set()
+        """Imports that were gone when their grant ended. Their values go as withdrawn ones."""
         self._ended: dict[Source, Failure] = {}
 
     def watch(self, key: int, cell: Cell) -> Cell:
@@ -59,6 +61,9 @@ class Revocations:
                 self._held.remove(source)
                 self._ended[source] = Failure.of(type(denial), str(denial))
                 self._poison_ended(self._heap.cells)
+                _hide_freed_memory()
+            elif source not in self._gone and not self._gate.has_grant(source):
+                self._gone.add(source)
                 _hide_freed_memory()
 
     def begin_turn(self, replay_frame: Frame) -> None:
