@@ -524,10 +524,11 @@ def hide_from_the_compiler(package: str) -> None:
         if type(value) is types.CodeType:
             frames.set_code_exec_strategy(value, skipping)
             pending += value.co_consts
-        elif type(value) is staticmethod:
-            pending.append(value.__func__)
-        elif type(value) is types.FunctionType and str(value.__module__).startswith(package):
-            pending.append(value.__code__)
+        elif type(value) in (staticmethod, type(_library)):  # The second is a cached function.
+            pending.append(value.__wrapped__)
+        elif type(value) is types.FunctionType:
+            is_own = str(value.__globals__.get("__name__")).startswith(package)
+            pending.append(value.__code__ if is_own else vars(value).get("__wrapped__"))
         elif isinstance(value, type) and value.__module__.startswith(package):
             pending += [each for each in vars(value).values() if not isinstance(each, type)]
 

@@ -89,7 +89,13 @@ def _fused_attention(
     if mask is not None and mask.dtype is torch.bool:
         mask = torch.where(mask, 0.0, query.new_full((), -math.inf))
     kernel = aten._scaled_dot_product_flash_attention_for_cpu.default
-    return kernel(query, key, value, *options, attn_mask=mask, scale=more.get("scale"))[0]
+    attend = functools.partial(kernel, scale=more.get("scale"))
+    if query.dim() == 4:
+        return attend(query, key, value, *options, attn_mask=mask)[0]
+    # From PyTorch 2.14 on, inputs with three axes are a batch of one.
+    batches = [each.unsqueeze(0) for each in (query, key, value)]
+    mask = mask.unsqueeze(0) if mask is not None and mask.dim() == 3 else mask
+    return attend(*batches, *options, attn_mask=mask)[0].squeeze(0)
 
 
 def _outline(tensor: torch.Tensor | None) -> torch.Tensor | None:
