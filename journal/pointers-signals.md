@@ -8,4 +8,4 @@ A signal is now judged by the frame in which the first one landed, and waits onc
 counted.
 
 Tests: `test_signals.py`. The first script aborted once on a loaded machine, while the guard still had a method in Python and the
-extensions were being rebuilt. The cause was not found, and it has not come back in more than 25 runs since.
+extensions were being rebuilt. The cause was not found, and it has not come back in 39 runs since.
