@@ -56,9 +56,11 @@ def test_no_wheel_is_built_without_a_c_compiler(tmp_path):
     assert "no-such-compiler" in (run.stdout + run.stderr).rpartition("error:")[2]
 
 
-@pytest.mark.parametrize("start", ["fp.LocalCluster(1)", "fp.connect(sys.argv[1])"])
+@pytest.mark.parametrize("start", ["fp.LocalCluster(1)", "fp.connect(sys.argv[1])", "site"])
 def test_nothing_runs_from_sources_that_were_not_built(tmp_path, cluster, start):
     shutil.copytree(ROOT / "src/farpoint", tmp_path / "farpoint", ignore=PRODUCTS)
     arguments = ["-c", f"import sys, farpoint as fp; {start}", cluster.profile()]
+    if start == "site":
+        arguments = ["-m", "farpoint.site", cluster.config_path("site-00")]
     run = subprocess.run([sys.executable, *arguments], cwd=tmp_path, capture_output=True, text=True)
     assert run.returncode and "install a C compiler" in run.stderr
