@@ -8,7 +8,7 @@ import torch
 
 import farpoint as fp
 from farpoint.wire.limits import KIB, MIB
-from tests.plans.twins import WARM_CALLS
+from tests.plans.twins import WARM_CALLS, assert_skipped
 
 
 @pytest.fixture
@@ -121,7 +121,7 @@ def test_small_sends_bring_no_large_values_forward(connect, is_full_from_the_sta
 
     if not is_full_from_the_start:
         assert [weigh().item() for _ in range(WARM_CALLS)] == [-140] * WARM_CALLS
-        assert weigh.skips
+        assert_skipped(weigh)
     ballast.append(torch.zeros(232 * MIB, dtype=torch.uint8, device=here))
     assert ballast[0][0].item() == 0
     replays = weigh.replays

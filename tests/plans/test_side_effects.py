@@ -3,6 +3,7 @@
 import contextlib
 import contextvars
 import datetime
+import gc
 import itertools
 import os
 import queue
@@ -263,3 +264,20 @@ def test_every_call_prints_and_logs(device, capsys, caplog):
     for options.turn in range(10):
         assert step().tolist() == [2, 2]
     assert (step.replays, capsys.readouterr().out, len(caplog.records)) == (9, "scaling\n" * 10, 20)
+
+
+def test_a_collection_is_not_taken_for_the_functions_own_code(device):
+    x, phases, usual = torch.ones(2, device=device), [], gc.get_threshold()
+    step = fp.plan(lambda: [[x * gain] for gain in range(200)][-1][0])
+
+    def note(phase, _):
+        phases.append(phase)
+
+    gc.callbacks.append(note)
+    try:
+        gc.set_threshold(50)
+        assert [step()[0].item() for _ in range(WARM_CALLS)] == [199] * WARM_CALLS
+    finally:
+        gc.set_threshold(*usual)
+        gc.callbacks.remove(note)
+    assert phases and step.skips, step.why_not_skipped

@@ -1,6 +1,8 @@
 """Sees which code runs in one call, through Python's trace hook, until some is not closed."""
 
+import gc
 import sys
+import threading
 from collections.abc import Callable
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
@@ -46,6 +48,7 @@ class Tracer:
         """So that no other code takes an `id` in these tables."""
 
     def run(self, function: Callable[..., Any], args: Any, kwargs: Any) -> Any:
+        _bracket_collections()
         # Raised in the hook, a signal's exception could keep a `with` block from calling its exit.
         with engine.holding_interrupts(_is_in_the_hook) as held:
             hook = self._hook(held)
@@ -144,6 +147,9 @@ class Tracer:
             self._on_surprise()
 
     def _check_caller(self, frame: FrameType, author: Author) -> None:
+        # The client's weak tables forget a tensor wherever it dies. The user's code can reach none.
+        if frame.f_code.co_qualname == "WeakValueDictionary.__init__.<locals>.remove":
+            return
         caller, responsible = frame.f_back, None
         while caller and (responsible := self._authors.get(id(caller.f_code))) is _HELPER:
             caller = caller.f_back
@@ -158,6 +164,29 @@ class Tracer:
         if not (is_allowed or self._is_the_clients_own(frame)):
             self.has_warned = "warnings" in str(frame.f_globals.get("__name__"))
             self.refuse(f"it calls {line_of(frame.f_code)}")
+
+
+_paused: dict[int, Any] = {}
+"""By thread: the hook that a collection has set aside."""
+
+
+def _bracket_collections() -> None:
+    """Callbacks and finalizers that a collection happens to run are no part of the call."""
+    if gc.callbacks[:1] + gc.callbacks[-1:] != [_pause, _resume]:
+        others = [each for each in gc.callbacks if each not in (_pause, _resume)]
+        gc.callbacks[:] = [_pause, *others, _resume]
+
+
+def _pause(phase: str, info: object) -> None:
+    hook = sys.gettrace()
+    if phase == "start" and getattr(hook, "__module__", None) == __name__:
+        _paused[threading.get_ident()] = hook
+        sys.settrace(None)
+
+
+def _resume(phase: str, info: object) -> None:
+    if phase == "stop" and (hook := _paused.pop(threading.get_ident(), None)):
+        sys.settrace(hook)
 
 
 def _do_nothing() -> None:
