@@ -11,4 +11,8 @@ one waits for `site claim`.
 **Tests.** `test_a_missing_store_is_never_made_and_stops_no_revocation` and `test_a_mount_point_without_its_disk_is_refused_until_claimed`,
 in `tests/steward/test_folders.py`. The second stands in for the file system's id, since tests cannot mount.
 
+**Later.** A fault run showed that a folder which went *during* a write was still made again, as a parent of the write's directories, and
+then believed. Now no write makes a site's folder, and the file system is compared whenever the stamp is missing. The test is
+`test_a_disk_that_goes_during_a_save_takes_no_later_one`.
+
 **Cost.** A replaced disk needs one command. Each lock and each commit lists the top of each folder.

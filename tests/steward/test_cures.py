@@ -113,7 +113,7 @@ def mount_the_disk(scene):
     (scene.root / "unmounted").rename(scene.stores[0])
 
 
-@cures('"... does not exist"', '"... is empty, and not on the disk that it was on"')
+@cures('"... does not exist"', '"... not on the disk that it was on"')
 @cures("A disk has failed")
 def claim_a_new_disk(scene):
     scene.patch.setattr(folders, "file_system_of", lambda _: b"another")

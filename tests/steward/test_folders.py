@@ -1,5 +1,6 @@
 """A folder says whose it is, and nothing makes a site or a store by accident."""
 
+import contextlib
 import itertools
 import os
 import shutil
@@ -11,14 +12,14 @@ from msgspec.structs import replace
 from farpoint.config import load_site_config, write_site_config
 from farpoint.errors import OperationFailed, SetupError
 from farpoint.site import folders
-from farpoint.site.catalogue import Embedded
+from farpoint.site.catalogue import Embedded, embedded
 from farpoint.site.folders import Folders
 from farpoint.site.policy.recovery import recover_policy
 from farpoint.site.policy.steward import Steward
 from tests.steward.helpers import config_in, restore
 from tests.steward.test_migration import CHANGES, CRASHED
 from tests.store import first_release, second_release, test_migration
-from tests.store.helpers import exit_code, start_process
+from tests.store.helpers import data_files, exit_code, start_process
 
 OURS = torch.arange(64.0).view(16, 4)
 
@@ -187,6 +188,40 @@ def released_site(root, release):
     RELEASES[release][0](root)
     home = root / first_release.SITE
     return replace(config_in(home), stores=[home / "store-0", home / "store-1"])
+
+
+@pytest.mark.parametrize("gone", ["folder", "mount"])
+def test_a_disk_that_goes_during_a_save_takes_no_later_one(tmp_path, monkeypatch, gone):
+    def going_before(call):
+        def wrapped(*arguments, **options):
+            if next(calls) == point:
+                disk.rename(disk.with_name("away"))
+                if gone == "mount":
+                    disk.mkdir()
+            return call(*arguments, **options)
+
+        return wrapped
+
+    def file_system_of(folder):
+        return b"another" if folder == disk and disk.with_name("away").exists() else b"own"
+
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    for module in (folders, embedded):
+        monkeypatch.setattr(module, "file_system_of", file_system_of)
+    for point in itertools.count():
+        config = config_in(tmp_path / str(point))
+        Folders(config := replace(config, stores=[disk := config.stores[0]])).create()
+        store, calls = start(config).store, itertools.count()
+        with monkeypatch.context() as patch, contextlib.suppress(OperationFailed):
+            for name in ("stat", "open"):
+                patch.setattr(os, name, going_before(getattr(os, name)))
+            store.save("first", {"x": OURS}, owner="ada")
+        if not disk.with_name("away").exists():
+            break
+        with pytest.raises(OperationFailed):
+            store.save("second", {"x": OURS}, owner="ada")
+        assert disk.exists() == (gone == "mount") and not data_files(disk), point
+    assert point > 50
 
 
 @pytest.mark.parametrize("release", RELEASES)

@@ -27,17 +27,20 @@ def sync_directory(path: Path) -> None:
         os.fsync(descriptor)
 
 
-def make_directory(path: Path) -> None:
-    """Create a private directory and its parents, each synced into the one above it."""
-    if not path.is_dir():
-        make_directory(path.parent)
+def make_directory(path: Path, inside: Path | None = None) -> None:
+    """Create a private directory and its parents, each synced into the one above it.
+
+    It never makes `inside`, one of those parents, whose disk may have gone.
+    """
+    if path != inside and not path.is_dir():
+        make_directory(path.parent, inside)
         path.mkdir(0o700, exist_ok=True)
         sync_directory(path.parent)
 
 
-def touch_durably(path: Path) -> None:
+def touch_durably(path: Path, inside: Path) -> None:
     """An empty file needs no free block."""
     if not path.exists():
-        make_directory(path.parent)
+        make_directory(path.parent, inside)
         path.touch(0o600)
         sync_directory(path.parent)

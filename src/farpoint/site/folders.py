@@ -5,8 +5,8 @@ site's histories it belongs to by its copy of the catalogue, whose readers refus
 care here is for a folder that has no catalogue:
 
 - A missing one is never made, since its disk may not be mounted.
-- An empty one catches up, unless it lies on another file system than it did: that is how a mount
-  point looks without its disk.
+- An empty one catches up. But any that has no stamp is refused on another file system than it was
+  on: that is how a mount point looks without its disk.
 - One with datasets is believed only if it cannot replace or delete what another store holds.
 
 Where that refuses a folder that is right, the steward claims it. A store is never taken for
@@ -59,6 +59,7 @@ class Folders:
                     f"or if it is this site's, make the empty file {self._stamp} in it"
                 )
         for folder in self.paths:
+            make_directory(folder)
             self.stamp(folder)
 
     def check_site(self, lookup: Lookup) -> None:
@@ -79,7 +80,7 @@ class Folders:
     def admit(self, folder: Path, lookup: Lookup) -> None:
         """Before each write. Raises `OSError`, unless the folder is the site's or may become so."""
         self._check(folder, lookup)
-        make_directory(folder / CATALOGUE)
+        make_directory(folder / CATALOGUE, folder)
 
     def claim(self, folder: Path) -> None:
         """Take the steward's word for it."""
@@ -92,10 +93,10 @@ class Folders:
             raise SetupError(f"{folder} belongs to user {uid}: run this as the site's own user")
         self.refuse_strangers(folder)
         self.stamp(folder)
-        make_directory(folder / CATALOGUE)
+        make_directory(folder / CATALOGUE, folder)
 
     def stamp(self, folder: Path) -> None:
-        touch_durably(folder / self._stamp)
+        touch_durably(folder / self._stamp, folder)
 
     def refuse_strangers(self, folder: Path) -> None:
         if cause := self._strangers(_names_in(folder)):
@@ -125,16 +126,18 @@ class Folders:
                 "holds a store, and no audit log: mount each disk in its own place, or correct "
                 "`state` and `stores`",
             )
-        if CATALOGUE in names:
+        # A write that was under way when the disk went may have left something beneath it.
+        last = None if self._stamp in names else lookup(DISKS + str(folder))
+        if last and last != file_system_of(folder):
+            raise Refused(
+                folder,
+                f"is {'unmarked' if _CONTENTS & names else 'empty'}, and not on the disk that it "
+                "was on: mount that disk, or if this one is new, name the folder to `farpoint "
+                "site claim`",
+            )
+        if CATALOGUE in names or not _CONTENTS & names:
             return
-        if self._stamp not in names and not _CONTENTS & names:
-            if lookup(DISKS + str(folder)) not in (None, file_system_of(folder)):
-                raise Refused(
-                    folder,
-                    "is empty, and not on the disk that it was on: mount that disk, or if this "
-                    "one is new, name the folder to `farpoint site claim`",
-                )
-        elif folder in self._stores and self._is_in_doubt(folder, self._stamp in names):
+        if folder in self._stores and self._is_in_doubt(folder, self._stamp in names):
             raise Refused(
                 folder,
                 "has no catalogue to vouch for its datasets, which differ from the other stores': "

@@ -22,7 +22,7 @@ from farpoint.site.catalogue import stalls
 from farpoint.site.catalogue.interface import Changes, Transaction
 from farpoint.site.catalogue.mirror import Mirror, encode
 from farpoint.site.catalogue.state import Commit, State, epoch_key
-from farpoint.site.durable import inode_of
+from farpoint.site.durable import inode_of, make_directory
 from farpoint.site.folders import DISKS, Folders, Refused, file_system_of
 from farpoint.site.locks import file_lock
 
@@ -76,6 +76,8 @@ class Embedded:
     def admit(self, folder: Path) -> None:
         if self._site:
             self._site.admit(folder, self.get)
+        else:
+            make_directory(folder)
 
     @property
     def generation(self) -> int:

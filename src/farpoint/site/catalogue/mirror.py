@@ -130,7 +130,7 @@ class Mirror:
 
     def open_directory(self) -> int:
         """A descriptor to lock. It can be had on a disk that has become read-only."""
-        make_directory(self.directory)
+        make_directory(self.directory, self.folder)
         return os.open(self.directory, os.O_RDONLY | os.O_DIRECTORY)
 
     def _follow(self, file: int) -> Iterator[Commit]:

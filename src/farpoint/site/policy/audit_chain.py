@@ -102,7 +102,7 @@ class _Totals:
 
 class Chain:
     def __init__(self, state: Path, catalogue: Catalogue) -> None:
-        self._database = Database(state / "audit.sqlite", _SCHEMA)
+        self._database = Database(state / "audit.sqlite", _SCHEMA, catalogue.admit)
         self._old_anchor = state / "audit.anchor"
         self._catalogue = catalogue
 

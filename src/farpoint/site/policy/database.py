@@ -4,11 +4,11 @@ import contextlib
 import os
 import sqlite3
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from farpoint.errors import OperationFailed, SetupError
-from farpoint.site.durable import make_directory, opened, sync_directory
+from farpoint.site.durable import opened, sync_directory
 from farpoint.site.locks import file_lock, resuming_holders
 
 SCHEMA_VERSION = 1
@@ -18,7 +18,9 @@ BUSY_SECONDS_MAX = 30
 class Database:
     """Connects on first use. A process that has used it must not hand it to a forked child."""
 
-    def __init__(self, path: Path, schema: str) -> None:
+    def __init__(self, path: Path, schema: str, admit: Callable[[Path], None]) -> None:
+        """`admit` raises `OSError` unless the site may write in the file's folder."""
+        self._admit = admit
         self._path = path
         self._schema = schema
         self._threads = threading.Lock()
@@ -52,7 +54,7 @@ class Database:
 
     def _connect(self) -> sqlite3.Connection:
         if self._connection is None:
-            make_directory(self._path.parent)
+            self._admit(self._path.parent.resolve())
             with self._turn():
                 if not self._path.exists():
                     self._path.touch(0o600)

@@ -13,6 +13,8 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+from farpoint.site.durable import make_directory
+
 _STARTED = "started"
 
 
@@ -30,8 +32,7 @@ class Changes:
 
     def begin(self, key: str) -> None:
         with contextlib.suppress(OSError):
-            self._folder.parent.mkdir(0o700, exist_ok=True)
-            self._folder.mkdir(0o700, exist_ok=True)
+            make_directory(self._folder, self._folder.parents[1])
             (self._folder / key).touch(0o600)
 
     def end(self, key: str) -> None:

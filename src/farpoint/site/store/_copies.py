@@ -337,8 +337,7 @@ class Copies:
             try:
                 staged = [stack.enter_context(folder.staged(content)) for folder in self.folders]
                 if data and self._newest_mark() is None:
-                    for directory in self._directories:
-                        touch_durably(directory / pending_name(segment))
+                    self._touch_all(pending_name(segment))
                 if data:
                     self._move_all(data, segment_name(segment))
                 if not wanted():
@@ -359,11 +358,14 @@ class Copies:
         return max(newest + _GENERATION_GAP, time.time_ns())
 
     def _mark_deleted(self, generation: int, sweeps: bool) -> None:
-        for directory in self._directories:
-            touch_durably(directory / deletion_name(generation))
+        self._touch_all(deletion_name(generation))
         if stale := self._stale(generation, {deletion_name(generation)}, sweeps, lambda: True):
             self._sync()
             self._remove(stale, is_durable=True)
+
+    def _touch_all(self, name: str) -> None:
+        for folder, directory in zip(self.folders, self._directories, strict=True):
+            touch_durably(directory / name, folder.root)
 
     def _move_all(self, files: Sequence[Incoming], name: str) -> None:
         for file, directory in zip(files, self._directories, strict=True):

@@ -55,7 +55,7 @@ class Incoming:
         os.fsync(self._descriptor)
 
     def move_to(self, target: Path) -> None:
-        make_directory(target.parent)
+        make_directory(target.parent, self._path.parents[1])
         os.replace(self._path, target)
 
     def close(self) -> None:
@@ -89,7 +89,7 @@ class Folder:
         `held` gathers the files in which the caller has that lock, so it never waits for itself.
         """
         self._admit(self.root.parent)
-        make_directory(self.root)
+        make_directory(self.root, self.root.parent)
         with opened(self._lock_path, os.O_RDWR | os.O_CREAT) as descriptor:
             if held is not None:
                 if (inode := inode_of(descriptor)) in held:
@@ -103,7 +103,7 @@ class Folder:
 
     def incoming(self, name: str | None = None) -> contextlib.closing[Incoming]:
         with self.lock(_INCOMING_LOCK):
-            make_directory(self._incoming)
+            make_directory(self._incoming, self.root)
             return contextlib.closing(Incoming(self._incoming / (name or secrets.token_hex(16))))
 
     @contextlib.contextmanager

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from farpoint.site.durable import make_directory
 from farpoint.site.store._blocks import place_fields
 from farpoint.site.store._copies import key_of
 from farpoint.site.store._folder import names_in
@@ -21,13 +22,13 @@ _FILES_OVERHEAD_BYTES = 12 * 1024
 
 class Index:
     def __init__(self, run_dir: Path) -> None:
-        self._folder = run_dir / "owners"
+        self._state, self._folder = run_dir.parent, run_dir / "owners"
         self._complete = self._folder / "complete"
 
     def add(self, description: Description) -> None:
         if description.owner is not None:
             entry = self._entry(description)
-            entry.parent.mkdir(0o700, parents=True, exist_ok=True)
+            make_directory(entry.parent, self._state)
             entry.touch(0o600)
 
     def remove(self, old: Description) -> None:
@@ -36,7 +37,7 @@ class Index:
                 self._entry(old).unlink()
 
     def mark_complete(self) -> None:
-        self._folder.mkdir(0o700, parents=True, exist_ok=True)
+        make_directory(self._folder, self._state)
         self._complete.touch(0o600)
 
     def entries(self, owner: str) -> list[tuple[str, int]] | None:

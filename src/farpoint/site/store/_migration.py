@@ -91,7 +91,7 @@ def migrate(folders: Sequence[Folder], key: str, entry: Entry | None) -> None:
     head = _first(_read_head, [source / mark for source in sources if mark.endswith(".head")])
     if mark.endswith(".deleted") and (entry is None or entry.generation <= generation):
         for folder in folders:
-            touch_durably(folder.datasets / key / deletion_name(generation))
+            touch_durably(folder.datasets / key / deletion_name(generation), folder.root)
         remove_earlier(folders, key)
     elif head and (entry is None or entry.generation < generation or _is_of(entry, head)):
         _move(folders, key, sources, head)
@@ -136,8 +136,8 @@ def _move(folders: Sequence[Folder], key: str, sources: Sequence[Path], head: _H
     targets = [folder.datasets / key for folder in folders]
     name = segment_name(head.description.version)
     content = encode(_add_checksums(head, sources, targets))
-    for source, target in zip(sources, targets, strict=True):
-        make_directory(target)
+    for folder, source, target in zip(folders, sources, targets, strict=True):
+        make_directory(target, folder.root)
         if (source / name).exists():
             if (target / name).exists() and _is_better(head, source / name, target / name):
                 (target / name).unlink()

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from farpoint.errors import OperationFailed
+from farpoint.site.durable import make_directory
 from farpoint.site.store._copies import key_of
 
 _NOTE = struct.Struct("dd")
@@ -56,7 +57,7 @@ class WriteOrder:
 
     def note(self, name: str, timing: Timing | None) -> None:
         if timing is not None:
-            self._folder.mkdir(0o700, parents=True, exist_ok=True)
+            make_directory(self._folder, self._folder.parents[1])
             staged = self._folder / f"{key_of(name)}.new"
             began_at = min(timing.received_at, timing.began_at)
             staged.write_bytes(_NOTE.pack(began_at, timing.received_at))
