@@ -192,7 +192,7 @@ def checkpoint(
 
         run.fit(first, progress=False)
         began, written_ns = time.perf_counter(), path.stat().st_mtime_ns
-        run.fit(2 * every - 1, report, progress=False)
+        run.fit(2 * every - 1, progress=False, watch=report)
         last_s = time.perf_counter() - ends[run.step][0]
     step_s = (ends[every][0] - began) / (every - first)
     added_s = ends[run.step][0] - ends[every][0] - (every - 1) * step_s

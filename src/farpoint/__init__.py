@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from farpoint.client.private import PrivateDataset
     from farpoint.client.session import Session, connect, fetch, link_sharers, share
     from farpoint.client.site import Site
+    from farpoint.client.witness import Witness, section
     from farpoint.cluster import LocalCluster
     from farpoint.training import (
         Advice,
@@ -67,6 +68,7 @@ __all__ = [
     "SiteUnreachable",
     "StepDone",
     "Trainer",
+    "Witness",
     "advise",
     "average",
     "connect",
@@ -75,6 +77,7 @@ __all__ = [
     "link_sharers",
     "plan",
     "replicate",
+    "section",
     "share",
 ]
 
@@ -96,6 +99,7 @@ _MODULES = {
     "SiteReturned": "farpoint.training",
     "StepDone": "farpoint.training",
     "Trainer": "farpoint.training",
+    "Witness": "farpoint.client.witness",
     "advise": "farpoint.training",
     "average": "farpoint.training",
     "connect": "farpoint.client.session",
@@ -104,6 +108,7 @@ _MODULES = {
     "link_sharers": "farpoint.client.session",
     "plan": "farpoint.client.plans",
     "replicate": "farpoint.training",
+    "section": "farpoint.client.witness",
     "share": "farpoint.client.session",
 }
 

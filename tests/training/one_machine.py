@@ -36,6 +36,17 @@ def loss(model, batch):
     return F.cross_entropy(model(batch["scans"]), batch["labels"])
 
 
+class Counting:
+    """A loss with state in Python."""
+
+    def __init__(self):
+        self.calls = 0
+
+    def __call__(self, model, batch):
+        self.calls += 1
+        return loss(model, batch) * (1 + self.calls % 7 / 8)
+
+
 def adamw(model):
     return torch.optim.AdamW(model.parameters(), lr=0.01)
 

@@ -17,7 +17,7 @@ from tests.training.test_checkpoints import assert_goes_on, kept
 
 __all__ = ["kept"]
 FORMAT_1 = Path(__file__).parent / "format_1"
-"""Written by the last release of that format after 7 steps: two files, and each site's part."""
+"""Written by the last release of that format after 7 steps: three files, and each site's part."""
 
 
 class Taught(nn.Module):
@@ -144,6 +144,19 @@ def test_a_file_of_format_1_resumes_and_says_once_what_is_unknown(
     assert_goes_on(make_trainer(scheduler=cosine, checkpoint=path, **given), **given)
     assert make_trainer(scheduler=cosine, checkpoint=path, **given).step == 12
     assert caplog.text.count("cannot be verified") == 1
+
+
+def test_a_file_of_format_1_whose_loss_had_state_resumes(session, wards, make_trainer, tmp_path):
+    safetensors.torch.save_file(as_if_written_here("counting", session, wards), tmp_path / "run")
+
+    def make():
+        loss = one_machine.Counting()
+        return make_trainer(scheduler=cosine, loss=loss, checkpoint=tmp_path / "run")
+
+    assert_goes_on(make(), loss=one_machine.Counting())
+    (resumed := make()).fit(14)
+    expected = OneMachine(scheduler=cosine, loss=one_machine.Counting()).fit(14)
+    assert resumed.losses[14] == pytest.approx(expected.losses[14], rel=1e-4)
 
 
 def test_saves_of_format_1_resume_and_are_replaced(session, wards, make_trainer):

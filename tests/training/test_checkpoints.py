@@ -185,7 +185,9 @@ def test_a_file_of_the_first_release_resumes(make_trainer, tmp_path, caplog):
     path = shutil.copy(FIRST_RELEASE / "delayed.safetensors", tmp_path)
     settings = {"scheduler": cosine, "delay": 2, "checkpoint": path}
     assert_goes_on(make_trainer(**settings), delay=2)
-    assert make_trainer(**settings).step == 12
+    (again := make_trainer(**settings)).fit(14)
+    expected = OneMachine(scheduler=cosine, delay=2).fit(14)
+    assert again.losses[14] == pytest.approx(expected.losses[14], rel=1e-4)
     assert caplog.text.count("this run's code, optimizer's settings and records") == 1
 
 
@@ -227,9 +229,9 @@ def every(steps):
         ("optimizer", sgd, (0.1, 0.01), "optimizer settings: {'lr of group 0': '0.1'}"),
         ("optimizer", lambda x: sgd(weight_decay=x), (0, 1e-6), "weight_decay"),
         ("scheduler", every, (10, 20), "scheduler settings: {'step_size"),
-        ("scheduler", decaying, (0.9, 0.99), "scheduler settings"),
-        ("model", with_dropout, (0.1, 0.5), "loss or forward"),
-        ("loss", smoothed, (0, 0.1), "loss or forward"),
+        ("scheduler", decaying, (0.9, 0.99), "scheduler.factor"),
+        ("model", with_dropout, (0.1, 0.5), "model.3.p"),
+        ("loss", smoothed, (0, 0.1), "loss.amount"),
         ("rows", lambda fold: range(fold, 50, 2), (0, 1), "rows"),
     ],
 )

@@ -72,7 +72,7 @@ def test_a_run_that_draws_locally_resumes_to_the_same_bits(make_trainer, tmp_pat
         draw()
         resumed = make_trainer(loss=flipping(draw), checkpoint=tmp_path / "run")
         resumed.fit(steps)
-    assert resumed.losses == {step: unbroken.losses[step] for step in range(6, 13)}
+    assert resumed.losses == unbroken.losses
     for never_or_always in (1, 0):
         fixed = OneMachine(loss=flipping(lambda value=never_or_always: value)).fit(12)
         assert unbroken.losses != fixed.losses
@@ -114,4 +114,4 @@ def test_a_generator_that_the_loss_owns_is_part_of_the_run(make_trainer, tmp_pat
         resumed.fit(12, stop_at_five)
     resumed = make_trainer(loss=flipping(owned(2)), checkpoint=tmp_path / "run")
     resumed.fit(12)
-    assert resumed.losses == {step: unbroken.losses[step] for step in range(6, 13)}
+    assert resumed.losses == unbroken.losses

@@ -1,76 +1,69 @@
-"""Steps that are taken again come out whole and as they did, or training raises."""
+"""A report takes nothing back. Where training must go back, it does so as documented."""
 
-import contextlib
+import itertools
 import os
 
 import pytest
 import torch
 
 import farpoint as fp
-from farpoint.training import issued, timeline
+from farpoint.training import timeline
 from tests.training import one_machine
-from tests.training.one_machine import OneMachine, assert_same
+from tests.training.one_machine import Counting, OneMachine, assert_same, cosine
+from tests.training.test_site_loss import as_if_large, either_size, fragile, sites, trainer_on
 
-SWITCH = "FARPOINT_TEST_SWITCH"
-"""The Trainer cannot see the environment, and so does not set it back."""
-
-
-@pytest.fixture(autouse=True)
-def ahead_of_reports(monkeypatch):
-    """Every run is then some steps ahead when it reports, however slow the machine."""
-    monkeypatch.setattr(issued.Issued, "has_arrived", False)
-    monkeypatch.setenv(SWITCH, "")
+__all__ = ["as_if_large", "either_size", "fragile", "sites"]
 
 
-def switched(model, batch):
-    return one_machine.loss(model, batch) * (2 if os.environ[SWITCH] else 1)
-
-
-@pytest.mark.parametrize("error", [KeyboardInterrupt, OSError])
-@pytest.mark.parametrize("is_caught", [False, True])
-def test_a_way_back_that_is_cut_short_is_never_built_on(
-    session, make_trainer, tmp_path, error, is_caught
-):
+def test_each_step_s_python_runs_once_whatever_a_report_does(make_trainer):
     def loss(model, batch):
-        if str(batch["scans"].device) == os.environ[SWITCH]:
-            os.environ[SWITCH] = ""
-            raise error
+        os.write(writer, b"x")
         return one_machine.loss(model, batch)
 
     def report(event):
+        trainer.model()
         if event.step == 6:
-            os.environ[SWITCH] = str(session.sites["site-01"].device)
-            with contextlib.suppress(error) if is_caught else contextlib.nullcontext():
-                trainer.model()
+            raise StopIteration
 
-    trainer = make_trainer(loss=loss, checkpoint=tmp_path / "run")
-    trainer.fit(2)
-    with pytest.raises(fp.OperationFailed if is_caught else error):
+    reader, writer = os.pipe()
+    trainer = make_trainer(loss=loss)
+    with pytest.raises(StopIteration):
         trainer.fit(20, report)
+    os.close(writer)
+    with open(reader, "rb") as calls:
+        assert len(calls.read()) == 6 * 3
+    assert_same(trainer, OneMachine().fit(6))
+
+
+def test_watch_waits_for_nothing_and_may_not_look(make_trainer):
+    trainer, seen = make_trainer(), []
+    trainer.fit(5, watch=seen.append)
+    assert [each.step for each in seen] == [1, 2, 3, 4, 5]
+    with pytest.raises(fp.OperationFailed, match="give that function as `report`"):
+        trainer.fit(9, watch=lambda _: trainer.model())
+    assert_same(trainer, OneMachine().fit(trainer.step))
+
+
+@pytest.mark.parametrize("error", [KeyboardInterrupt, OSError])
+def test_a_step_that_is_cut_short_is_never_built_on(make_trainer, tmp_path, error):
+    def make(fails):
+        def loss(model, batch):
+            if next(calls) == 13 and fails():
+                raise error
+            return one_machine.loss(model, batch)
+
+        calls = itertools.count()
+        return make_trainer(loss=loss, checkpoint=tmp_path / "run", check_code=False)
+
+    (trainer := make(lambda: True)).fit(2)
+    with pytest.raises(error):
+        trainer.fit(20)
     with pytest.raises(fp.OperationFailed, match="cut short"):
         trainer.model()
-    resumed = make_trainer(loss=loss, checkpoint=tmp_path / "run")
+    resumed = make(lambda: False)
     assert resumed.step == 2
     resumed.fit(8)
     assert_same(resumed, OneMachine().fit(8))
-
-
-@pytest.mark.parametrize("action", ["look", "stop"])
-def test_a_step_that_comes_out_otherwise_raises_and_is_not_saved(make_trainer, tmp_path, action):
-    def report(event):
-        if event.step == 6:
-            os.environ[SWITCH] = "on"
-            if action == "stop":
-                raise StopIteration
-            trainer.model()
-
-    trainer = make_trainer(loss=switched, checkpoint=tmp_path / "run")
-    trainer.fit(2)
-    for use in (lambda: trainer.fit(20, report), trainer.model):
-        with pytest.raises(fp.OperationFailed, match="step 3 came out otherwise"):
-            use()
-    os.environ[SWITCH] = ""
-    assert make_trainer(loss=switched, checkpoint=tmp_path / "run").step == 2
 
 
 def keeping(optimizers):
@@ -79,15 +72,6 @@ def keeping(optimizers):
         return optimizers[-1]
 
     return optimizer
-
-
-def test_so_does_one_whose_last_update_differs(make_trainer):
-    optimizers = []
-    trainer = make_trainer(optimizer=keeping(optimizers))
-    for each in optimizers:
-        each.param_groups[0]["lr"] = 0.5
-    with pytest.raises(fp.OperationFailed, match="step 2 came out otherwise"):
-        trainer.fit(20, lambda event: event.step == 1 and trainer.model())
 
 
 def test_a_rate_that_the_script_sets_between_fits_holds(make_trainer, tmp_path):
@@ -103,15 +87,110 @@ def test_a_rate_that_the_script_sets_between_fits_holds(make_trainer, tmp_path):
     assert run("looked at", True) == run("left alone", None)
 
 
-def test_so_does_tracing_a_nan(make_trainer):
+def test_a_nan_that_cannot_be_traced_leaves_the_model_that_it_names(make_trainer):
     def loss(model, batch):
-        os.environ[SWITCH] += "x"
-        calls = len(os.environ[SWITCH])
-        return one_machine.loss(model, batch) * (torch.nan if calls == 4 else calls)
+        call = next(calls)
+        return one_machine.loss(model, batch) * (torch.nan if call == 12 else 1)
 
-    trainer = make_trainer(loss=loss, sites=["site-00"])
-    with pytest.raises(fp.OperationFailed, match="step 1 came out otherwise"):
+    calls = itertools.count()
+    (trainer := make_trainer(loss=loss)).fit(2)
+    with pytest.raises(fp.OperationFailed, match=r"came out otherwise.*that of step 2"):
         trainer.fit(6)
+    assert_same(trainer, OneMachine().fit(2))
+
+
+class Mean(Counting):
+    """It also keeps two running means at each site: one it writes to, and one it replaces."""
+
+    def __init__(self, site_of):
+        super().__init__()
+        self.site_of, self.written, self.replaced = site_of, {}, {}
+
+    def __call__(self, model, batch):
+        value, site = super().__call__(model, batch), self.site_of(model, batch)
+        self.written.setdefault(site, torch.ones_like(value)).lerp_(value.detach(), 0.3)
+        self.replaced[site] = 0.5 * self.replaced.get(site, 1) + value.detach()
+        return value / (self.written[site] + self.replaced[site])
+
+
+@pytest.mark.parametrize("mode", [{}, {"average_every": 3}, {"delay": 2}], ids=str)
+def test_a_loss_with_state_equals_its_program_through_a_lost_site_and_a_resumption(
+    sites, tmp_path, mode, either_size
+):
+    def watch(event):
+        if event.step == 8 and sites.pids("site-01"):
+            sites.kill("site-01")
+
+    def make(session, **more):
+        loss = Mean(lambda _, batch: batch["scans"].device)
+        given = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", **mode}
+        return trainer_on(session, loss=loss, **given, **more)
+
+    with sites.connect() as session:
+        (trainer := make(session)).fit(40, watch=watch)
+    (lost,) = trainer.events
+    expected = OneMachine(scheduler=cosine, loss=Mean(lambda model, _: model), **mode)
+    expected.fit(lost.step).drop(lost.site)
+    expected.loss.calls += lost.extra_calls
+    with sites.connect() as session:
+        (resumed := make(session, sites=["site-00", "site-02"])).fit(45)
+        assert resumed.events == [lost]
+        assert_same(resumed, expected.fit(45))
+
+
+def test_edits_between_fits_outlive_a_site_that_died_meanwhile(sites, either_size):
+    def lower(optimizers):
+        for each in optimizers:
+            each.param_groups[0]["lr"] /= 10
+
+    optimizers, theirs = [], []
+    with sites.connect() as session:
+        given = {"optimizer": keeping(optimizers), "scheduler": None, "on_site_loss": "continue"}
+        (trainer := trainer_on(session, **given)).fit(4)
+        lower(optimizers)
+        sites.kill("site-01")
+        trainer.fit(9)
+        (expected := OneMachine(optimizer=keeping(theirs)).fit(4)).drop("site-01")
+        lower(theirs)
+        assert len(optimizers) == 3
+        assert_same(trainer, expected.fit(9))
+
+
+def test_a_report_that_a_lost_site_cuts_short_is_called_again(sites):
+    def report(event):
+        if isinstance(event, fp.StepDone):
+            if event.step == 4 and sites.pids("site-01"):
+                sites.kill("site-01")
+            trainer.evaluate()
+            finished.append(event.step)
+
+    finished = []
+    with sites.connect() as session:
+        (trainer := trainer_on(session, on_site_loss="continue")).fit(6, report)
+    assert finished == [1, 2, 3, 4, 5, 6]
+
+
+def test_a_returned_site_gets_what_the_run_kept_and_an_error_names_the_rest(sites):
+    def scaled(model, batch):
+        return one_machine.loss(model, batch) * scales[batch["scans"].device]
+
+    with sites.connect() as session:
+        kept = Mean(lambda _, batch: batch["scans"].device)
+        (trainer := trainer_on(session, loss=kept, on_site_loss="continue")).fit(3)
+        sites.restart("site-01")
+
+        def take_back(trainer):
+            while len(trainer.events) < 2:
+                trainer.fit(trainer.step + 3)
+            trainer.fit(trainer.step + 3)
+
+        take_back(trainer)
+        assert len(trainer.sites) == 3
+        scales = {x.device: torch.ones((), device=x.device) for x in session.sites.values()}
+        (trainer := trainer_on(session, loss=scaled, on_site_loss="continue")).fit(3)
+        sites.restart("site-01")
+        with pytest.raises(fp.ObjectLost, match=r"loss\.scales"):
+            take_back(trainer)
 
 
 def test_a_second_fault_in_the_recovery_from_a_withdrawal_is_outlived(

@@ -1,4 +1,4 @@
-"""What `loss` and `forward` change in Python goes back, and resumes, with the weights."""
+"""What `loss` and `forward` change in Python resumes with the weights, whatever holds it."""
 
 import collections
 import dataclasses
@@ -343,7 +343,7 @@ def test_a_model_that_keeps_a_result_with_its_graph_can_be_fetched(make_trainer)
     assert all(each.is_cpu for each in trainer.model().parameters())
 
 
-def test_what_a_report_sets_holds_from_the_next_step_and_is_saved(make_trainer, tmp_path):
+def test_what_a_report_sets_holds_from_the_next_step_also_on_resuming(make_trainer, tmp_path):
     def make(**more):
         settings = types.SimpleNamespace(factor=1.0)
         return settings, make_trainer(loss=scaled(lambda _: settings.factor), **more)
@@ -361,8 +361,11 @@ def test_what_a_report_sets_holds_from_the_next_step_and_is_saved(make_trainer, 
     settings, trainer = make(checkpoint=tmp_path / "run")
     trainer.fit(9, anneal)
     settings, resumed = make(checkpoint=tmp_path / "run")
-    resumed.fit(STEPS)
-    assert trainer.losses | resumed.losses == by_fits.losses
+    with pytest.raises(fp.SetupError, match=r"in step 4.*same reports"):
+        resumed.fit(STEPS)
+    settings, trainer = make(checkpoint=tmp_path / "run")
+    trainer.fit(STEPS, anneal)
+    assert trainer.losses == by_fits.losses
 
 
 def test_what_the_script_sets_between_fits_is_the_script_s(make_trainer, tmp_path):
@@ -408,14 +411,14 @@ def test_a_sweep_over_a_first_value_does_not_get_the_first_run(make_trainer, tmp
             state["factor"] *= 0.99
             return state["factor"]
 
-        state["factor"] = first or state["factor"]
+        state["factor"] = first
         return make_trainer(loss=scaled(decay), checkpoint=tmp_path / "run")
 
     state = {}
     make(1.0).fit(2)
-    assert make(None).step == make(1.0).step == 2
-    with pytest.raises(fp.SetupError, match=r"state\.factor started at 1\.0, not 0\.5"):
-        make(0.5)
+    make(1.0).fit(2)
+    with pytest.raises(fp.SetupError, match=r"differs in what loss.* in step 1"):
+        make(0.5).fit(2)
 
 
 def test_reading_what_could_not_be_saved_is_an_error(make_trainer, tmp_path):
@@ -429,13 +432,12 @@ def test_reading_what_could_not_be_saved_is_an_error(make_trainer, tmp_path):
         return make_trainer(loss=scaled(factor), checkpoint=tmp_path / "run", **more)
 
     make().fit(2)
-    with pytest.raises(fp.SetupError, match=r"last.*could not hold"):
+    with pytest.raises(fp.SetupError, match="may not leave its site"):
         make().fit(4)
-    make(check_code=False).fit(4)
 
 
 @pytest.mark.parametrize("source", [range(1, 99), torch.utils.data.DataLoader(range(1, 99))])
-def test_an_iterator_is_never_taken_back_and_refuses_to_resume(make_trainer, tmp_path, source):
+def test_an_iterator_resumes_and_evaluate_does_not_draw_from_it(make_trainer, tmp_path, source):
     def make(**more):
         counter = iter(source)
         return make_trainer(loss=scaled(lambda _: 1 / int(next(counter))), **more)
@@ -446,5 +448,6 @@ def test_an_iterator_is_never_taken_back_and_refuses_to_resume(make_trainer, tmp
     assert watched.losses == unbroken.losses
     with pytest.raises(ValueError, match="iterator"):
         watched.evaluate()
-    with pytest.raises(fp.SetupError, match=r"counter, which could not be saved"):
-        make(checkpoint=tmp_path / "run")
+    unbroken.fit(STEPS + 2)
+    (resumed := make(checkpoint=tmp_path / "run")).fit(STEPS + 2)
+    assert resumed.losses == unbroken.losses

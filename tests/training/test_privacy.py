@@ -10,6 +10,8 @@ from torch import nn
 
 import farpoint as fp
 from farpoint import accounting
+from farpoint.training import privacy as privacy_module
+from farpoint.wire import passes
 from tests.private.one_machine import kept_keys, sum_on_one_machine
 from tests.training.one_machine import RECORDS, OneMachine, adamw, loss, scans_of, seed_of
 from tests.training.test_trainer import modes
@@ -322,6 +324,41 @@ def test_a_loss_may_name_a_pointer(session, make_trainer):
     trainer = make_trainer(loss=scaled, sites=["site-00"])
     trainer.fit()
     assert trainer.step == 3
+
+
+def test_a_run_whose_sums_would_cost_more_than_its_epsilon_is_refused(make_trainer):
+    assert privacy_module.SUM_COST_MIN == passes.SUM_COST_MIN
+    with pytest.raises(ValueError, match="spread so thin"):
+        make_trainer(privacy=fp.Privacy(epsilon=0.1, passes=200, clip=1), batch_size=2)
+
+
+def test_a_private_script_that_is_run_again_pays_nothing_twice(
+    session, dataset, make_trainer, tmp_path
+):
+    def script(last):
+        def report(event):
+            factors.append(factors[-1] * 0.9)
+
+        factors, curve = [1.0], []
+        trainer = make_trainer(
+            loss=lambda model, batch: loss(model, batch) * factors[-1],
+            privacy=fp.Privacy(epsilon=4, passes=4, clip=1, evaluations=4),
+            checkpoint=tmp_path / "run",
+        )
+        for step in range(1, last + 1):
+            trainer.fit(step, report)
+            curve.append(trainer.evaluate())
+        return trainer, curve, factors
+
+    first, begun, _ = script(2)
+    weights, paid = first.model().state_dict(), spent(session, dataset)
+    again, curve, _ = script(2)
+    assert curve == begun and spent(session, dataset) == paid
+    torch.testing.assert_close(again.model().state_dict(), weights, rtol=0, atol=0)
+    last, curve, factors = script(4)
+    assert curve[:2] == begun and len(factors) == 5 and last.spending.evaluations == 4
+    assert spent(session, dataset) == pytest.approx([last.spending.epsilon] * 3)
+    assert max(spent(session, dataset)) <= 4
 
 
 def test_frozen_batch_norm_fits(make_trainer):

@@ -236,8 +236,10 @@ def test_a_site_outside_the_run_is_left_to_the_session(sites, on_site_loss):
     with sites.connect() as session:
         outside = torch.ones(2).to(session.sites["site-02"].device)
         trainer = trainer_on(session, sites=members, on_site_loss=on_site_loss)
-        sites.kill("site-02")
+        sites.cut("site-02")
         outside.add_(1)
+        sites.kill("site-02")
+        sites.heal()
         trainer.fit(10)
         assert_same(trainer, OneMachine(scheduler=cosine, sites=members).fit(10))
         with pytest.raises(LOSSES, match="site-02"):

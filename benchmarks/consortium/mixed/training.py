@@ -242,7 +242,7 @@ class WithTrainer:
             if time.time() >= leave_at:
                 raise TimeToLeave
 
-        self._trainer.fit(int(min(steps, 2**40)), report, progress=False)
+        self._trainer.fit(int(min(steps, 2**40)), progress=False, watch=report)
 
     def evaluate(self) -> list[float]:
         return list(self._trainer.evaluate(models.accuracy).values())

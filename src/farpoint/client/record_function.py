@@ -170,7 +170,7 @@ def _check(sink: _Sink, captured: set[int]) -> None:
     writers = []
     for call in sink.calls:
         definition = sink.definitions[call.definition]
-        name, written = _name_and_writes(definition)
+        name, written = name_and_writes(definition)
         if any(call.operands[at] in captured for at in written):
             writers.append(f"{name} (first issued at {definition.line})")
     if writers:
@@ -184,7 +184,7 @@ def _check(sink: _Sink, captured: set[int]) -> None:
 
 
 @functools.lru_cache(maxsize=limits.DEFINITIONS_MAX)
-def _name_and_writes(definition: Definition) -> tuple[str, tuple[int, ...]]:
+def name_and_writes(definition: Definition) -> tuple[str, tuple[int, ...]]:
     signature = msgspec.msgpack.decode(definition.signature, type=Signature)
     return signature.operation, operations.lookup(signature.operation).written(signature.arguments)
 

@@ -8,12 +8,21 @@ import torch
 from farpoint import errors
 from farpoint.client import devices
 from farpoint.client.transport import issue
-from farpoint.client.transport.courier import Courier
+from farpoint.client.transport.courier import Courier, is_dry
 from farpoint.client.transport.storage import Place, has_pointers
+from farpoint.client.transport.stream import Stream
 from farpoint.wire import instructions as ins
 from farpoint.wire.replies import Failure
 
 REOPENED = Failure.of(errors.ObjectLost, "the pointer is from before the site was reopened")
+_UNDIALLED = Failure.of(errors.ObjectLost, "the pointer was made while its site was left out")
+
+
+def nowhere(courier: Courier, site: str, device: torch.device, failure: Failure) -> Place:
+    """A place whose stream is never dialled, and has failed."""
+    stream = Stream(courier.loop, site, courier.threads, courier)
+    stream.failure = failure
+    return Place(courier, stream, device)
 
 
 class SiteStreams:
@@ -24,6 +33,8 @@ class SiteStreams:
         self._seed: int | None = seed
         self._device: torch.device | None = None
         self._places: list[Place] = []
+        self._stand_in: Place | None = None
+        """For a dry thread, which dials nobody."""
         self._is_open = False
         self._lock = threading.RLock()
 
@@ -60,6 +71,12 @@ class SiteStreams:
     def place(self) -> Place:
         """The current stream, dialled on first use."""
         if not self._is_open:
+            if is_dry():
+                device = torch.device(self.device.type, self.device.index)
+                self._stand_in = self._stand_in or nowhere(
+                    self.courier, self.name, device, _UNDIALLED
+                )
+                return self._stand_in
             with self._lock:
                 if not self._is_open:
                     self._open()

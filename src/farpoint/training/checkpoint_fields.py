@@ -10,10 +10,10 @@ from torch import Tensor
 import farpoint as fp
 from farpoint.training.digests import Digest
 from farpoint.training.roster import log
-from farpoint.training.state import Frozen, Snapshot
+from farpoint.training.state import Frozen, Snapshot, refuse_to_save
 
 FORMAT = 2
-"""Format 1 has no lineage, and its files hold typed tensors."""
+"""Format 1 has no lineage and no journal, and its files hold typed tensors."""
 _LAYOUT = ("format", "step", "common", "members", "sites", "parts", "lineage")
 """An index's other entries are the snapshot's notes."""
 
@@ -42,7 +42,9 @@ def copies_of_fields(
     known: dict[str, int] = {}
     for (site, name), own in digests.items():
         part = snapshot.parts[site][name]
-        contents = json.dumps([name, part.outline, [each.value() for each in own]])
+        contents = json.dumps(
+            [name, part.outline, [each.value() for each in own]], default=refuse_to_save
+        )
         numbers[site][name] = number = known.setdefault(contents, len(entries))
         if number < len(entries):
             for field, copy in zip(entries[number]["at_site"], part.at_site, strict=True):
@@ -52,8 +54,10 @@ def copies_of_fields(
             entries.append({"outline": part.outline, "at_site": at_site, "local": local})
     index = {"format": FORMAT, "step": snapshot.step, "lineage": lineage, **snapshot.notes}
     index |= {"members": list(snapshot.parts), "sites": numbers, "parts": entries}
-    text = bytearray(json.dumps(index), "ascii")
-    return {**fields, "index": [torch.frombuffer(text, dtype=torch.uint8)]}
+    texts = {"index": json.dumps(index).encode(), "journal": snapshot.journal}
+    return fields | {
+        k: [torch.frombuffer(bytearray(v), dtype=torch.uint8)] for k, v in texts.items()
+    }
 
 
 def index_of(fields: Mapping[str, Tensor], source: str) -> Any:
@@ -63,14 +67,21 @@ def index_of(fields: Mapping[str, Tensor], source: str) -> Any:
     return index
 
 
-def snapshot_of(index: Any, parts: dict[str, dict[str, Frozen]], source: str) -> Snapshot:
+def snapshot_of(
+    index: Any, parts: dict[str, dict[str, Frozen]], fields: Mapping[str, Tensor], source: str
+) -> Snapshot:
+    """`fields` are any one site's."""
     if index["format"] == 1 and index["step"]:
-        unknown = "that no other run replaced it, or that it has each site's own frozen parameters"
+        unknown = (
+            "that no other run replaced it, that it has each site's own frozen parameters, that "
+            "this script took the same steps, or that your code's own state is as it was"
+        )
         if "pins" not in index["terms"]:
             unknown += ", or that it had this run's code, optimizer's settings and records"
         log.warning("%s is of an earlier release: it cannot be verified %s", source, unknown)
     notes = {name: value for name, value in index.items() if name not in _LAYOUT}
-    return Snapshot(index["step"], parts, notes)
+    journal = fields["journal"].cpu().numpy().tobytes() if "journal" in fields else b""
+    return Snapshot(index["step"], parts, notes, journal)
 
 
 def parts_of(index: Any, site: str, fields: Mapping[str, Tensor]) -> dict[str, Frozen]:

@@ -50,7 +50,7 @@ class OnDisk:
         self._parent, fields = stated.tolist(), _typed(stored)
         index = index_of(fields, self.title)
         parts = {site: parts_of(index, site, fields) for site in index["sites"]}
-        return snapshot_of(index, parts, self.title)
+        return snapshot_of(index, parts, fields, self.title)
 
     def write(self, values: Mapping[str, Tensor]) -> None:
         """Takes the values of a snapshot's fields."""
@@ -124,7 +124,8 @@ class AtSites:
             return None
         opened = {site: own[last.name] for site, own in held.items() if last.name in own}
         parts = {site: parts_of(index, site, fields) for site, (index, fields) in opened.items()}
-        return snapshot_of(indexes[last.name], parts, self.title)
+        _, fields = next(iter(opened.values()))
+        return snapshot_of(indexes[last.name], parts, fields, self.title)
 
     def write(self, snapshot: Snapshot) -> None:
         """Of two runs that write at once, at least one finds the other's save, and gives way."""

@@ -1,17 +1,16 @@
 """The one model that the sites' copies stand for together. Training is untouched."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
-import farpoint as fp
 from farpoint.training.averaging import average
 from farpoint.training.digests import equal_to_first
 from farpoint.training.federation import Federation, statistics_of
 from farpoint.training.kept_local import named_tensors, not_kept
-from farpoint.training.replication import copy_on, loose_tensors
+from farpoint.training.replication import copy_on, leaving, loose_tensors, renaming
 
 _CPU = torch.device("cpu")
 
@@ -31,8 +30,8 @@ def fetched(federation: Federation, kept: Collection[str], number: int) -> Any:
     models = _with_means(federation, kept, local_statistics=False)
     devices = [federation.members[each].site.device for each in sorted({0, number})]
     model = _as_the_first([models[each] for each in sorted({0, number})], devices, kept)[-1]
-    copies = {id(x): x.to(_CPU) for x in _leaving(loose_tensors(model), devices[-1])}
-    return _naming(_CPU, copy_on(model, _CPU, copies), devices[-1])
+    copies = {id(x): x.to(_CPU) for x in leaving(loose_tensors(model), devices[-1])}
+    return renaming(_CPU, copy_on(model, _CPU, copies), devices[-1])
 
 
 @torch.no_grad()
@@ -78,8 +77,8 @@ def _as_the_first(
     if len(models) == 1:
         return list(models)
     first, tensors = models[0], [dict(named_tensors(model)) for model in models]
-    leaving = set(map(id, _leaving(first.buffers(), devices[0])))
-    staying = {id(each): each for each in first.buffers() if id(each) not in leaving}
+    allowed = set(map(id, leaving(first.buffers(), devices[0])))
+    staying = {id(each): each for each in first.buffers() if id(each) not in allowed}
     groups: dict[object, list[str]] = {}
     for name, tensor in tensors[0].items():
         if name not in kept and id(tensor) not in staying:
@@ -88,7 +87,7 @@ def _as_the_first(
     answers = equal_to_first(
         [[[own[x] for x in names if x in own] for own in tensors] for names in groups.values()]
     )
-    loose, results = _leaving(loose_tensors(first), devices[0]), [first]
+    loose, results = leaving(loose_tensors(first), devices[0]), [first]
     for number, (model, own, device) in enumerate(zip(models, tensors, devices, strict=True)):
         if model is first:
             continue
@@ -97,7 +96,7 @@ def _as_the_first(
         copies: dict[int, Any] = staying | {id(x): x.to(device) for x in loose}
         copies |= {id(tensors[0][name]): own[name] for name in alike}
         copies |= _kept_layers(first, model, kept)
-        results.append(_naming(device, copy_on(first, device, copies), devices[0]))
+        results.append(renaming(device, copy_on(first, device, copies), devices[0]))
     return results
 
 
@@ -110,16 +109,3 @@ def _kept_layers(first: nn.Module, model: nn.Module, kept: Collection[str]) -> d
         for name, layer in first.named_modules()
         if (own := named_tensors(layer)) and all(id(each) in local for _, each in own)
     }
-
-
-def _leaving(tensors: Iterable[Tensor], home: torch.device) -> list[Tensor]:
-    """Those that may leave. Others, such as a batch's features, stay and raise if they are used."""
-    probes = [(each, fp.fetch(each.flatten()[:1])) for each in tensors if each.device == home]
-    return [each for each, probe in probes if not isinstance(probe.exception(), fp.ReleaseRefused)]
-
-
-def _naming(device: torch.device, model: nn.Module, old: torch.device) -> nn.Module:
-    for layer in model.modules():
-        named = [k for k, v in vars(layer).items() if isinstance(v, torch.device) and v == old]
-        vars(layer).update(dict.fromkeys(named, device))
-    return model

@@ -17,6 +17,9 @@ class SiteLost:
     step: int
     """The others go on from here. Later steps are taken, and reported, again."""
     cause: str
+    extra_calls: int = 0
+    """How often `loss` was called for the steps that were dropped. Of several sites that are lost
+    together, the first event has them all."""
 
     def __str__(self) -> str:
         return f"lost {self.site}, and going on without it from step {self.step}: {self.cause}"

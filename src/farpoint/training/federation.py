@@ -1,6 +1,5 @@
 """Training at a fixed set of sites. When the set changes, a new one goes on from a snapshot."""
 
-import contextlib
 import functools
 from collections import deque
 from collections.abc import Sequence
@@ -9,6 +8,7 @@ from contextlib import AbstractContextManager
 from typing import Any
 
 import torch
+import xxhash
 from torch import Tensor, nn
 
 import farpoint as fp
@@ -16,15 +16,16 @@ from farpoint.training import packing, steps
 from farpoint.training.averaging import Weights
 from farpoint.training.batches import Batches
 from farpoint.training.generators import SiteGenerators, derived_seed
-from farpoint.training.learner import Recipe
+from farpoint.training.learner import Recipe, is_stock
 from farpoint.training.member import Member
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
-from farpoint.training.round_means import GradientMeans, round_means
-from farpoint.training.state import Frozen, Snapshot, frozen
+from farpoint.training.round_means import COMMON_PART, OWN_PART, GradientMeans, round_means
+from farpoint.training.state import Frozen, Snapshot
 from farpoint.training.unfreezing import Unfreezing, too_late
 
 _STATISTICS = ("running_mean", "running_var")
+_PARTS_OF_ROUNDS = ("generator", "underway", "unfrozen", COMMON_PART, OWN_PART)
 _PACKED_ELEMENTS_MAX = 1 << 16
 
 
@@ -32,19 +33,20 @@ class Federation:
     def __init__(
         self,
         recipe: Recipe,
+        members: Sequence[Member],
         datasets: Sequence[Records],
         start: Snapshot | None,
+        witness: fp.Witness,
         steps_per_pass: int | None,
     ) -> None:
-        """`steps_per_pass` is for a private run, whose passes use every record."""
+        """The members have their state. `steps_per_pass` is for a private run."""
         settings = self._settings = recipe.settings
         self.step = start.step if start else 0
         self.paid_until = 0
         """With privacy: the step at which the pass that is under way ends."""
-        self._own_state = recipe.own_state
-        self._own_state.go_back(start)
-        with self._own_state.shared.edited_by_script():
-            self.members = [Member(recipe, each) for each in datasets]
+        self.members, self._witness, self._is_dry = list(members), witness, witness.is_dry
+        for member, own in zip(members, datasets, strict=True):
+            member.begin(own.source)
         self.names = [each.site.name for each in datasets]
         self._unfreezing = Unfreezing(member.frozen for member in self.members)
         self._batches = [
@@ -58,7 +60,7 @@ class Federation:
         if settings.weighting == "records" and len(set(records)) > 1:
             self.weights = [count / sum(records) for count in records]
         self._underway: deque[steps.Underway] = deque()
-        sites = [each.site for each in datasets]
+        sites = [] if self._is_dry else [each.site for each in datasets]
         self.generators = SiteGenerators(
             {site: derived_seed(settings.seed, site.name, "step", self.step) for site in sites}
         )
@@ -75,7 +77,6 @@ class Federation:
         if start:
             self._load(start)
         learners = [member.learner for member in self.members]
-        self._own_state.go_on_from(start, dict(zip(self.names, learners, strict=True)))
         self._local_step = fp.plan(functools.partial(steps.local_step, learners))
         everyone = (learners, self.weights)
         self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
@@ -98,12 +99,7 @@ class Federation:
         return self.is_between_rounds and not self._settings.overlap_rounds
 
     def release(self) -> None:
-        """Free most of its memory now, for its successor. Plans keep it alive in cycles."""
-        for member in self.members:
-            member.learner.optimizer.state.clear()
-            with contextlib.suppress(fp.FarpointError):
-                for parameter in member.learner.trained:
-                    parameter.grad, parameter.data = None, parameter.detach().new_empty(0)
+        """Free its recordings now, for its successor. Plans keep it alive in cycles."""
         for plan in self._plans:
             plan.reset()
 
@@ -112,33 +108,52 @@ class Federation:
             assert isinstance(member.learner, PrivateLearner)
             member.learner.clip, member.learner.noise = clip, noise
 
-    def advance(self) -> list[Tensor]:
-        """Issue one step, and give each site's loss."""
+    def advance(self, past: fp.Witness.Account | None = None) -> list[Tensor]:
+        """Issue one step, and give each site's loss. `past` is for a dry one."""
         with self._drawing():
-            return self._advance()
+            losses = self._differentiate_and_descend(past)
+            self._finish_step()
+        return losses
 
-    def _advance(self) -> list[Tensor]:
-        settings = self._settings
+    def pass_over(self) -> None:
+        """Count a dry step whose Python cannot be run."""
+        self.step += 1
+
+    def settings_digest(self) -> int:
+        return xxhash.xxh3_64_intdigest(repr([member.groups() for member in self.members]).encode())
+
+    def _differentiate_and_descend(self, past: fp.Witness.Account | None) -> list[Tensor]:
+        settings, learners = self._settings, [member.learner for member in self.members]
+        for learner in learners:
+            learner.is_stock = is_stock(learner.optimizer)
+        # A skipped call may have other numbers in its update, which only the groups must explain.
+        may_skip = all(learner.is_stock for learner in learners)
+        call = functools.partial(self._witness.call, past=past, may_skip=may_skip)
         rows = [each.at(self.step) for each in self._batches]
+        losses: list[Tensor]
         if settings.delay:
-            due = self._underway.popleft() if self.step >= settings.delay else None
-            losses, sent = self._delayed_step(rows, due)
+            due = self._underway.popleft() if len(self._underway) >= settings.delay else None
+            losses, sent = call(self._delayed_step, rows, due)
             self._underway.append(sent)
         elif isinstance(self.round_means, GradientMeans):
-            losses = self.round_means.step_with(self._coded_step, rows)
+            losses = self.round_means.step_with(functools.partial(call, self._coded_step), rows)
         else:
-            losses = (self._shared_step if settings.averages_gradients else self._local_step)(rows)
+            plan = self._shared_step if settings.averages_gradients else self._local_step
+            losses = call(plan, rows)
+        return losses
+
+    def _finish_step(self) -> None:
+        settings = self._settings
         if names := self._unfreezing.newly_unfrozen():
-            self._own_state.leave_out(self._take_unfrozen(names))
+            self._take_unfrozen(names)
         for member in self.members:
             if member.scheduler and self.step >= settings.delay:
                 member.scheduler.step()
         self.step += 1
-        if not settings.averages_gradients:
+        if not settings.averages_gradients and not self._is_dry:
             self.round_means.step()
-        return losses
 
-    def _take_unfrozen(self, names: list[str]) -> dict[str, list[Tensor]]:
+    def _take_unfrozen(self, names: list[str]) -> None:
         settings = self._settings
         has_layout = settings.average_bits or settings.overlap_rounds or settings.outer_optimizer
         if has_layout and (late := [name for name in names if name not in settings.keep_local]):
@@ -146,7 +161,6 @@ class Federation:
         taken = self._unfreezing.take(names)
         for member, parameters in zip(self.members, taken, strict=True):
             member.add_trained(parameters)
-        return dict(zip(self.names, taken, strict=True))
 
     def check_optimizers(self) -> None:
         if any(member.learner.holds_others for member in self.members):
@@ -155,23 +169,17 @@ class Federation:
                 "freeze with `requires_grad_(False)` those that are not to train yet"
             )
 
-    def snapshot(self) -> Snapshot:
-        """A copy of each site's state, which stays at that site. Nothing waits."""
-        return self.snapshot_of({name: frozen(state) for name, state in self.states().items()})
-
     def states(self) -> dict[str, dict[str, Any]]:
         """By site, then by the part's name. They share their tensors with training."""
         underway = [(each.is_used, each.means(self.weights)) for each in self._underway]
         states, of_rounds = {}, self.round_means.states()
         for number, member in enumerate(self.members):
-            state = member.state() | {"generator": self.generators.state(member.site)}
+            state = member.state()
+            state["generator"] = None if self._is_dry else self.generators.state(member.site)
             state["underway"] = [(is_used, means[number]) for is_used, means in underway]
             state["unfrozen"] = list(self._unfreezing.unfrozen)
             states[member.site.name] = state | of_rounds[number]
         return states
-
-    def snapshot_of(self, parts: dict[str, dict[str, Frozen]]) -> Snapshot:
-        return Snapshot(self.step, parts, own=self._own_state.capture())
 
     @torch.no_grad()
     def finiteness(self) -> list[tuple[str, Future[Tensor]]]:
@@ -204,18 +212,15 @@ class Federation:
 
     def _load(self, start: Snapshot) -> None:
         """A site that the snapshot lacks takes all but the generator from the first that it has."""
-        holders = [name for name in self.names if name in start.parts]
-        if not holders:
-            raise fp.SetupError(
-                f"step {start.step} was taken at {list(start.parts)}: include one of those sites"
-            )
         loaded = []
         for member in self.members:
-            name, device = member.site.name, member.site.device
-            parts = start.parts[name if name in holders else holders[0]]
-            state = {part: frozen.thawed(device) for part, frozen in parts.items()}
-            member.load(state)
-            if name in holders:
+            parts = parts_for(member.site.name, start, self.names).items()
+            state = {
+                name: part.thawed(member.site.device)
+                for name, part in parts
+                if name in _PARTS_OF_ROUNDS
+            }
+            if member.site.name in start.parts and not self._is_dry:
                 self.generators.load(member.site, state["generator"])
             loaded.append(state)
         self._take_unfrozen(loaded[0].get("unfrozen", []))
@@ -224,6 +229,16 @@ class Federation:
             means = [own for _, own in entries]
             is_used = self.members[0].learner.for_each_held(entries[0][0])
             self._underway.append(steps.Underway.of_means(is_used, means))
+
+
+def parts_for(site: str, start: Snapshot, names: Sequence[str]) -> dict[str, Frozen]:
+    """Its own, or else those of the first of these sites that the snapshot has."""
+    for name in (site, *names):
+        if name in start.parts:
+            return start.parts[name]
+    raise fp.SetupError(
+        f"step {start.step} was taken at {list(start.parts)}: include one of those sites"
+    )
 
 
 def not_finite(answers: list[tuple[str, Future[Tensor]]]) -> list[str]:

@@ -1,7 +1,7 @@
 """The researcher's code and the values that it names, in a form that a checkpoint can keep.
 
-A trial on made-up records cannot see a small coefficient, a rare branch or a loss that needs real
-records. This sees them, but not what a library or a file supplies, so both are compared.
+It lets a Trainer refuse another program's checkpoint at once, and name the difference. It cannot
+see everything, so resuming also compares the operations of every step.
 """
 
 import contextlib
@@ -24,12 +24,14 @@ _FETCHED_ELEMENTS_MAX = 4096
 
 
 class Fingerprint:
-    def __init__(self, model: nn.Module, **functions: Any) -> None:
+    def __init__(self, model: nn.Module, *, at_sites: bool = True, **functions: Any) -> None:
         self._roots = {**functions, "model": model}
         self._weights = {id(each) for each in (*model.parameters(), *model.buffers())}
         found = self._relevant()
         self._tensors = {
-            path: _of_tensor(each) for path, each in found.items() if isinstance(each, Tensor)
+            path: of_tensor(each)
+            for path, each in found.items()
+            if isinstance(each, Tensor) and (at_sites or each.is_cpu)
         }
         self._others = _described(found)
 
@@ -79,7 +81,7 @@ def _text(value: Any) -> str:
     return repr(value.item() if isinstance(value, np.generic) else value)
 
 
-def _of_tensor(tensor: Tensor) -> str:
+def of_tensor(tensor: Tensor) -> str:
     if tensor.layout is torch.strided and (
         tensor.is_cpu or tensor.numel() <= _FETCHED_ELEMENTS_MAX
     ):

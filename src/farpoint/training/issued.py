@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 import farpoint as fp
+from farpoint.training.journal import Stepped
 from farpoint.training.snapshots import Unconfirmed
 
 RECENT_S = 2.0
@@ -28,6 +29,7 @@ class Issued:
     """Of this step's loss, if the arrivals hold several."""
     finiteness: list[tuple[str, Future[Tensor]]] = field(default_factory=list)
     restore_point: Unconfirmed | None = None
+    entry: Stepped = field(default_factory=lambda: Stepped(None))
 
     @property
     def has_arrived(self) -> bool:

@@ -9,10 +9,12 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from farpoint.training.own_state.of_run import RunState
-from farpoint.training.records import Reader, Records
-from farpoint.training.replication import copy_on
+import farpoint as fp
+from farpoint.training.records import Reader
 from farpoint.training.settings import Loss, Settings
+
+LOSS = "loss"
+"""The label of the sections that call the researcher's loss."""
 
 
 @dataclass(frozen=True)
@@ -24,21 +26,21 @@ class Recipe:
     optimizer: Callable[[Any], Optimizer]
     scheduler: Callable[[Optimizer], LRScheduler] | None
     settings: Settings
-    own_state: RunState
 
 
 class Learner:
     """All that a step touches at one site. A plan guards this, so it holds no counters."""
 
-    def __init__(self, recipe: Recipe, records: Records) -> None:
-        self.device = records.site.device
-        self.data = records.source
-        self.model = copy_on(recipe.model, self.device)
+    def __init__(self, recipe: Recipe, model: nn.Module) -> None:
+        self.data: Any = None
+        self.model = model
         self.optimizer = recipe.optimizer(self.model)
         if not isinstance(self.optimizer, Optimizer):
             raise TypeError(f"optimizer gave a {type(self.optimizer).__name__}, not an Optimizer")
         self.held = held_by(self.optimizer, self.model)
         self._held_count = _count_of(self.optimizer)
+        self.is_stock = False
+        """Whether the optimizer's groups say all about its update. Set before each step."""
         self.trained: list[Tensor] = []
         """Those of them that require a gradient, or did at any step so far."""
         self._loss = recipe.loss
@@ -70,7 +72,9 @@ class Learner:
     def descend(self, gradients: list[Tensor | None]) -> None:
         for parameter, gradient in zip(self.held, gradients, strict=True):
             parameter.grad = gradient
+        fp.section("optimizer", not self.is_stock)
         self.optimizer.step()
+        fp.section(None)
         self.optimizer.zero_grad()
 
     def _loss_and_gradients(self, rows: Tensor) -> tuple[Tensor, list[Tensor | None]]:
@@ -78,8 +82,10 @@ class Learner:
         return loss, [parameter.grad for parameter in self.held]
 
     def _backward(self, batch: Mapping[str, Tensor], share: float) -> dict[str, Tensor]:
+        fp.section(LOSS)
         loss = checked_loss(self._loss(self.model, batch))
         (loss if share == 1 else loss * share).backward()
+        fp.section(None)
         return {"loss": loss.detach()}
 
 
@@ -91,6 +97,16 @@ def held_by(optimizer: Optimizer, model: nn.Module) -> list[nn.Parameter]:
             "given, as in `lambda model: torch.optim.AdamW(model.parameters())`"
         )
     return [each for each in model.parameters() if id(each) in held]
+
+
+def is_stock(optimizer: Optimizer) -> bool:
+    """Whether it is one of PyTorch's own, and its `step` runs none of the researcher's code."""
+    step = vars(optimizer).get("step")
+    return (
+        type(optimizer).__module__.startswith("torch.optim.")
+        and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
+        and (step is None or hasattr(step, "_wrapped_by_lr_sched"))
+    )
 
 
 def _count_of(optimizer: Optimizer) -> int:

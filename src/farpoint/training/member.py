@@ -1,6 +1,9 @@
-"""One site's share of the training: its model, optimizer and schedule."""
+"""One site's share of the training: its model, optimizer and schedule.
 
-from collections.abc import Mapping
+They last for as long as the site takes part. Going back and resuming change only their values.
+"""
+
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import torch
@@ -8,38 +11,54 @@ from torch import Tensor, nn
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 import farpoint as fp
-from farpoint.training.kept_local import not_kept
+from farpoint.training.kept_local import named_tensors, not_kept
 from farpoint.training.learner import Learner, Recipe
-from farpoint.training.own_state.search import leave_to_trainer
 from farpoint.training.private_steps import PrivateLearner
-from farpoint.training.records import Records
-from farpoint.training.state import load_optimizer
+from farpoint.training.replication import copy_on, leaving, loose_tensors, renaming
+from farpoint.training.state import Frozen, load_groups, load_moments, tensors_at_sites
 
 
 class Member:
-    def __init__(self, recipe: Recipe, records: Records) -> None:
-        self.site = records.site
-        self.learner = (PrivateLearner if recipe.settings.privacy else Learner)(recipe, records)
+    def __init__(self, recipe: Recipe, site: "fp.Site", model: nn.Module) -> None:
+        self.site = site
+        self.learner = (PrivateLearner if recipe.settings.privacy else Learner)(recipe, model)
         self._keep_local = recipe.settings.keep_local
+        self._first_trained = [each for each in self.learner.held if each.requires_grad]
         self.averaged: list[Tensor] = []
         """The parameters that a round averages."""
         self.kept: list[Tensor] = []
-        self.add_trained([each for each in self.learner.held if each.requires_grad])
-        held, named = set(map(id, self.learner.held)), self.learner.model.named_parameters()
+        held, named = set(map(id, self.learner.held)), model.named_parameters()
         self.frozen = {name: x for name, x in named if id(x) in held and not x.requires_grad}
         """Those that the optimizer holds, and that were frozen when the model was given."""
         self.scheduler = recipe.scheduler(self.learner.optimizer) if recipe.scheduler else None
-        for each in filter(None, (self.learner.optimizer, self.scheduler)):
-            leave_to_trainer(each)
         if isinstance(self.scheduler, ReduceLROnPlateau):
             raise ValueError("ReduceLROnPlateau would wait for a metric: use a schedule by steps")
 
-    def add_trained(self, parameters: list[Tensor]) -> None:
+    @classmethod
+    def made(cls, recipe: Recipe, site: "fp.Site", like: "Member | None") -> "Member":
+        """In a witness's call. A newcomer's model is a copy of another's, attributes included."""
+        model = _copy_for(site.device, like, recipe.model)
+        fp.section("maker")
+        member = cls(recipe, site, model)
+        fp.section(None)
+        return member
+
+    def begin(self, source: Any) -> None:
+        """For a new federation, which then adds the parameters that were unfrozen."""
+        self.learner.data, self.learner.trained, self.averaged, self.kept = source, [], [], []
+        self.add_trained(self._first_trained)
+
+    def add_trained(self, parameters: Sequence[Tensor]) -> None:
         averaged = not_kept(self.learner.model, parameters, self._keep_local)
         ids = set(map(id, averaged))
         self.learner.trained += parameters
         self.averaged += averaged
         self.kept += [each for each in parameters if id(each) not in ids]
+
+    def tensors(self) -> list[Tensor]:
+        """Those of its state that are at the site."""
+        own = [each for _, each in named_tensors(self.learner.model) if not each.is_cpu]
+        return own + tensors_at_sites(list(self.learner.optimizer.state.values()))
 
     def state(self) -> dict[str, Any]:
         model = self.learner.model
@@ -51,33 +70,80 @@ class Member:
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
         }
 
+    def groups(self) -> list[dict[str, Any]]:
+        groups = self.learner.optimizer.param_groups
+        return [{key: value for key, value in each.items() if key != "params"} for each in groups]
+
+    def settings(self) -> Frozen:
+        return Frozen.of([self.groups(), self.scheduler and self.scheduler.state_dict()])
+
+    def adjust(self, settings: Frozen) -> None:
+        groups, schedule = settings.thawed(self.site.device)
+        for group, values in zip(self.learner.optimizer.param_groups, groups, strict=True):
+            group.update(values)
+        if self.scheduler:
+            self.scheduler.load_state_dict(schedule)
+
+    def load(self, parts: Mapping[str, Frozen], witness: fp.Witness, *, settings: bool) -> None:
+        """Without `settings`, the optimizer's groups and the schedule stay as Python has them."""
+        optimizer = self.learner.optimizer
+        # First, since the old and the new need not fit together.
+        optimizer.state.clear()
+        self.load_model(parts, witness)
+        saved = parts["optimizer"].thawed(self.site.device)
+        if settings:
+            self.load_settings(parts, saved)
+        load_moments(optimizer, saved)
+
+    def load_settings(self, parts: Mapping[str, Frozen], of_optimizer: Any = None) -> None:
+        self.load_flags(parts)
+        saved = of_optimizer or parts["optimizer"].thawed(torch.device("cpu"))
+        load_groups(self.learner.optimizer, saved)
+        if self.scheduler:
+            self.scheduler.load_state_dict(parts["scheduler"].thawed(self.site.device))
+
+    def load_flags(self, parts: Mapping[str, Frozen]) -> None:
+        """A checkpoint of release 0.1.0 has none."""
+        flags = bytes.fromhex(parts["requires_grad"].outline if "requires_grad" in parts else "")
+        for parameter, flag in zip(self.learner.model.parameters(), flags, strict=False):
+            parameter.requires_grad_(bool(flag))
+
     @torch.no_grad()
-    def load(self, state: Mapping[str, Any]) -> None:
+    def load_model(self, parts: Mapping[str, Frozen], witness: fp.Witness) -> None:
         model = self.learner.model
+        model.zero_grad()
         own = [*model.parameters(), *model.buffers()]
-        if len(own) != len(state["parameters"]) + len(state["buffers"]):
+        values = [
+            x for part in ("parameters", "buffers") for x in parts[part].thawed(self.site.device)
+        ]
+        if len(own) != len(values):
             raise fp.SetupError(
                 "the model gained or lost parameters or buffers while it trained, so its state "
                 "cannot be restored: give each a tensor when the model is made"
             )
-        # A checkpoint of release 0.1.0 has no flags.
-        flags = bytes.fromhex(state.get("requires_grad", ""))
-        for parameter, flag in zip(model.parameters(), flags, strict=False):
-            parameter.requires_grad_(bool(flag))
-        for tensor, value in zip(own, state["parameters"] + state["buffers"], strict=True):
+        for tensor, value in zip(own, values, strict=True):
             if tensor.device != value.device:
                 _replace_buffer(model, tensor, value)
-            elif _form_of(tensor) != _form_of(value):
+            elif tensor.is_cpu or not witness.replace(tensor, value):
                 tensor.data = value
-            else:
-                tensor.copy_(value)
-        load_optimizer(self.learner.optimizer, state["optimizer"])
-        if self.scheduler:
-            self.scheduler.load_state_dict(state["scheduler"])
 
 
-def _form_of(tensor: Tensor) -> tuple[Any, ...]:
-    return tensor.dtype, tensor.shape, tensor.is_contiguous() or tensor.stride()
+def _copy_for(device: torch.device, like: Member | None, template: nn.Module) -> nn.Module:
+    """The values of its parameters and buffers are no part of the digest."""
+    if like is None:
+        fp.section("model", False)
+        return copy_on(template, device)
+    source = like.learner.model
+    loose = [each for each in loose_tensors(source) if each.device == like.site.device]
+    fp.section("attributes", False)
+    # One that may not leave stays where it is, and raises if it is used. The probes are reads.
+    copies = {id(each): each for each in loose}
+    copies |= {id(each): each.detach().to(device) for each in leaving(loose, like.site.device)}
+    fp.section("model", False)
+    model = renaming(device, copy_on(source, device, copies), like.site.device)
+    for parameter, given in zip(model.parameters(), template.parameters(), strict=False):
+        parameter.requires_grad_(given.requires_grad)
+    return model
 
 
 def _replace_buffer(model: nn.Module, old: Tensor, new: Tensor) -> None:

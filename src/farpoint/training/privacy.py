@@ -11,6 +11,8 @@ from farpoint.training.settings import Privacy
 
 EVALUATION_SHARE = 0.1
 """Of a run's cost. It raises the noise of training by 5%."""
+SUM_COST_MIN = 1e-6
+"""What a site charges for a sum, however much noise it has."""
 _LEAST_SHARE = 1e-3
 """With less of its cost left than this, for each pass to come, a run would learn only noise."""
 
@@ -31,9 +33,16 @@ class Spending:
     @classmethod
     def planned(cls, privacy: Privacy, delta: float, steps_per_pass: int) -> "Spending":
         passes = privacy.passes / _training_share(privacy)
-        return cls(
-            privacy, delta, steps_per_pass, accounting.noise_for(privacy.epsilon, passes, delta)
-        )
+        noise = accounting.noise_for(privacy.epsilon, passes, delta)
+        planned = cls(privacy, delta, steps_per_pass, noise)
+        of_evaluation = planned.evaluation_noise**-2 if privacy.evaluations else math.inf
+        if min(noise**-2 / steps_per_pass, of_evaluation) < SUM_COST_MIN:
+            raise ValueError(
+                f"epsilon={privacy.epsilon:g} is spread so thin that a site would charge more than "
+                "that, since each sum has a least cost: give larger batches, fewer passes or "
+                "evaluations, or a larger epsilon"
+            )
+        return planned
 
     @classmethod
     def from_notes(cls, privacy: Privacy, notes: dict[str, Any]) -> "Spending":

@@ -10,7 +10,7 @@ from torch import Tensor, nn
 import farpoint as fp
 from farpoint import accounting
 from farpoint.training.generators import drawing_afresh
-from farpoint.training.learner import Learner, checked_loss
+from farpoint.training.learner import LOSS, Learner, checked_loss
 from farpoint.training.privacy import Spending
 from farpoint.training.records import Records
 from farpoint.training.results import as_numbers, named
@@ -26,8 +26,7 @@ _DEVIATIONS = 6
 class PrivateLearner(Learner):
     """Its gradient is the noised mean of its records' clipped gradients."""
 
-    clip: float
-    noise: float
+    clip = noise = 0.0
 
     def _loss_and_gradients(self, rows: Tensor) -> tuple[Tensor, list[Tensor | None]]:
         """No loss is released. An element of the sum stands in, to show when the step is done."""
@@ -36,9 +35,11 @@ class PrivateLearner(Learner):
         return next(each for each in sums if each is not None).reshape(-1)[:1].sum(), means
 
     def _gradients_of(self, record: Batch) -> tuple[Tensor | None, ...]:
+        fp.section(LOSS)
         loss = checked_loss(self._loss(self.model, _batch_of(record)))
         trainable = [each for each in self.held if each.requires_grad]
         gradients = iter(torch.autograd.grad(loss, trainable, allow_unused=True))
+        fp.section(None)
         return tuple(next(gradients) if each.requires_grad else None for each in self.held)
 
 

@@ -75,7 +75,7 @@ def mentioned_by(found: list[Found]) -> set[str]:
     mentioned: set[str] = set()
     while used := [each for each in functions if each.keys <= mentioned]:
         functions = [each for each in functions if not each.keys <= mentioned]
-        mentioned.update(name for each in used for name in _names_in(each.value.__code__))
+        mentioned.update(name for each in used for name in names_in(each.value.__code__))
     return mentioned
 
 
@@ -104,11 +104,11 @@ def is_opaque(value: Any) -> bool:
     return is_ours or isinstance(value, Tensor | types.ModuleType | logging.Logger)
 
 
-def _names_in(code: types.CodeType) -> Iterator[str]:
+def names_in(code: types.CodeType) -> Iterator[str]:
     yield from code.co_names
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
-            yield from _names_in(constant)
+            yield from names_in(constant)
         elif isinstance(constant, str):
             yield constant
 
@@ -172,7 +172,7 @@ def _of_function(function: types.FunctionType) -> Iterator[Edge]:
             named[name] = cell.cell_contents
         except ValueError:
             continue
-    names = list(_names_in(code)) if is_own(function) else []
+    names = list(names_in(code)) if is_own(function) else []
     named = {key: function.__globals__[key] for key in names if key in function.__globals__} | named
     for name, value in named.items():
         yield f".{name}", value, None

@@ -74,6 +74,20 @@ def loose_tensors(module: nn.Module) -> list[Tensor]:
     return [each for each in _tensors_in(module) if id(each) not in registered]
 
 
+def leaving(tensors: Iterable[Tensor], home: torch.device) -> list[Tensor]:
+    """Those that may leave. Others, such as a batch's features, stay and raise if they are used."""
+    probes = [(each, fp.fetch(each.flatten()[:1])) for each in tensors if each.device == home]
+    return [each for each, probe in probes if not isinstance(probe.exception(), fp.ReleaseRefused)]
+
+
+def renaming(device: torch.device, model: nn.Module, old: torch.device) -> nn.Module:
+    """Its layers' attributes name this device in place of the old one."""
+    for layer in model.modules():
+        named = [k for k, v in vars(layer).items() if isinstance(v, torch.device) and v == old]
+        vars(layer).update(dict.fromkeys(named, device))
+    return model
+
+
 def _moved(name: str, tensor: Tensor, device: torch.device) -> Tensor:
     if nn.parameter.is_lazy(tensor):
         raise ValueError(f"{name} has no shape yet: run the module once on made-up input first")

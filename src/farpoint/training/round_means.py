@@ -25,7 +25,7 @@ from farpoint.training.coded_sum import (
 from farpoint.training.settings import OuterOptimizer
 from farpoint.training.state import load_optimizer
 
-_COMMON_PART, _OWN_PART = "common weights", "own changes"
+COMMON_PART, OWN_PART = "common weights", "own changes"
 T = TypeVar("T")
 
 
@@ -116,18 +116,19 @@ class ChangeMeans:
             common = {"weights": replica.common, "outer optimizer": outer}
             own["start"] = replica.start if self._overlap else None
             own["sent"] = self._sent and self._sent.codes[site]
-            states.append({_COMMON_PART: common, _OWN_PART: own})
+            states.append({COMMON_PART: common, OWN_PART: own})
         return states
 
     @torch.no_grad()
     def load(self, states: Sequence[Mapping[str, Any]]) -> None:
-        self._routing.load([state[_OWN_PART] for state in states])
+        self._routing.load([state[OWN_PART] for state in states])
         sent = []
         for replica, state in zip(self.replicas, states, strict=True):
-            common, own, device = state[_COMMON_PART], state[_OWN_PART], replica.device
+            common, own, device = state[COMMON_PART], state[OWN_PART], replica.device
             replica.common.copy_(common["weights"])
             if replica.outer:
                 load_optimizer(replica.outer, _placed(common["outer optimizer"], device))
+                vars(replica.outer).update(common["outer optimizer"].get("numbers", {}))
             if self._overlap:
                 replica.start.copy_(own["start"])
             if own["sent"] is not None:
@@ -159,10 +160,10 @@ class GradientMeans:
         return [each.parameters for each in self.coders]
 
     def states(self) -> list[dict[str, Any]]:
-        return [{_OWN_PART: own} for own in self._routing.states()]
+        return [{OWN_PART: own} for own in self._routing.states()]
 
     def load(self, states: Sequence[Mapping[str, Any]]) -> None:
-        self._routing.load([state[_OWN_PART] for state in states])
+        self._routing.load([state[OWN_PART] for state in states])
 
 
 def round_means(
@@ -187,7 +188,9 @@ def _outer_state(optimizer: Optimizer) -> dict[str, Any]:
     """It names the entries that belong in the researcher's process, as a file forgets that."""
     state = optimizer.state_dict()
     entries = [pair for own in state["state"].values() for pair in own.items()]
-    return state | {"local": sorted({k for k, v in entries if isinstance(v, Tensor) and v.is_cpu})}
+    local = sorted({k for k, v in entries if isinstance(v, Tensor) and v.is_cpu})
+    numbers = {k: v for k, v in vars(optimizer).items() if type(v) in (int, float)}
+    return state | {"local": local, "numbers": numbers}
 
 
 def _placed(saved: Mapping[str, Any], device: torch.device) -> dict[str, Any]:

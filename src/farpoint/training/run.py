@@ -1,33 +1,52 @@
-"""The training loop: it issues steps, collects what the sites confirm, and outlives a site."""
+"""The training loop: it issues steps, collects what the sites confirm, and outlives a site.
+
+Without a report, steps are issued ahead of their losses. With one, each step waits for its report,
+since that may read or change anything that the next step's Python touches.
+"""
 
 import contextlib
 import dataclasses
+import json
 import math
 import traceback
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
+from torch import Tensor
+
 import farpoint as fp
+from farpoint.training import kept, looks, not_finite
 from farpoint.training.checkpoints import AtSites
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
-from farpoint.training.federation import Federation, not_finite
-from farpoint.training.issued import Issued, Pace, fetch_losses
+from farpoint.training.federation import Federation
+from farpoint.training.federation import not_finite as sites_not_finite
+from farpoint.training.issued import Pace, fetch_losses
+from farpoint.training.journal import FitBegan, Told
 from farpoint.training.learner import Recipe
 from farpoint.training.privacy import Spending
 from farpoint.training.private_steps import check_budgets
 from farpoint.training.records import Records
 from farpoint.training.reporting import Reporter, Stopped
+from farpoint.training.resuming import READ_ONLY, Resumption
 from farpoint.training.roster import LOSSES, Roster, log
 from farpoint.training.saving import Saving
 from farpoint.training.side_by_side import at_each
 from farpoint.training.snapshots import RestorePoint, Unconfirmed
-from farpoint.training.state import Snapshot
+from farpoint.training.state import Frozen, Snapshot, refuse_to_save
 from farpoint.training.timeline import Timeline
+from farpoint.training.untouched import found_from
 
+STEPS_AHEAD_MAX = 256
+"""Steps issued whose losses have not come back."""
 ROUNDS_AHEAD_MAX = 4
 """Snapshots taken and not yet confirmed, beyond `delay`. Each is a copy of a site's state."""
 ONE_COPY_BYTES_MIN = 16 << 20
 """With a model this large, waiting for each round costs little, and saves all copies but one."""
+MODEL_CHANGED = "the model has state in Python"
+"""The name of a checkpoint's note."""
+
+Watch = Callable[[Event], None]
 
 
 class Run:
@@ -41,6 +60,7 @@ class Run:
         spending: Spending | None,
         *,
         outlives_sites: bool,
+        is_strict: bool,
     ) -> None:
         self.events: list[SiteLost | SiteReturned] = []
         self.roster = Roster(session, datasets)
@@ -49,30 +69,35 @@ class Run:
         self._outlives_sites = outlives_sites
         model_bytes = sum(each.nbytes for each in recipe.model.parameters())
         self._keeps_one_copy = outlives_sites and model_bytes >= ONE_COPY_BYTES_MIN
-        self._pace = Pace()
-        self._reporter = Reporter()
-        self._show: Callable[[Event], None] | None = None
-        self._own_state = recipe.own_state
-        self._target = 0
-        """The step that the newest `fit` was to reach."""
+        self._pace, self._reporter = Pace(), Reporter()
+        self._show: Watch = lambda _: None
+        self._is_fitting = False
+        self._untold: deque[SiteLost | SiteReturned] = deque()
+        self._settings: dict[int, dict[str, Frozen]] = {}
+        """As each report since the restore point left them."""
         self.timeline = Timeline(
             recipe,
             datasets,
-            start,
             self.roster,
             spending.steps_per_pass if spending else None,
+            is_saved=saving is not None,
             outlives_sites=outlives_sites,
             keeps_one_copy=self._keeps_one_copy,
         )
-        if start:
-            self._own_state.note_resumption(start.step, start.notes.get("target", start.step))
-        if saving:
-            saving.step = self.step
-        if start is None and saving and isinstance(saving.keeper, AtSites):
-            self._save()
+        self.resumption: Resumption | None = None
+        """Until the script has caught up with the checkpoint."""
+        if start and saving:
+            saving.step, title = start.step, saving.keeper.title
+            self.resumption = Resumption(session, self.timeline, start, title, is_strict)
+            return
+        self.timeline.go_on_from(None, datasets)
+        if saving and isinstance(saving.keeper, AtSites):
+            self.save()
         elif outlives_sites or saving:
             # For a checkpoint, this finds state that cannot be saved before any training is done.
-            self.timeline.confirm_now()
+            snapshot = self.timeline.confirm_now()
+            outlines = [part.outline for own in snapshot.parts.values() for part in own.values()]
+            json.dumps(outlines if saving else [], default=refuse_to_save)
 
     @property
     def federation(self) -> Federation:
@@ -82,42 +107,31 @@ class Run:
     def step(self) -> int:
         return self.federation.step
 
-    def fit(
-        self, steps: int, report: Callable[[Event], None] | None, show: Callable[[Event], None]
-    ) -> None:
-        if self._reporter.step is not None:
+    def fit(self, steps: int, report: Watch | None, show: Watch) -> None:
+        if self._is_fitting:
             raise fp.OperationFailed("fit was called from its own report: raise to stop it first")
-        self._reporter.start(report)
-        self._own_state.note_report(report)
-        self._show, self._target, reason = show, steps, None
+        self._reporter.report, self._show, reason = report, show, None
         with self._tidied():
             try:
-                self._outliving(self._check_whole)
-                self._outliving(self._take_in_edits_of_script)
-                self._outliving(lambda: self._reach(steps))
+                self._work_until(steps, is_new_fit=True)
             except Stopped as stopped:
                 last, reason = stopped.step, stopped.reason
-            if reason and self.timeline.is_torn:
-                raise reason
-            if reason:
-                self._reporter.start(None)
-                self._outliving(lambda: self.timeline.go_back_to(last))
-                self._outliving(lambda: self._reach(last))
+            if reason and not self.timeline.is_torn:
+                self._reporter.report, self._show = None, lambda _: None
+                self._work_until(last, is_new_fit=False)
         if reason:
             raise reason
 
-    def as_reported(self) -> Federation:
-        """The federation to look at. Inside a report, it is at the step that is being reported."""
+    def to_look_at(self) -> Federation:
+        """Inside a report, it is at the step that is being reported."""
+        if self._is_fitting and self._reporter.step is None:
+            raise fp.OperationFailed(
+                "training is ahead of what `watch` is told, so it cannot look at the model: give "
+                "that function as `report`"
+            )
+        if self.resumption:
+            self._wake()
         self._check_whole()
-        if self._reporter.step is None:
-            self._take_in_edits_of_script()
-        else:
-            self._take_in_edits_of_report(self._reporter.step)
-            self._reporter.note_look(self._reporter.step)
-            self.timeline.go_back_to(self._reporter.step)
-            # The steps that were taken again changed this, and not the report.
-            self._own_state.shared.note_changes()
-            self.federation.generators.put_away()
         return self.federation
 
     def pay_for_evaluation(self, datasets: Sequence[Records]) -> float:
@@ -129,15 +143,54 @@ class Run:
         )
         spending = self.spending.with_evaluation(self.step if interrupts else None)
         check_budgets(datasets, spending.evaluation_noise**-2, "an evaluation")
-        self.timeline.check_finite()
+        self._check_finite()
         self._spend(spending)
         if interrupts:
             self.federation.paid_until = 0
         return spending.evaluation_noise
 
+    def save(self, spending: Spending | None = None) -> None:
+        if self._saving:
+            self._begin_saving(spending or self.spending)
+            self._saving.finish()
+
+    def _work_until(self, steps: int, *, is_new_fit: bool) -> None:
+        if resumption := self.resumption:
+            with contextlib.closing(resumption.events_until(steps, self._show_again)) as events:
+                for event in events:
+                    if self._reporter.report:
+                        self._reporter.tell(event)
+            if not resumption.is_over:
+                return
+            if self.resumption:
+                self._outliving(self._wake)
+        self._outliving(self._check_whole)
+        if is_new_fit and self.step < steps:
+            self.timeline.note(FitBegan())
+            self._outliving(self._mark_edits)
+        self._outliving(lambda: self._reach(steps))
+
+    def _show_again(self, event: Event) -> None:
+        if not isinstance(event, StepDone):
+            self.events.append(event)
+        self._show(event)
+
+    def _wake(self) -> None:
+        if self.resumption:
+            self.timeline.check_whole()
+            start, self.resumption = self.resumption.last_snapshot(), None
+            self.timeline.rounds.restart(start if self._outlives_sites else None)
+            self.timeline.restore_point = RestorePoint(start)
+            self.timeline.go_on_from(start, self.timeline.datasets)
+
+    def _mark_edits(self) -> None:
+        self._settings.clear()
+        self.timeline.mark_edits()
+
     @contextlib.contextmanager
     def _tidied(self) -> Iterator[None]:
         try:
+            self._is_fitting = True
             yield
         except Exception as error:
             self.federation.generators.put_away()
@@ -146,12 +199,11 @@ class Run:
                 self.timeline.dismiss_failures()
             raise
         finally:
+            self._is_fitting = False
             if self._saving:
                 self._saving.give_up()
             self.federation.generators.put_away()
             self.roster.hang_up()
-            self.timeline.forget_steps_ahead()
-            self._own_state.note_end_of_fit()
 
     def _salvage_checkpoint(self) -> None:
         """The one that is under way is from before whatever has just failed."""
@@ -160,29 +212,6 @@ class Run:
                 self._saving.finish()
         except (fp.FarpointError, OSError) as error:
             log.warning("the checkpoint that was under way is not written: %s", error)
-
-    def _take_in_edits_of_script(self) -> None:
-        if self._own_state.accept_edits(self._target):
-            self._start_afresh_here()
-
-    def _take_in_edits_of_report(self, step: int) -> None:
-        """They hold from the next step on, however far the sites had run ahead."""
-        own = self._own_state.shared
-        if edits := own.note_changes():
-            self._reporter.note_look(step)
-            self.timeline.go_back_to(step)
-            own.note_changes()
-            own.write(edits.values())
-            self._start_afresh_here()
-
-    def _start_afresh_here(self) -> None:
-        """The steps so far cannot be taken again, since what `loss` reads has changed."""
-        self.timeline.check_whole()
-        self.timeline.forget_steps_ahead()
-        if self._outlives_sites:
-            self.timeline.confirm_now()
-        if not self.spending and not self._keeps_one_copy:
-            self.timeline.restore_point.renew(self.federation)
 
     def _outliving(self, work: Callable[[], None]) -> None:
         """Do the work again whenever sites were lost on the way, and the others are set back."""
@@ -199,60 +228,61 @@ class Run:
                 raise
 
     def _reach(self, steps: int) -> None:
+        self._tell_of_sites()
         self._take_back_returned()
-        may_go_back = self._reporter.report and not self.spending
-        # Of a large model, the only copy is of this step already.
-        is_renewed = self.step > (self.timeline.restore_point.step if self._keeps_one_copy else 0)
-        if may_go_back and is_renewed and self.step < steps - 1:
-            # Between two fits, the researcher may have changed something that `loss` reads.
-            self._catch_up()
-            self.timeline.restore_point.renew(self.federation)
-        while True:
-            while self.step < steps:
-                self._take_step()
-            # A report that looks at the model takes training back to its step.
-            self._catch_up()
-            if self.step >= steps:
-                break
+        while self.step < steps:
+            self._take_step()
+        self._catch_up()
         if self._saving:
             self._saving.finish()
         if self._saving and self.step != self._saving.step:
-            self._save()
+            self.save()
         elif self._outlives_sites:
             self.timeline.confirm_now()
         self.federation.generators.put_away()
         self.roster.hang_up()
         self._session.synchronize_at(self.federation.names)
+        self.timeline.restore_point.settle(waits=True)
 
     def _take_step(self) -> None:
+        timeline = self.timeline
         if self.spending and self.step >= self.federation.paid_until:
             self._pay_for_pass()
-        self.timeline.unreported.append(issued := self.timeline.issue())
+        timeline.unreported.append(timeline.issue())
         # Losses that travel together fail together, and a lost site must not take earlier ones.
         if self._outlives_sites or self.step % self._pace.steps_together == 0:
-            fetch_losses(self.timeline.unreported)
+            fetch_losses(timeline.unreported)
         if saving := self._saving:
             saving.go_on()
+        if self._reporter.report:
+            # Before any snapshot, which then has the report's edits.
+            self._catch_up()
         if saving and (self.step % saving.every == 0 or saving.is_owed):
             self._catch_up()
-            if self.step == issued.step:
-                self._begin_saving(self.spending)
+            self._begin_saving(self.spending)
         elif self._keeps_one_copy and self.federation.is_between_rounds:
             self._catch_up()
-            if self.step == issued.step:
-                self.timeline.confirm_now()
+            timeline.confirm_now()
         else:
-            is_old = self.timeline.restore_point.is_old
-            if is_old and not self.spending and not self._keeps_one_copy:
-                issued.finiteness = self.federation.finiteness()
-                issued.restore_point = self.timeline.restore_point.successor(self.federation)
+            if timeline.restore_point.is_old and not self.spending and not self._keeps_one_copy:
+                self._renew_restore_point()
             if self._outlives_sites and self.federation.is_between_rounds:
-                self.timeline.rounds.waiting.append(Unconfirmed.of(self.federation.snapshot()))
-            self.timeline.rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
-            is_in_step = self._reporter.report and self._own_state.must_await_report()
-            ahead = self._reporter.steps_ahead(self.step, self._pace.recent_steps)
-            self._report_losses(0 if is_in_step else ahead)
+                timeline.rounds.waiting.append(Unconfirmed.of(timeline.snapshot()))
+            timeline.rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
+            self._report_losses(STEPS_AHEAD_MAX)
+        timeline.restore_point.settle(waits=False)
         self._take_back_returned()
+
+    def _renew_restore_point(self) -> None:
+        timeline = self.timeline
+        successor = timeline.restore_point.successor(timeline.snapshot())
+        if timeline.unreported:
+            timeline.unreported[-1].finiteness = self.federation.finiteness()
+            timeline.unreported[-1].restore_point = successor
+        else:
+            timeline.restore_point.move_to(successor)
+            kept_step = (timeline.restore_point.snapshot or successor.snapshot).step
+            self._settings = {k: v for k, v in self._settings.items() if k > kept_step}
 
     def _pay_for_pass(self) -> None:
         self._catch_up()
@@ -261,16 +291,15 @@ class Run:
         datasets = [self.timeline.datasets[name] for name in self.federation.names]
         check_budgets(datasets, spending.noise**-2, "the next pass")
         self._spend(spending)
-        if not self._saving and not self._keeps_one_copy:
-            self.timeline.restore_point.renew(self.federation)
+        if not self._saving:
+            self._mark_edits()
         passes = self.step // spending.steps_per_pass + 1
         self.federation.paid_until = passes * spending.steps_per_pass
         self.federation.set_noise(spending.privacy.clip, spending.noise)
 
     def _spend(self, spending: Spending) -> None:
         """The checkpoint says so first, so that no crash makes the run forget what it spent."""
-        if self._saving:
-            self._save(spending)
+        self.save(spending)
         self.spending = spending
 
     def _catch_up(self) -> None:
@@ -279,57 +308,67 @@ class Run:
             last = self.timeline.unreported[-1]
             last.finiteness = last.finiteness or self.federation.finiteness()
         self._report_losses(ahead=0)
-        self.timeline.check_finite()
+        self._check_finite()
+
+    def _check_finite(self) -> None:
+        timeline = self.timeline
+        if timeline.finite_step < self.step and sites_not_finite(self.federation.finiteness()):
+            not_finite.fail(timeline, self.step, self._settings)
+        timeline.finite_step = self.step
 
     def _report_losses(self, ahead: int) -> None:
         """Report the losses that have arrived, and wait for all but the newest `ahead` steps'."""
-        waiting = self.timeline.unreported
+        timeline, waiting = self.timeline, self.timeline.unreported
         while len(waiting) > ahead or (waiting and waiting[0].has_arrived):
             issued = waiting[0]
             if not ahead or not issued.arrivals:
                 fetch_losses(waiting)
             losses = issued.loss_values()
             losses = {} if self.spending else losses
-            if not_finite(issued.finiteness):
-                self.timeline.fail_not_finite(issued.step)
+            if sites_not_finite(issued.finiteness):
+                not_finite.fail(timeline, issued.step, self._settings)
             if issued.finiteness:
-                self.timeline.finite_step = max(self.timeline.finite_step, issued.step)
+                timeline.finite_step = max(timeline.finite_step, issued.step)
             # Such a loss may be harmless, as when every label of a batch is ignored.
-            is_finite = all(map(math.isfinite, losses.values()))
-            if issued.step > self.timeline.finite_step and not is_finite:
-                self.timeline.check_finite()
-            self.timeline.record(issued.step, losses)
+            if issued.step > timeline.finite_step and not all(map(math.isfinite, losses.values())):
+                self._check_finite()
+            timeline.losses[issued.step], issued.entry.losses = losses, list(losses.values())
             if issued.restore_point:
-                self.timeline.restore_point.move_to(issued.restore_point)
+                timeline.restore_point.move_to(issued.restore_point)
             waiting.popleft()
             self._pace.note_step()
-            self._tell(StepDone(issued.step, losses))
-
-    def _save(self, spending: Spending | None = None) -> None:
-        assert self._saving
-        self._begin_saving(spending or self.spending)
-        self._saving.finish()
+            self._show(event := StepDone(issued.step, losses))
+            # A step that Ctrl-C left unreported in an earlier fit is behind training by now.
+            if self._reporter.report and issued.step == self.step:
+                issued.entry.is_reported = True
+                self._tell(event)
+                self._settings[issued.step] = timeline.settings()
 
     def _begin_saving(self, spending: Spending | None) -> None:
         assert self._saving
         self._saving.finish()
-        snapshot = self.timeline.confirm_now()
-        terms = self._saving.terms()
+        timeline, members = self.timeline, self.federation.members
+        snapshot = timeline.confirm_now()
+        timeline.restore_point = RestorePoint(snapshot)
+        self._settings.clear()
+        sites = {each.site.device: each.site.name for each in members}
+        more, digests = kept.for_checkpoint(timeline.witness, timeline.known_tensors(), sites)
+        outlines = map(looks.outline_of, (members[0].learner.model, self._recipe.model))
         notes: dict[str, Any] = {
-            "terms": terms,
+            "terms": self._saving.terms(),
             "spending": spending and dataclasses.asdict(spending),
+            READ_ONLY: digests,
+            MODEL_CHANGED: next(outlines) != next(outlines),
         }
-        notes["target"] = self._target
-        saved = self._own_state.for_checkpoint(snapshot)
-        self.timeline.restore_point = RestorePoint(snapshot)
-        averaged_bytes = sum(each.nbytes for each in self.federation.members[0].averaged)
-        mean_bytes = averaged_bytes / self._recipe.settings.average_every
-        self._saving.begin(dataclasses.replace(saved, notes=notes), mean_bytes)
+        parts = {site: own | more[site] for site, own in snapshot.parts.items()}
+        saved = Snapshot(snapshot.step, parts, notes, timeline.journal.encoded())
+        averaged_bytes = sum(each.nbytes for each in members[0].averaged)
+        self._saving.begin(saved, averaged_bytes / self._recipe.settings.average_every)
 
     def _leave_out_lost(self) -> bool:
         """Go back to the last confirmed round. False if no site is lost, or none is left."""
         causes: dict[str, str] = {}
-        names = self.federation.names
+        timeline, names = self.timeline, self.timeline.names
         while lost := self.roster.lost_among(set(names) - causes.keys()):
             causes |= lost
             remaining = [name for name in names if name not in causes]
@@ -337,34 +376,35 @@ class Run:
             self._salvage_checkpoint()
             self.roster.settle()
             try:
-                self.timeline.rounds.confirm(ahead=0)
+                timeline.rounds.confirm(ahead=0)
             except LOSSES:
-                self.timeline.rounds.waiting.clear()
-            start = self.timeline.rounds.last
+                timeline.rounds.waiting.clear()
+            start = timeline.rounds.last
             assert start
             if start.parts.keys().isdisjoint(remaining):
+                timeline.names = names
                 return False
             try:
-                self.timeline.go_on_from(start, remaining)
+                timeline.go_on_from(start, remaining)
             except LOSSES:
                 continue
-            self.timeline.restore_point = RestorePoint(start)
-            kept = [
-                Issued(x.step, {}, x.arrivals)
-                for x in self.timeline.unreported
-                if x.step <= start.step
-            ]
-            self.timeline.unreported.clear()
-            self.timeline.unreported.extend(kept)
-            self.timeline.forget_losses_after(start.step)
-            events = [SiteLost(name, start.step, cause) for name, cause in sorted(causes.items())]
-            self._announce(events)
+            timeline.restore_point = RestorePoint(start)
+            self._settings.clear()
+            earlier = [each for each in timeline.unreported if each.step <= start.step]
+            timeline.unreported.clear()
+            for each in earlier:
+                each.finiteness, each.restore_point = [], None
+                timeline.unreported.append(each)
+            for name, cause in sorted(causes.items()):
+                self._announce(SiteLost(name, start.step, cause, timeline.extra_calls))
+                timeline.extra_calls = 0
             return True
+        timeline.names = names
         return False
 
     def _recover_from_withdrawal(self, loss: Exception) -> None:
         """If the sites are there and records are not, get ready to go on with what is left."""
-        names, datasets = self.federation.names, self.timeline.datasets
+        names, datasets = self.timeline.names, self.timeline.datasets
         try:
             if self.roster.lost_among(names):
                 return
@@ -373,83 +413,87 @@ class Run:
                 self.timeline.dismiss_failures()
                 datasets |= reopened
                 self.timeline.restart()
+                self.timeline.extra_calls = 0
+                return
         except fp.FarpointError as error:
             loss.add_note(f"Getting ready to go on failed too: {error}")
             if self.timeline.is_torn:
                 self.timeline.tear(loss)
+            return
+        for path, value, _ in found_from({"loss": self._recipe.loss}):
+            if isinstance(value, Tensor) and not value.is_cpu and fp.Witness.is_missing(value):
+                raise fp.ObjectLost(
+                    f"{path} was at a site that was lost. Let loss move it there at each call, "
+                    f"or run the script again ({loss})"
+                ) from loss
 
     def _take_back_returned(self) -> None:
-        names = self.federation.names
-        if len(names) == len(self.timeline.datasets) or not self.federation.is_between_rounds:
+        timeline, names = self.timeline, self.federation.names
+        if len(names) == len(timeline.datasets) or not self.federation.is_between_rounds:
             return
-        returned = self.roster.returned_among(
-            [name for name in self.timeline.datasets if name not in names]
-        )
+        returned = self.roster.returned_among([x for x in timeline.datasets if x not in names])
         if not returned:
             return
         self._catch_up()
-        if not self.federation.is_between_rounds:
-            # A report took training back. The site is called again at the round's end.
-            return
-        start = self.timeline.confirm_now()
-        self.timeline.restore_point, without = RestorePoint(start), self.federation
+        start = timeline.confirm_now()
+        timeline.restore_point = RestorePoint(start)
+        self._settings.clear()
         try:
             for name in returned:
-                self.timeline.datasets[name] = self.timeline.datasets[name].reopened()
-            self.timeline.go_on_from(start, [*names, *returned])
-            states = self.timeline.rounds.confirmed_states(self.federation)
+                timeline.datasets[name] = timeline.datasets[name].reopened()
+            timeline.go_on_from(start, [*names, *returned])
+            states = timeline.rounds.confirmed_states(self.federation)
         except LOSSES:
             # It has gone again. If another site has, the next attempt raises that.
             self.federation.generators.put_away()
-            self.federation.release()
-            self.timeline.federation = without
             self.roster.settle()
-            self.timeline.go_on_from(start, names)
+            timeline.go_on_from(start, names)
             return
-        del start, without
-        if self._keeps_one_copy:
-            self.timeline.rounds.forget(self.timeline.restore_point)
-        events = [SiteReturned(name, self.step) for name in returned]
-        try:
-            # The next loss goes back to this, so the newcomers must have their parts in it.
-            self.timeline.rounds.copy(states, self.federation, self.timeline.restore_point)
-        except LOSSES:
-            self._announce(events)
-            raise
+        del start
+        for name in returned:
+            self._announce(SiteReturned(name, self.step))
+        # The next loss goes back to this, so the newcomers must have their parts in it.
+        timeline.copy_confirmed(states)
         del states
-        self._announce(events)
+        self._tell_of_sites()
 
-    def _announce(self, events: Sequence[SiteLost | SiteReturned]) -> None:
-        """They are on record before any report can stop training."""
-        for event in events:
-            self.events.append(event)
-            log.warning("%s", event)
+    def _announce(self, event: SiteLost | SiteReturned) -> None:
+        """It is on record before any report can stop training."""
+        self.events.append(event)
+        self._untold.append(event)
+        log.warning("%s", event)
+
+    def _tell_of_sites(self) -> None:
+        """A report that a further loss cuts short is given its event again."""
+        if not self._untold:
+            return
         self._report_losses(ahead=0)
-        for event in events:
-            self._tell(event)
+        while self._untold:
+            event, report = self._untold[0], self._reporter.report
+            fields = list(dataclasses.astuple(event))
+            self.timeline.note(Told(isinstance(event, SiteLost), fields, report is not None))
+            try:
+                self._show(event)
+                if report:
+                    self._tell(event)
+            except Stopped:
+                self._untold.popleft()
+                raise
+            self._untold.popleft()
+        if self._reporter.report:
+            self._mark_edits()
 
     def _tell(self, event: Event) -> None:
-        if self._show:
-            self._show(event)
-        if self._reporter.report:
-            self.federation.generators.put_away()
-            self._own_state.shared.note_changes()
-            try:
-                self._reporter.tell(event)
-            except Stopped:
-                if not self.timeline.is_torn:
-                    self._take_in_edits_of_report(event.step)
-                raise
-            # The report may have caught the failure of a look at the model.
-            self.timeline.check_whole()
-            self._take_in_edits_of_report(event.step)
+        self.federation.generators.put_away()
+        self._reporter.tell(event)
 
     def _check_whole(self) -> None:
-        if self.timeline.is_torn and self.spending:
+        timeline = self.timeline
+        if timeline.is_torn and self.spending and timeline.restore_point.snapshot:
             # What a private run has learnt cannot be had again, so it only loses the pass.
-            self.timeline.dismiss_failures()
-            self.timeline.restart()
-        self.timeline.check_whole()
-        if self._keeps_one_copy and not self.timeline.rounds.last:
+            timeline.dismiss_failures()
+            timeline.restart()
+        timeline.check_whole()
+        if self._keeps_one_copy and not timeline.rounds.last:
             # Ctrl-C came between the last copy and the next.
-            self.timeline.confirm_now()
+            timeline.confirm_now()

@@ -2,6 +2,7 @@
 
 import time
 from collections import deque
+from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, NamedTuple, Self
 
@@ -11,7 +12,7 @@ import farpoint as fp
 from farpoint.training import packing
 from farpoint.training.federation import Federation
 from farpoint.training.roster import LOSSES
-from farpoint.training.state import Snapshot, frozen, tensors_at_sites
+from farpoint.training.state import Frozen, Snapshot, frozen, tensors_at_sites
 
 RESTORE_POINT_EVERY_S = 10.0
 """Going back to a step takes again the steps since the last restore point."""
@@ -19,6 +20,7 @@ _PROMPT_BYTES_MAX = 256 << 20
 """A larger state is copied that much less often, so that copying keeps its share of the time."""
 
 States = dict[str, dict[str, Any]]
+Parts = dict[str, dict[str, Frozen]]
 
 
 class Unconfirmed(NamedTuple):
@@ -60,12 +62,6 @@ class Rounds:
         self.last = snapshot
         self.waiting.clear()
 
-    def replace(self, federation: Federation, restore_point: "RestorePoint") -> Snapshot:
-        """Make the present state the only copy, for both uses. It must be finite and reported."""
-        states = self.confirmed_states(federation)
-        self.forget(restore_point)
-        return self.copy(states, federation, restore_point)
-
     def confirmed_states(self, federation: Federation) -> States:
         """From then on, the loss of one site cannot keep another from copying its own state."""
         self.confirm(ahead=0)
@@ -77,13 +73,7 @@ class Rounds:
         _wait_for([fp.fetch(segment) for own in corners for segment in own])
         return states
 
-    def forget(self, restore_point: "RestorePoint") -> None:
-        """Free the last copy, to make room for one of confirmed states."""
-        self.last = restore_point.snapshot = None
-
-    def copy(
-        self, states: States, federation: Federation, restore_point: "RestorePoint"
-    ) -> Snapshot:
+    def copy(self, states: States, snapshot_of: Callable[[Parts], Snapshot]) -> Snapshot:
         """It becomes the last even if a site is lost meanwhile, which is then raised."""
         parts, losses = {}, []
         for site, state in states.items():
@@ -91,7 +81,7 @@ class Rounds:
                 parts[site] = frozen(state)
             except LOSSES as loss:
                 losses.append(loss)
-        self.last = restore_point.snapshot = snapshot = federation.snapshot_of(parts)
+        self.last = snapshot = snapshot_of(parts)
         if losses:
             raise losses.pop()
         self.waiting.append(Unconfirmed.of(snapshot))
@@ -99,43 +89,39 @@ class Rounds:
 
 
 class RestorePoint:
-    """A finite state no later than the last reported step.
+    """A finite state no later than the last reported step, for a NaN or a withdrawal."""
 
-    Training is deterministic, so any step since then can be reached again. That lets it run ahead
-    of its reports and checks, and still stop exactly where one of them says.
-    """
-
-    def __init__(self, snapshot: Snapshot | None) -> None:
-        self.snapshot = snapshot
-        """None for the model as it was given."""
+    def __init__(self, snapshot: Snapshot | None = None) -> None:
+        self._snapshot = snapshot
+        self._next: Unconfirmed | None = None
         self._due_s = time.monotonic() + RESTORE_POINT_EVERY_S
 
     @property
-    def step(self) -> int:
-        return self.snapshot.step if self.snapshot else 0
+    def snapshot(self) -> Snapshot | None:
+        """None if no site had room for one."""
+        self.settle(waits=True)
+        return self._snapshot
 
     @property
     def is_old(self) -> bool:
         return time.monotonic() > self._due_s
 
-    def successor(self, federation: Federation) -> Unconfirmed | None:
-        """None if the state cannot be copied, which only makes going back slower."""
-        self._due_s = time.monotonic() + RESTORE_POINT_EVERY_S
-        try:
-            snapshot = federation.snapshot()
-        except TypeError:
-            return None
+    def successor(self, snapshot: Snapshot) -> Unconfirmed:
         parts = next(iter(snapshot.parts.values())).values()
         size_bytes = sum(segment.nbytes for part in parts for segment in part.at_site)
-        self._due_s += RESTORE_POINT_EVERY_S * max(size_bytes / _PROMPT_BYTES_MAX - 1, 0)
+        wait_s = RESTORE_POINT_EVERY_S * max(size_bytes / _PROMPT_BYTES_MAX, 1)
+        self._due_s = time.monotonic() + wait_s
         return Unconfirmed.of(snapshot)
 
     def move_to(self, successor: Unconfirmed) -> None:
-        try:
-            self.snapshot = successor.confirmed()
-        except (fp.QuotaExceeded, fp.ReleaseRefused):
-            self._due_s = float("inf")
+        """It takes effect once it is confirmed. Nothing waits for that."""
+        self.settle(waits=True)
+        self._next = successor
 
-    def renew(self, federation: Federation) -> None:
-        if successor := self.successor(federation):
-            self.move_to(successor)
+    def settle(self, *, waits: bool) -> None:
+        if self._next and (waits or all(each.done() for each in self._next.proofs)):
+            failures = [each.exception() for each in self._next.proofs]
+            # A state that may not leave its site is whole all the same.
+            if all(isinstance(each, fp.ReleaseRefused | None) for each in failures):
+                self._snapshot = self._next.snapshot
+            self._next = None

@@ -3,8 +3,9 @@
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
@@ -43,6 +44,21 @@ class Frozen:
         return _filled(self.outline, tensors)
 
 
+@dataclass
+class Moment:
+    """Where the run's Python stood when a snapshot was taken. Python itself never goes back."""
+
+    position: int
+    """In the journal."""
+    steps_issued: int
+    """While no further one is, the members have the snapshot's state, with any edits."""
+    loss_calls: int
+    kept: Any = None
+    """The `kept.Copies`. None for a checkpoint, which has them among its parts."""
+    has_settings: bool = False
+    """Whether the optimizers' groups and the schedules are right as they are."""
+
+
 @dataclass(frozen=True)
 class Snapshot:
     """All that training goes on from, after a number of steps."""
@@ -52,8 +68,9 @@ class Snapshot:
     """By site, then by the part's name."""
     notes: dict[str, Any] = field(default_factory=dict)
     """What a checkpoint keeps about the run besides its tensors, in JSON's types."""
-    own: dict[str, Any] = field(default_factory=dict)
-    """What the researcher's code has changed in Python. A checkpoint has that among its parts."""
+    journal: bytes = b""
+    """A checkpoint's, unless it is of an earlier release."""
+    moment: Moment | None = None
 
 
 def frozen(parts: Mapping[str, Any]) -> dict[str, Frozen]:
@@ -68,11 +85,31 @@ def tensors_at_sites(value: Any) -> list[Tensor]:
 
 
 def load_optimizer(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:
-    """`load_state_dict` would move and cast the state, NAdam's local `mu_product` included."""
+    load_groups(optimizer, saved)
+    load_moments(optimizer, saved)
+
+
+def load_groups(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:
+    """The groups stay the same objects, since the script may hold them."""
+    groups = optimizer.param_groups
     optimizer.load_state_dict({**saved, "state": {}})
+    for group, loaded in zip(groups, optimizer.param_groups, strict=True):
+        group.update(loaded)
+    optimizer.param_groups = groups
+
+
+def load_moments(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:
+    """`load_state_dict` would move and cast them, NAdam's local `mu_product` included."""
     parameters = [each for group in optimizer.param_groups for each in group["params"]]
     for number, entries in saved["state"].items():
         optimizer.state[parameters[number]] = entries
+
+
+def refuse_to_save(value: object) -> NoReturn:
+    raise TypeError(
+        f"a state_dict holds a {type(value).__name__}, which only pickle could save: keep to "
+        "tensors, numbers and text, lists, tuples and dicts"
+    )
 
 
 def _outline(value: Any, at_site: list[Tensor], local: list[Tensor]) -> Any:
@@ -82,6 +119,8 @@ def _outline(value: Any, at_site: list[Tensor], local: list[Tensor]) -> Any:
         dtype, shape, stride = packing.Form.of(value)
         form = [str(dtype).removeprefix("torch."), list(shape), stride]
         return ["local" if value.is_cpu else "at_site", form]
+    if isinstance(value, np.integer | np.bool_ | np.float32):
+        return ["numpy", [value.dtype.name, value.item()]]
     if value is None or isinstance(value, bool | int | float | str):
         return value
     if isinstance(value, Mapping):
@@ -89,10 +128,8 @@ def _outline(value: Any, at_site: list[Tensor], local: list[Tensor]) -> Any:
         return ["counter" if isinstance(value, Counter) else "dict", pairs]
     if type(value) in _SEQUENCES.values():
         return [type(value).__name__, [_outline(item, at_site, local) for item in value]]
-    raise TypeError(
-        f"a state_dict holds a {type(value).__name__}, which only pickle could save: keep to "
-        "tensors, Python's numbers and text, lists, tuples and dicts"
-    )
+    # It goes back as it is, and no checkpoint can hold it.
+    return ["object", value]
 
 
 def _tensors_in(outline: Any) -> Iterator[tuple[str, Any]]:
@@ -100,7 +137,7 @@ def _tensors_in(outline: Any) -> Iterator[tuple[str, Any]]:
         tag, contents = outline
         if tag in ("at_site", "local"):
             yield tag, contents
-        else:
+        elif tag not in ("object", "numpy"):
             for item in contents:
                 yield from _tensors_in(item)
 
@@ -111,6 +148,8 @@ def _filled(outline: Any, tensors: dict[str, Iterator[Tensor]]) -> Any:
     tag, contents = outline
     if tag in tensors:
         return next(tensors[tag])
+    if tag in ("object", "numpy"):
+        return contents if tag == "object" else np.dtype(contents[0]).type(contents[1])
     items = [_filled(item, tensors) for item in contents]
     if tag in _SEQUENCES:
         return _SEQUENCES[tag](items)

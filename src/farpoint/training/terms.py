@@ -1,34 +1,29 @@
 """What makes a run the same run, so that one never goes on from another's checkpoint."""
 
-import contextlib
 import dataclasses
-import math
 from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.optim import Optimizer
 
 import farpoint as fp
 from farpoint.training.batches import batch_size_for
 from farpoint.training.changes import built_on
+from farpoint.training.fingerprint import of_tensor
 from farpoint.training.kept_local import not_kept
 from farpoint.training.learner import Recipe, held_by
-from farpoint.training.made_up import made_up_batch, tried
-from farpoint.training.own_state.holders import GENERATORS
 from farpoint.training.records import Pin, Records, Selection
-from farpoint.training.replication import copy_on
 from farpoint.training.roster import log
+from farpoint.training.state import Snapshot
 
 Terms = dict[str, Any]
 """In JSON's types. Where a term is a dict, only the keys that both runs have are compared."""
 
 _PINS = "pins"
 CODE, CONDITION = "code", "what where computes"
-_TRIAL = "loss or forward"
-_TRIAL_ROUNDING = 1e-4
-"""Another processor may resume the run."""
+_INITIAL, GENERATORS = "initial values", "initial states of generators"
 _BY_COUNT = ("records", "batch sizes")
 _EARLIER_SETTINGS: Terms = {
     "privacy": None,
@@ -38,7 +33,6 @@ _EARLIER_SETTINGS: Terms = {
     "keep_local": [],
 }
 """What a run had whose release lacked these settings."""
-_SAMPLED_STEPS = (0, 1, 10, 100, 1000, 10_000)
 
 
 def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> Terms:
@@ -62,7 +56,7 @@ def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> T
     }
     for name, term in by_site.items():
         terms[name] = saved.get(name, {}) | {site: term(each) for site, each in datasets.items()}
-    terms[_TRIAL] = _trial(recipe, next(iter(datasets.values())))
+    terms[_INITIAL] = saved.get(_INITIAL) or {name: of_tensor(each) for name, each in tensors}
     return terms
 
 
@@ -80,12 +74,11 @@ def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], sour
     """A checkpoint of an earlier release lacks some terms, and gains them when it is replaced."""
     saved = _EARLIER_SETTINGS | saved
     smaller = {site for site, each in datasets.items() if each.has_withdrawals}
-    for name in [name for name in terms if name in saved and name != _PINS]:
+    for name in [name for name in terms if name in saved and name not in (_PINS, _INITIAL)]:
         old, new = saved[name], terms[name]
         if isinstance(old, dict) and isinstance(new, dict):
             keys = (old.keys() & new.keys()) - (smaller if name in _BY_COUNT else set())
-            differs = _trials_differ if name == _TRIAL else lambda a, b: a != b
-            keys = {key for key in keys if differs(old[key], new[key])}
+            keys = {key for key in keys if old[key] != new[key]}
             old, new = ({key: each[key] for key in sorted(keys)} for each in (old, new))
         if old != new and name == CODE:
             path = min(old, key=len)
@@ -95,12 +88,39 @@ def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], sour
                 "start afresh, or give check_code=False if the change does not affect training"
             )
         if old != new:
-            is_shown = name not in (_TRIAL, CONDITION, "rows") and len(repr((old, new))) < 400
+            is_shown = name not in (CONDITION, "rows") and len(repr((old, new))) < 400
             raise fp.SetupError(
                 f"{source} is of a run that differs in {name}"
                 f"{f': {old}, not {new}' if is_shown else ''}. Use the same settings to resume "
                 "it, or another checkpoint to start afresh"
             )
+
+
+def check_same_start(start: Snapshot, model: nn.Module, source: str) -> None:
+    """A script that is run again may draw other initial weights, and then they mean nothing."""
+    saved = start.notes["terms"].get(_INITIAL, {})
+    tensors = dict([*model.named_parameters(), *model.named_buffers()])
+    other = [
+        name for name, each in tensors.items() if name in saved and saved[name] != of_tensor(each)
+    ]
+    buffers = [name for name, _ in model.named_buffers()]
+    refused = other if not any(tensors[name].requires_grad for name in other) else []
+    if not refused and set(other) & set(buffers):
+        # One that training never changed, such as a class weight, is a setting.
+        last = next(iter(start.parts.values()))["buffers"].thawed(torch.device("cpu"))
+        pairs = zip(buffers, last, strict=False)
+        refused = [name for name, each in pairs if name in other and of_tensor(each) == saved[name]]
+    if refused:
+        raise fp.SetupError(
+            f"{source} is of a run that differs in the model's {refused[0]}. Use another "
+            "checkpoint to start afresh, or give check_code=False to go on with its values"
+        )
+    if other:
+        log.warning(
+            "%s is of a run that began with other values of %s%s, and training goes on with its "
+            "weights. To train the given ones, use another checkpoint",
+            *(source, other[0], f" and {len(other) - 1} more tensors" if other[1:] else ""),
+        )
 
 
 def check_same_records(
@@ -133,11 +153,6 @@ def _optimization(recipe: Recipe) -> Terms:
     }
     scheduler = recipe.scheduler(optimizer) if recipe.scheduler else None
     schedule = {k: _text(v) for k, v in scheduler.state_dict().items()} if scheduler else {}
-    for number, factor in enumerate(getattr(scheduler, "lr_lambdas", ())):
-        for step in _SAMPLED_STEPS:
-            # The function need not be defined beyond the run's end.
-            with contextlib.suppress(Exception):
-                schedule[f"factor of group {number} at step {step}"] = _text(factor(step))
     return {
         "outer_optimizer": _outer_terms(recipe, optimizer),
         "optimizer": type(optimizer).__name__,
@@ -168,37 +183,3 @@ def _text(value: Any) -> str:
     if isinstance(value, int | float):
         return f"{value:.12g}"
     return str(value) if value is None or isinstance(value, str) else type(value).__name__
-
-
-@torch.no_grad()
-def _trial(recipe: Recipe, records: Records) -> dict[str, float]:
-    """The loss of made-up weights on made-up records, under the records' shapes.
-
-    The given weights would not do, since a script that is run again may draw others.
-    """
-    own = recipe.own_state.shared
-    # A loss with a state of its own, such as a generator, says nothing about the run.
-    if not own.can_go_back or any(isinstance(each, GENERATORS) for each in own.objects):
-        return {}
-    own.note_changes()
-    model = copy_on(recipe.model, torch.device("cpu"))
-    source = torch.Generator().manual_seed(0)
-    for tensor in (*model.parameters(), *model.buffers()):
-        if tensor.is_floating_point():
-            values = torch.rand(tensor.shape, generator=source)
-            # Positive for scales and variances. Matrices keep the size of their inputs.
-            fan_in = max(1, math.prod(tensor.shape[1:]))
-            tensor.copy_((values - 0.5) * 3 / fan_in**0.5 if tensor.dim() > 1 else values + 0.5)
-        elif tensor.dim() == 0:
-            tensor.zero_()
-    batch = made_up_batch(records.info.fields, (0, 1))
-    one, two = (tried(recipe.loss, copy_on(model, torch.device("cpu")), batch) for _ in range(2))
-    if own.note_changes():
-        return {}
-    if one is None or two is None or len(one) != 1 or not torch.equal(one, two):
-        return {}
-    return {str([(field, t.dtype, *t.shape) for field, t in batch.items()]): one.item()}
-
-
-def _trials_differ(old: float, new: float) -> bool:
-    return not math.isclose(old, new, rel_tol=_TRIAL_ROUNDING)

@@ -1,58 +1,75 @@
 """The step that a run is at, its losses so far, and the ways back to an earlier step.
 
+Going back restores tensors at the sites, the optimizers and the schedules. The rest of Python goes
+on from where it is, and the journal notes every call that it has seen.
+
 A step, or a way back, that is cut short leaves the timeline torn: nothing is then built on it,
-until a snapshot replaces it. Going back takes steps again, which is right only if they come out as
-they did, so their losses are compared. So are those of the steps that the sites had run ahead.
+until a snapshot replaces it.
 """
 
 import contextlib
-import dataclasses
+import functools
 import gc
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
-from typing import NoReturn
+
+from torch import Tensor
 
 import farpoint as fp
-from farpoint.training.federation import Federation, not_finite
-from farpoint.training.issued import Issued, fetch_losses
-from farpoint.training.learner import Recipe
+from farpoint.training import kept
+from farpoint.training.federation import Federation, parts_for
+from farpoint.training.issued import Issued
+from farpoint.training.journal import Adjusted, Entry, Journal, Regrouped, Stepped
+from farpoint.training.learner import LOSS, Recipe
+from farpoint.training.member import Member
 from farpoint.training.records import Records
 from farpoint.training.roster import LOSSES, Roster
-from farpoint.training.snapshots import RestorePoint, Rounds, Unconfirmed
-from farpoint.training.state import Snapshot
+from farpoint.training.snapshots import Parts, RestorePoint, Rounds, States, Unconfirmed
+from farpoint.training.stand_ins import cohort_of
+from farpoint.training.state import Frozen, Moment, Snapshot, frozen
 
+READ_BYTES_MAX = 256 << 20
+"""Of the values that a run's steps read. Its checkpoint keeps them."""
 _NEW_TRAINER = "make a new Trainer, which goes on from the last checkpoint"
 _CUT_SHORT = fp.OperationFailed, f"a step was cut short, so the sites may disagree: {_NEW_TRAINER}"
+_HOLLOW = (
+    "this tensor has no value, since a step before the checkpoint made or changed it. Leave it "
+    "alone while `trainer.is_catching_up`. Afterwards it has one, unless it may not leave its "
+    "site, that site was lost, or the checkpoint is of an earlier release"
+)
 
 
 class Timeline:
+    federation: Federation
+
     def __init__(
         self,
         recipe: Recipe,
         datasets: Mapping[str, Records],
-        start: Snapshot | None,
         roster: Roster,
         steps_per_pass: int | None,
         *,
+        is_saved: bool,
         outlives_sites: bool,
         keeps_one_copy: bool,
     ) -> None:
-        self.datasets = dict(datasets)
+        self.recipe, self.datasets = recipe, dict(datasets)
         self.losses: dict[int, dict[str, float]] = {}
         self.unreported: deque[Issued] = deque()
-        self.rounds = Rounds()
-        self._recipe, self._own_state, self._roster = recipe, recipe.own_state, roster
-        self._steps_per_pass = steps_per_pass
+        self.rounds, self.restore_point = Rounds(), RestorePoint()
+        self.journal, self.witness = Journal(), fp.Witness(READ_BYTES_MAX * is_saved, _HOLLOW)
+        self.members: dict[str, Member] = {}
+        self.names: list[str] = []
+        """The sites that it was last to go on with, even if that failed."""
+        self.finite_step = self.steps_issued = 0
+        self.extra_calls = 0
+        """Those of `loss` for steps that were dropped, until an event has told of them."""
+        self.steps_per_pass = steps_per_pass
+        self._loss_calls = 0
+        self._roster, self._is_saved = roster, is_saved
         self._outlives_sites, self._keeps_one_copy = outlives_sites, keeps_one_copy
         self._tear: tuple[type[Exception], str] | None = None
         """The error that any use raises."""
-        self._ahead: dict[int, Issued] = {}
-        """Steps that were issued, and dropped unreported by going back."""
-        self.federation = self._federation_from(start, datasets)
-        if start:
-            start = dataclasses.replace(start, own=self._own_state.capture())
-        self.restore_point = RestorePoint(start)
-        self.finite_step = self.step
 
     @property
     def step(self) -> int:
@@ -67,164 +84,189 @@ class Timeline:
             kind, message = self._tear
             raise kind(message)
 
-    def tear(self, loss: Exception) -> None:
-        """The loss is raised again at each use, so that the next `fit` can recover from it."""
-        self._tear = type(loss), str(loss)
+    def tear(self, error: Exception) -> None:
+        """It is raised again at each use, so that the next `fit` can recover from a loss."""
+        self._tear = type(error), str(error)
+
+    def note(self, entry: Entry) -> None:
+        if self._is_saved:
+            self.journal.entries.append(entry)
+
+    def known_tensors(self) -> list[Tensor]:
+        return [each for member in self.members.values() for each in member.tensors()]
 
     def issue(self) -> Issued:
         self.check_whole()
         self.federation.check_optimizers()
-        with self._changing():
-            return self._issue()
+        entry = Stepped(None, self.federation.settings_digest() if self._is_saved else 0)
+        calls = self.witness.calls
+        with self.changing():
+            try:
+                self.steps_issued += 1
+                losses = self.federation.advance()
+            finally:
+                if self.witness.calls > calls:
+                    self._loss_calls += self.witness.labels.count(LOSS)
+                    entry.account = self.witness.account
+                    self.note(entry)
+        by_site = dict(zip(self.federation.names, losses, strict=True))
+        return Issued(self.step, by_site, entry=entry)
 
-    def record(self, step: int, losses: dict[str, float]) -> None:
-        earlier, ahead = self.losses.get(step), self._ahead.pop(step, None)
-        if ahead and not any(each.exception() for each in ahead.arrivals.values()):
-            earlier = ahead.loss_values()
-        # As text, so that NaN equals itself.
-        if earlier is not None and repr(earlier) != repr(losses):
-            self._tear = (
-                fp.OperationFailed,
-                f"training went back, for a report or to trace a NaN, and step {step} came out "
-                f"otherwise: its losses were {earlier}, and are now {losses}. Something that the "
-                "steps depend on was changed, and not set back. Change such things, and call "
-                f"evaluate, only between calls of fit. To go on, {_NEW_TRAINER}",
-            )
-            self.check_whole()
-        self.losses[step] = losses
+    def settings(self) -> dict[str, Frozen]:
+        return {name: member.settings() for name, member in self.members.items()}
 
-    def forget_steps_ahead(self) -> None:
-        """For when the next steps may rightly differ from those that were dropped."""
-        self._ahead.clear()
+    def adjust(self, settings: Mapping[str, Frozen]) -> None:
+        for name, own in settings.items():
+            self.members[name].adjust(own)
+        self.note_settings()
 
-    def forget_losses_after(self, step: int) -> None:
-        for later in [each for each in self.losses if each > step]:
-            del self.losses[later]
+    def note_settings(self) -> None:
+        plain = {k: x.outline for k, x in self.settings().items() if not (x.at_site or x.local)}
+        self.note(Adjusted(plain))
+
+    def snapshot(self) -> Snapshot:
+        """A copy of each site's state, which stays at that site. Nothing waits."""
+        return self._snapshot_of({name: frozen(x) for name, x in self.federation.states().items()})
 
     def confirm_now(self) -> Snapshot:
         self.check_whole()
         return self._confirm_now()
 
-    def check_finite(self) -> None:
-        if self.finite_step < self.step and not_finite(self.federation.finiteness()):
-            self.fail_not_finite(self.step)
-        self.finite_step = self.step
+    def copy_confirmed(self, states: States) -> Snapshot:
+        """Of states that every site has confirmed. It serves for every way back."""
+        if self._keeps_one_copy:
+            self.rounds.last, self.restore_point = None, RestorePoint()
+        try:
+            return self.rounds.copy(states, self._snapshot_of)
+        finally:
+            self.restore_point = RestorePoint(self.rounds.last)
 
-    def fail_not_finite(self, last: int) -> NoReturn:
-        """Find the first step that left a value which is not finite, and go back to before it."""
-        if not self._own_state.can_go_back:
-            raise fp.OperationFailed(
-                f"by step {last}, updates had made weights NaN or infinite. Lower the learning "
-                "rate. No checkpoint was written from the bad values"
-            )
-        self._note_steps_ahead()
-        with self._changing():
-            self.dismiss_failures()
-            self._restart()
-            checks = {
-                self._issue().step: self.federation.finiteness() for _ in range(self.step, last)
-            }
-            step = next((step for step, answers in checks.items() if not_finite(answers)), last)
-            self.dismiss_failures()
-            self._take_again_until(step - 1)
-            sites = self.federation.sites_with_bad_gradients()
-            self._take_again_until(step - 1)
-        cause = (
-            f"the gradient at {', '.join(sites)} holds NaN or infinity. Look for such values in "
-            "the records there, for a division by zero in loss, or for too high a learning rate"
-            if sites
-            else "the update made weights NaN or infinite. Lower the learning rate"
-        )
-        raise fp.OperationFailed(
-            f"training stopped in step {step}: {cause}. The model is that of step {self.step}, "
-            "and no checkpoint was written from the bad values"
-        )
-
-    def go_back_to(self, step: int) -> None:
-        """As nearly as can be: steps from before a site left or came back cannot be taken again."""
+    def mark_edits(self) -> None:
+        """The script or a report may have changed the state, so nothing may go back past here."""
         self.check_whole()
-        if self.step > max(step, self.restore_point.step) and self._own_state.can_go_back:
-            self._note_steps_ahead()
-            with self._changing():
-                self._take_again_until(step)
+        if self._outlives_sites:
+            self.restore_point = RestorePoint(self._confirm_now())
+        else:
+            self.restore_point.move_to(self.restore_point.successor(self.snapshot()))
 
     def restart(self) -> None:
-        """From the restore point, for steps that may differ from those that were taken since."""
-        self.forget_steps_ahead()
-        with self._changing():
-            self._restart()
-            self.forget_losses_after(self.step)
+        """From the restore point."""
+        if (start := self.restore_point.snapshot) is None:
+            raise fp.QuotaExceeded(
+                f"the sites had no room for a copy to go back to: {_NEW_TRAINER}"
+            )
+        self.go_on_from(start, self.names)
+        self.unreported.clear()
+        self.rounds.waiting.clear()
+        if self._outlives_sites:
+            with self.changing():
+                self._confirm_now()
 
-    def go_on_from(self, start: Snapshot, names: Iterable[str]) -> None:
-        """With these sites."""
-        self.forget_steps_ahead()
-        with self._changing():
-            self._go_on_from(start, names)
+    def go_on_from(self, start: Snapshot | None, names: Iterable[str]) -> None:
+        """With these sites. Without a snapshot, the run begins."""
+        self.names = sorted(names)
+        datasets = [self.datasets[name] for name in self.names]
+        cohorts = {each.site.name: cohort_of(each) for each in datasets}
+        entry = Regrouped(start.moment.position if start and start.moment else None, cohorts, {})
+        self.note(entry)
+        with self.changing():
+            self.regroup(start, datasets, entry)
+        entry.is_whole = True
+        if self._keeps_one_copy:
+            # The next step needs the room of what the old federation still holds in cycles.
+            gc.collect()
+            self._roster.settle()
+
+    def regroup(self, start: Snapshot | None, datasets: list[Records], entry: Regrouped) -> None:
+        """In a dry block the entry says what happened, and otherwise it is filled in."""
+        names = [each.site.name for each in datasets]
+        if hasattr(self, "federation"):
+            self.federation.generators.put_away()
+            self.federation.release()
+        earlier = self.members
+        self.members = {name: earlier[name] for name in names if name in earlier}
+        if start:
+            self._set_back(start)
+        holders = list(self.members.values())
+        for site in (each.site for each in datasets if each.site.name not in self.members):
+            self._admit(site, holders[0] if holders else None, start, entry)
+        if not self.witness.is_dry or entry.is_whole:
+            self.members = {name: self.members[name] for name in names}
+            self.federation = Federation(
+                self.recipe,
+                *(list(self.members.values()), datasets, start),
+                *(self.witness, self.steps_per_pass),
+            )
+            self.finite_step = min(self.finite_step, self.step)
+            for later in [each for each in self.losses if each > self.step]:
+                del self.losses[later]
 
     def dismiss_failures(self) -> None:
         """One cause fails many operations. The session must not raise the rest at a later fit."""
         arrivals = [loss for issued in self.unreported for loss in issued.arrivals.values()]
         for arrival in arrivals + [proof for each in self.rounds.waiting for proof in each.proofs]:
             arrival.exception()
+        self.restore_point.settle(waits=True)
         self._roster.settle((fp.FarpointError,))
 
     @contextlib.contextmanager
-    def _changing(self) -> Iterator[None]:
+    def changing(self) -> Iterator[None]:
         self._tear = _CUT_SHORT
         try:
             yield
-        except LOSSES as loss:
-            self.tear(loss)
+        except (*LOSSES, fp.SetupError) as error:
+            self.tear(error)
             raise
         self._tear = None
 
-    def _issue(self) -> Issued:
-        losses = self.federation.advance()
-        return Issued(self.step, dict(zip(self.federation.names, losses, strict=True)))
+    def _set_back(self, start: Snapshot) -> None:
+        moment = start.moment
+        assert moment
+        # A site that the snapshot lacks is a newcomer, even if it has taken steps since.
+        self.members = {name: x for name, x in self.members.items() if name in start.parts}
+        if moment.steps_issued == self.steps_issued:
+            return
+        for name, member in self.members.items():
+            member.load(start.parts[name], self.witness, settings=not moment.has_settings)
+        known = self.known_tensors()
+        if moment.kept:
+            moment.kept.restore(known)
+        elif not self.witness.is_dry:
+            for name, member in self.members.items():
+                kept.load(self.witness, known, start.parts[name], member.site.device)
+        self.extra_calls += self._loss_calls - moment.loss_calls
+        moment.steps_issued, moment.loss_calls = self.steps_issued, self._loss_calls
+        moment.has_settings = False
 
-    def _note_steps_ahead(self) -> None:
-        fetch_losses(self.unreported)
-        self._ahead |= {x.step: Issued(x.step, {}, x.arrivals, x.position) for x in self.unreported}
+    def _admit(
+        self, site: "fp.Site", like: Member | None, start: Snapshot | None, entry: Regrouped
+    ) -> None:
+        is_dry, past = self.witness.is_dry, entry.made.get(site.name)
+        if is_dry and not past and not entry.is_whole:
+            return
+        make = functools.partial(Member.made, self.recipe, site, like)
+        try:
+            member = self.witness.call(make, past=past)
+        finally:
+            entry.made[site.name] = self.witness.account
+        if start:
+            parts = parts_for(site.name, start, list(entry.cohorts))
+            member.load(parts, self.witness, settings=True)
+        self.members[site.name] = member
+        if like and not is_dry:
+            kept.copy_over(self.witness, self.known_tensors(), like.site.device, site.device)
 
-    def _take_again_until(self, step: int) -> None:
-        """From the restore point, without reports."""
-        self._restart()
-        self.forget_losses_after(step)
-        steps = []
-        while self.step < step:
-            steps.append(self._issue())
-            fetch_losses(steps)
-        for issued in steps:
-            self.record(issued.step, issued.loss_values())
-
-    def _restart(self) -> None:
-        self._go_on_from(self.restore_point.snapshot, self.federation.names)
-        self.unreported.clear()
-        self.rounds.waiting.clear()
-        if self._outlives_sites:
-            self._confirm_now()
+    def _snapshot_of(self, parts: Parts) -> Snapshot:
+        copies = None if self.witness.is_dry else kept.Copies(self.witness, self.known_tensors())
+        moment = Moment(len(self.journal.entries), self.steps_issued, self._loss_calls, copies)
+        return Snapshot(self.step, parts, moment=moment)
 
     def _confirm_now(self) -> Snapshot:
         if self._keeps_one_copy:
-            return self.rounds.replace(self.federation, self.restore_point)
-        self.rounds.waiting.append(Unconfirmed.of(self.federation.snapshot()))
+            return self.copy_confirmed(self.rounds.confirmed_states(self.federation))
+        self.rounds.waiting.append(Unconfirmed.of(self.snapshot()))
         self.rounds.confirm(ahead=0)
         snapshot = self.rounds.last
         assert snapshot
         self.rounds.restart(snapshot if self._outlives_sites else None)
         return snapshot
-
-    def _go_on_from(self, start: Snapshot | None, names: Iterable[str]) -> None:
-        self.federation.generators.put_away()
-        self.federation.release()
-        self._own_state.forget_models()
-        self.federation = self._federation_from(start, names)
-        if self._keeps_one_copy:
-            # The next step needs the room of what the old one still holds in cycles.
-            gc.collect()
-            self._roster.settle()
-        self.finite_step = min(self.finite_step, self.step)
-
-    def _federation_from(self, start: Snapshot | None, names: Iterable[str]) -> Federation:
-        datasets = [self.datasets[name] for name in sorted(names)]
-        return Federation(self._recipe, datasets, start, self._steps_per_pass)

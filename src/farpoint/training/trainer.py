@@ -1,11 +1,13 @@
 """The ready-made loop, as the researcher sees it."""
 
+import contextlib
 import json
 import os
 import sys
-from collections.abc import Callable, Collection, Iterable, Mapping
-from typing import Any, Generic, Literal, TypeVar
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import Any, Generic, Literal, TypeVar, cast
 
+import msgspec
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -17,7 +19,10 @@ from farpoint.training import (
     checkpoints,
     consensus,
     independence,
+    kept,
     lineage,
+    looks,
+    owned_generators,
     private_steps,
     terms,
 )
@@ -26,15 +31,18 @@ from farpoint.training.evaluation import Evaluation
 from farpoint.training.events import Event, SiteLost, SiteReturned
 from farpoint.training.federation import Federation
 from farpoint.training.fingerprint import Fingerprint
-from farpoint.training.kept_local import Choice, names_kept
+from farpoint.training.journal import Look
+from farpoint.training.kept_local import Choice, named_tensors, names_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.link_watch import LinkBound, LinkWatch
-from farpoint.training.own_state.of_run import RunState
 from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
+from farpoint.training.reachable import Found
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
-from farpoint.training.run import Run
+from farpoint.training.reporting import Stopped
+from farpoint.training.resuming import STATE_OF_FORMAT_1
+from farpoint.training.run import MODEL_CHANGED, Run
 from farpoint.training.saving import Saving
 from farpoint.training.settings import (
     Batch,
@@ -49,6 +57,8 @@ from farpoint.training.settings import (
     check_positive,
 )
 from farpoint.training.side_by_side import at_each
+from farpoint.training.state import Snapshot
+from farpoint.training.untouched import found_from, iterator_among, untouched
 
 M = TypeVar("M", bound=nn.Module)
 
@@ -118,11 +128,7 @@ class Trainer(Generic[M]):
         selections = arguments.selections(self._sites, dataset, rows, where)
         template = copy_on(model, _CPU)
         template = template if template.training else template.train()
-        functions = {"loss": loss, "scheduler": scheduler}
-        own = RunState(
-            functions, template, self._sites, is_strict=check_code, repeats_steps=not privacy
-        )
-        self._recipe = Recipe(template, loss, optimizer, scheduler, settings, own)
+        self._recipe = Recipe(template, loss, optimizer, scheduler, settings)
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
         start = keeper.read() if keeper else None
         if start and lineage.is_blank(start.step, start.notes):
@@ -140,37 +146,61 @@ class Trainer(Generic[M]):
                 "back would get other records: draw them here with a seed, and give them as rows"
             )
         check_agreement(datasets.values(), self._may_differ)
-        own.shared.accept_edits()
-        saving = None
+        saving, self._loss_has_state = None, False
         if keeper:
             code = Fingerprint(template, loss=loss, scheduler=scheduler, where=where)
-            with own.shared.untouched():
+            with untouched(found := self._found()):
                 run_terms = terms.terms_of(self._recipe, datasets, saved)
+            draws = saved.get(terms.GENERATORS, owned_generators.states_of(found))
+            run_terms[terms.GENERATORS] = draws
             saving = Saving(
                 keeper, checkpoint_every, lambda: run_terms | {terms.CODE: code.lasting()}
             )
             # Now, so that a term which cannot be written costs no training.
             json.dumps(run_terms)
             if start:
+                # A checkpoint leaves out of its fingerprint whatever the run has changed.
+                changed = code.at_start().keys() - saved.get(terms.CODE, code.at_start()).keys()
+                has_tensors = any(map(kept.are_among, start.parts.values()))
+                self._loss_has_state = bool(changed) or has_tensors
                 compared = {terms.CODE: code.at_start()} if check_code else {terms.CONDITION: {}}
                 terms.check_same(saved, run_terms | compared, datasets, keeper.title)
                 terms.check_same_records(pins, datasets, is_strict=check_code)
+                if check_code:
+                    terms.check_same_start(start, template, keeper.title)
+                owned_generators.restore(found, draws, keeper.title)
         spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
         self._saving, self._has_said_spending = saving, False
         self._link_watch = LinkWatch(settings, checkpoint_every if keeper else None)
         self._run = Run(
-            session, self._recipe, datasets, start, saving, spending, outlives_sites=outlives_sites
+            *(session, self._recipe, datasets, start, saving, spending),
+            outlives_sites=outlives_sites,
+            is_strict=check_code,
         )
+        is_at_sites = isinstance(keeper, checkpoints.AtSites)
+        room_bytes = looks.ROOM_BYTES_AT_SITES if is_at_sites else looks.ROOM_BYTES_IN_A_FILE
+        self._looks = looks.Looks(
+            self._run.timeline.journal.looks, room_bytes, is_strict=check_code
+        )
+        self._has_fitted = self._has_told_step = False
+        self._skipped_to = 0
+        """The step to which a look before the first `fit` had to catch up."""
 
     @property
     def step(self) -> int:
-        """How many steps have been taken, in this process and before its checkpoint."""
-        return self._federation.step
+        """How many steps have been taken. Before the first `fit`, that is the checkpoint's step."""
+        self._has_told_step = True
+        return self._step
+
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether the script has yet to get to its checkpoint, and so repeats what it has done."""
+        return self._run.resumption is not None
 
     @property
     def sites(self) -> list[str]:
         """Those that take part now."""
-        return list(self._federation.names)
+        return sorted(self._sites) if self._unbegun else list(self._federation.names)
 
     @property
     def losses(self) -> dict[int, dict[str, float]]:
@@ -196,11 +226,15 @@ class Trainer(Generic[M]):
         steps: int | None = None,
         report: Callable[[Event], None] | None = None,
         progress: bool = True,
+        *,
+        watch: Callable[[Event], None] | None = None,
     ) -> None:
         """Train until `steps` have been taken in all. Returns once every site has finished them.
 
-        `report` is given each event in order, on this thread. If it raises, training stops at that
-        event's step, and the checkpoint is written. With privacy, `steps` is by default all.
+        `report` is given each event in order, on this thread, and the next step waits for it. If it
+        raises, training stops at that step, and the checkpoint is written. `watch` is given new
+        events too, and nothing waits for it, so it must change nothing that training reads. With
+        privacy, `steps` is by default all.
         """
         spending = self.spending
         steps = spending.steps if spending and steps is None else steps
@@ -211,17 +245,28 @@ class Trainer(Generic[M]):
         if spending and progress and not self._has_said_spending:
             print(f"Privacy: {spending}.", file=sys.stderr)
             self._has_said_spending = True
-        with progress_bar(self.step, steps, progress) as show:
+        if steps < self._skipped_to:
+            raise fp.SetupError(
+                f"a look at the model took this Trainer to step {self._skipped_to}, that of its "
+                f"checkpoint, so it cannot repeat the fit to step {steps}: look after the fits"
+            )
+        self._has_fitted = True
+        with progress_bar(self._run.step, steps, progress) as show:
 
-            def watch(event: Event) -> None:
+            def note(event: Event) -> None:
                 show(event)
-                if self._saving and self._saving.is_under_way:
+                if self.is_catching_up or (self._saving and self._saving.is_under_way):
                     self._link_watch.restart()
                 else:
                     self._link_watch.note_step(event.step, self._federation.members)
+                if watch and not self.is_catching_up:
+                    try:
+                        watch(event)
+                    except BaseException as reason:
+                        raise Stopped(self._run.step, reason) from None
 
             self._link_watch.restart()
-            self._run.fit(steps, report, watch)
+            self._run.fit(steps, report, note)
 
     def evaluate(
         self,
@@ -242,62 +287,162 @@ class Trainer(Generic[M]):
 
         With privacy, the result is the noised mean of each record's value, cut to ±`bound`.
         """
-        federation = self._run.as_reported()
+        names = dict(dataset) if isinstance(dataset, Mapping) else dataset
+        call = f"evaluate{names, looks.rows_text(rows), local_statistics, bound}"
+        functions = {"metric": metric, "summary": summary, "where": where}
+        call += str([name for name, each in functions.items() if each])
+        code = Fingerprint(nn.Identity(), at_sites=False, **functions) if self._saving else None
+        look = self._look(call, code.at_start() if code else {})
+        is_paid = self._recipe.settings.privacy is not None
+        if (saved := self._recalled(look, is_paid=is_paid)) is not None:
+            answers: dict[str, Any] = msgspec.msgpack.decode(saved)
+            return answers
+        federation = self._to_look_at(in_full=is_paid or (not metric and self._loss_has_state))
         datasets = self._to_evaluate(dataset, rows, where)
-        if metric is None and not self._recipe.own_state.shared.can_go_back:
-            raise ValueError(
-                "loss draws from an iterator, so evaluating with it would change training: give "
-                "evaluate a metric"
-            )
-        untouched = self._recipe.own_state.shared.untouched
-        recipe, settle = self._recipe, self._run.roster.settle
-        if recipe.settings.privacy:
-            bound = (_METRIC_BOUND if metric else _LOSS_BOUND) if bound is None else bound
-            check_positive("bound", bound)
-            if summary:
-                raise ValueError("with privacy no value for each record is kept: leave summary out")
-            with untouched():
-                independence.check_metric(metric or recipe.loss, recipe.model, datasets[0])
-        metric = metric or recipe.loss
         try:
-            models = consensus.for_evaluation(
-                federation, recipe.settings.keep_local, local_statistics=local_statistics
-            )
-            if bound is None or not recipe.settings.privacy:
-                evaluation = Evaluation(metric, summary, recipe.model, recipe.settings, settle)
-                with untouched():
-                    return evaluation.run(models, datasets)
-            noise = self._run.pay_for_evaluation(datasets)
-            with untouched():
-                return private_steps.noised_means(
-                    metric, models, datasets, bound=bound, noise=noise, seed=recipe.settings.seed
-                )
+            answers = self._measured(federation, datasets, metric, summary, bound, local_statistics)
         except fp.FarpointError:
             # One cause fails many operations. The session must not raise the rest at a later fit.
-            settle((fp.FarpointError,))
+            self._run.roster.settle((fp.FarpointError,))
             raise
+        if code and not self.is_catching_up:
+            look.code, look.result = code.lasting(), looks.encoded_numbers(answers)
+            self._looks.keep(look)
+            if is_paid:
+                # So that a script which is run again does not pay again.
+                self._run.save()
+        return answers
 
     def model(self, site: "fp.Site | str | None" = None) -> M:
         """The sites' common model, on the CPU and in evaluation mode.
 
         What is kept local is that site's own if one is given, and otherwise the sites' mean.
         """
-        federation = self._run.as_reported()
         name = site.name if isinstance(site, fp.Site) else site
-        if name is not None and name not in federation.names:
-            raise ValueError(f"site is {name!r}: give one of {federation.names}")
-        kept = self._recipe.settings.keep_local if name else ()
-        model: M = consensus.fetched(federation, kept, federation.names.index(name) if name else 0)
-        return model
+        if name is not None and name not in self.sites:
+            raise ValueError(f"site is {name!r}: give one of {self.sites}")
+        look = self._look(f"model({name!r})", {})
+        model: Any
+        if (saved := self._recalled(look, is_paid=False)) is not None:
+            model = looks.decoded_model(saved, self._federation.members[0])
+        else:
+            federation = self._to_look_at(in_full=False)
+            local = self._recipe.settings.keep_local if name else ()
+            model = consensus.fetched(
+                federation, local, federation.names.index(name) if name else 0
+            )
+            if self._saving and not self.is_catching_up:
+                look.result = looks.encoded_model(model, self._looks.room_bytes)
+                self._looks.keep(look)
+        return cast(M, model)
 
     @property
     def _federation(self) -> Federation:
         return self._run.federation
 
+    @property
+    def _unbegun(self) -> Snapshot | None:
+        """The checkpoint, until a `fit` begins to catch up with it."""
+        resumption = self._run.resumption
+        return resumption.start if resumption and not resumption.has_begun else None
+
+    @property
+    def _step(self) -> int:
+        return start.step if (start := self._unbegun) else self._run.step
+
+    def _look(self, call: str, code: dict[str, str]) -> Look:
+        is_first = self._saving and not self._has_fitted and not self._step
+        return Look(self._step, call, code, looks.calling_line() if is_first else "")
+
+    def _recalled(self, look: Look, *, is_paid: bool) -> bytes | None:
+        """What the checkpoint's run was given. None if the sites are to be asked."""
+        resumption = self._run.resumption
+        if self._unbegun and not self._has_told_step:
+            # The very line that measured the untrained model does so again.
+            first = Look(0, look.call, look.code, looks.calling_line())
+            if (saved := self._looks.recall(first, again=False)) and saved.result:
+                return saved.result
+        if not resumption or self._unbegun:
+            saved = self._looks.recall(look, again=False) if is_paid else None
+            return saved.result if saved else None
+        saved = self._looks.recall(look, again=not is_paid)
+        if saved and saved.result:
+            return saved.result
+        if resumption.is_at_end:
+            return None
+        reason = "has no room for its result" if saved else "is of a run that made no such call"
+        raise fp.SetupError(
+            f"{look.call.partition('(')[0]} was called at step {look.step}, and "
+            f"{resumption.title}, which is of step {resumption.start.step}, {reason}. Fit to that "
+            "step first, or leave the call out while `trainer.is_catching_up`"
+        )
+
+    def _to_look_at(self, *, in_full: bool) -> Federation:
+        """Before the first `fit`, a checkpoint's tensors serve, unless Python's state matters."""
+        if start := self._unbegun:
+            of_format_1 = any(STATE_OF_FORMAT_1[1] in own for own in start.parts.values())
+            if not (in_full or start.notes.get(MODEL_CHANGED, of_format_1)):
+                return looks.view_of(start, self._run.timeline)
+            self._run.fit(start.step, None, lambda _: None)
+            self._skipped_to = start.step
+        return self._run.to_look_at()
+
+    def _measured(
+        self,
+        federation: Federation,
+        datasets: list[Records],
+        metric: Metric | None,
+        summary: Callable[[Any], Any] | None,
+        bound: float | None,
+        local_statistics: bool,
+    ) -> dict[str, Any]:
+        recipe, settings, found = self._recipe, self._recipe.settings, self._found()
+        if metric is None and (path := iterator_among(found)):
+            raise ValueError(
+                f"{path} is an iterator, so evaluating with loss would change training: give "
+                "evaluate a metric"
+            )
+        if settings.privacy:
+            bound = (_METRIC_BOUND if metric else _LOSS_BOUND) if bound is None else bound
+            check_positive("bound", bound)
+            if summary:
+                raise ValueError("with privacy no value for each record is kept: leave summary out")
+            with untouched(found):
+                independence.check_metric(metric or recipe.loss, recipe.model, datasets[0])
+        metric = metric or recipe.loss
+        models = consensus.for_evaluation(
+            federation, settings.keep_local, local_statistics=local_statistics
+        )
+        if bound is None or not settings.privacy:
+            settle = self._run.roster.settle
+            evaluation = Evaluation(metric, summary, recipe.model, settings, settle)
+            with untouched(found), self._keeping_tensors():
+                return evaluation.run(models, datasets)
+        noise = self._run.pay_for_evaluation(datasets)
+        with untouched(found):
+            return private_steps.noised_means(
+                metric, models, datasets, bound=bound, noise=noise, seed=settings.seed
+            )
+
+    def _found(self) -> list[Found]:
+        recipe = self._recipe
+        roots = {"loss": recipe.loss, "scheduler": recipe.scheduler, "model": recipe.model}
+        weights = {id(each) for _, each in named_tensors(recipe.model)}
+        return [each for each in found_from(roots) if id(each.value) not in weights]
+
+    @contextlib.contextmanager
+    def _keeping_tensors(self) -> Iterator[None]:
+        timeline = self._run.timeline
+        copies = kept.Copies(timeline.witness, timeline.known_tensors())
+        try:
+            yield
+        finally:
+            copies.restore(timeline.known_tensors())
+
     def _spending(self, privacy: Privacy, spent: Any, datasets: list[Records]) -> Spending:
         recipe = self._recipe
         independence.check_layers(recipe.model)
-        with recipe.own_state.shared.untouched():
+        with untouched(self._found()):
             independence.check_loss(recipe.loss, recipe.model, datasets[0])
         if spent:
             return Spending.from_notes(privacy, spent)

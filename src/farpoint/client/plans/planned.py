@@ -211,7 +211,7 @@ def consult(function: Callable[..., R], *args: Any) -> R:
     """Call `function`. A plan calls it again before it skips its own Python, and takes another
     answer for another case. It must change nothing, and take and give plain values.
     """
-    capture = issue.current_capture()
+    capture = issue.receiving_capture()
     answer: R = (
         capture.consult(function, args) if isinstance(capture, CallCapture) else function(*args)
     )

@@ -32,6 +32,13 @@ _CLOSE_WAITS_MAX = 5
 _CLOSE_PASSES_AFTER_S = 1.0
 _CLOSED = Failure.of(errors.ObjectLost, "the session is closed")
 
+dry_threads: set[int] = set()
+"""Those whose instructions are not sent. They need no credit, and no living site."""
+
+
+def is_dry() -> bool:
+    return bool(dry_threads) and threading.get_ident() in dry_threads
+
 
 class Loop(Network, Protocol):
     """The thread that does a session's I/O, or a simulation of it."""
@@ -162,6 +169,8 @@ class Courier:
 
     def reserve(self, stream: Stream, note: Note) -> None:
         """Wait for credit and take it. Raises if the stream is lost."""
+        if dry_threads and is_dry():
+            return
         while stream.room <= 0 or stream.room_bytes <= 0 or stream.failure:
             if stream.failure:
                 raise self.error(stream.failure)

@@ -2,7 +2,8 @@
 
 import contextlib
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from typing import Protocol
 
 import torch
 
@@ -39,6 +40,44 @@ captures: dict[int, Capture] = {}
 """By the id of the thread."""
 
 
+class Relay(Capture):
+    """Sees every instruction, and passes it on to the capture around it, or to its stream."""
+
+    def __init__(self, outer: Capture | None) -> None:
+        self.outer = outer
+
+    def take(self, *issued: Issued) -> None:
+        _submit_to(self.outer, issued)
+
+    def uploaded(self, tensor: torch.Tensor, storage: Storage) -> None:
+        if self.outer is not None:
+            self.outer.uploaded(tensor, storage)
+
+
+class Watcher(Protocol):
+    """Follows one call's Python for a `Witness`."""
+
+    def mark(self, label: str | None, is_digested: bool) -> None: ...
+
+    def admits_skip(self, scope: object, key: Hashable) -> bool:
+        """Whether it knows what a call with these guards issues."""
+
+
+watchers: dict[int, Watcher] = {}
+"""By the id of the thread."""
+
+
+def current_watcher() -> Watcher | None:
+    return watchers.get(threading.get_ident()) if watchers else None
+
+
+def set_capture(thread: int, capture: Capture | None) -> None:
+    if capture is None:
+        captures.pop(thread, None)
+    else:
+        captures[thread] = capture
+
+
 class _Diversion(Capture):
     def __init__(self, sink: Sink) -> None:
         self._sink = sink
@@ -67,9 +106,15 @@ def current_capture() -> Capture | None:
     return captures.get(threading.get_ident()) if captures else None
 
 
+def receiving_capture() -> Capture | None:
+    """The one that has what this thread issues in the end."""
+    capture = current_capture()
+    return capture.outer if isinstance(capture, Relay) else capture
+
+
 def diversion_id() -> int | None:
     """It tells the `diverted` block that this thread is in, if any, from those around it."""
-    capture = current_capture()
+    capture = receiving_capture()
     return id(capture) if isinstance(capture, _Diversion) else None
 
 
@@ -85,7 +130,11 @@ def issue(
 
 
 def _submit(*issued: Issued) -> None:
-    if (capture := current_capture()) is not None:
+    _submit_to(current_capture(), issued)
+
+
+def _submit_to(capture: Capture | None, issued: Sequence[Issued]) -> None:
+    if capture is not None:
         capture.take(*issued)
     else:
         issued[0][0].courier.submit([(each[0].stream, each[1], each[2]) for each in issued])

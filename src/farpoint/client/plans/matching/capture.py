@@ -6,8 +6,8 @@ from typing import Any
 
 from farpoint.client.plans.matching.matcher import Matcher
 from farpoint.client.transport import issue
-from farpoint.client.transport.courier import Courier
-from farpoint.client.transport.holding import Held, Hold, Segment, send_as_issued
+from farpoint.client.transport.courier import Courier, is_dry
+from farpoint.client.transport.holding import Held, Hold, Segment, one_by_one, send_as_issued
 from farpoint.client.transport.stream import Stream
 
 _ANSWERS_MAX = 64
@@ -32,7 +32,7 @@ class CallHold(Hold):
     def __init__(self, matcher: Matcher, *, keeps_log: bool) -> None:
         super().__init__(matcher.calls_max, keeps_log=keeps_log)
         self.matcher = matcher
-        self.is_eager = False
+        self.is_eager, self._is_dry = False, is_dry()
         self.outcomes: set[bool | None] = set()
         self._streams: dict[Stream, None] = {}
         self._torn_segments = 0
@@ -40,7 +40,10 @@ class CallHold(Hold):
         self._has_overrun = self._is_counted = self._is_end_queued = False
 
     def send(self, segment: Segment) -> None:
-        if self._torn_segments:
+        if self._is_dry:
+            for stream, parts in segment.items():
+                send_as_issued(stream, [it for it in one_by_one(parts) if isinstance(it, int)])
+        elif self._torn_segments:
             self._torn_segments -= 1
             self.outcomes.add(False)
             for stream, parts in segment.items():

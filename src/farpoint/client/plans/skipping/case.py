@@ -22,7 +22,7 @@ from farpoint.client.plans.skipping.scalars import Rule, infer_rule
 from farpoint.client.plans.skipping.snapshot import Snapshot
 from farpoint.client.pointer import Pointer
 from farpoint.client.pytorch import increment_versions
-from farpoint.client.transport.courier import Courier, Entry
+from farpoint.client.transport.courier import Courier, Entry, is_dry
 from farpoint.client.transport.holding import has_room_for
 from farpoint.client.transport.storage import Storage
 from farpoint.client.transport.stream import Stream
@@ -281,6 +281,9 @@ class Case:
         return not operator.length_hint(unsent)
 
     def _submit(self, entries: list[Entry], unsent: Iterable[Entry]) -> None:
+        if is_dry():
+            list(unsent)
+            return
         with self.courier.ticket_order:
             if self._ticket_count:
                 first_ticket = self.courier.new_ids(self._ticket_count)

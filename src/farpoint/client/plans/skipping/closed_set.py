@@ -68,7 +68,7 @@ _CLIENT_ENTRIES = (
     *("farpoint.client.dispatch.", "farpoint.client.device.", "farpoint.client.plans.skipping."),
 )
 _CLIENT_FUNCTIONS = _words(
-    "Plan.__call__ Plan.__get__ Plan.__getattr__ consult Site.device __getattr__"
+    "Plan.__call__ Plan.__get__ Plan.__getattr__ consult section Site.device __getattr__"
 )
 
 

@@ -17,6 +17,7 @@ from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.observation import Holdings, Observation, Sample, Tracing
 from farpoint.client.plans.skipping.snapshot import Snapshot
 from farpoint.client.plans.skipping.tracer import Code
+from farpoint.client.transport import issue
 from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.storage import add_cache
 from farpoint.wire.limits import HOLD_S
@@ -130,6 +131,9 @@ class Skipper:
             self.obstacle = str(obstacle)
             return None, CallCapture(self._matchers), None
         key = scope.snapshot.fingerprint, gradients.fingerprint, pytorch.ambient(), *arguments.key
+        watcher = issue.current_watcher()
+        if watcher and not watcher.admits_skip(scope, key) and key in self._cases:
+            return None, CallCapture(self._matchers), None
         for case in self._cases.get(key, ()):
             if case.is_lost():
                 continue

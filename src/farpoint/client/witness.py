@@ -1,0 +1,363 @@
+"""Watches what a function's Python issues, and can run that Python again with nothing computed.
+
+Python reaches a site only through instructions, and learns only what it reads. So a digest of the
+one and a record of the other stand for any state that it keeps. A dry call sends nothing, and its
+reads are answered from the record. What it makes or writes is hollow until it is filled.
+
+Only the sections that the function marks are watched, since a mean's route changes from run to run.
+A plan may skip a call only after one with the same guards has been watched, and counts as that one.
+"""
+
+import contextlib
+import dataclasses
+import threading
+import weakref
+from array import array
+from collections import deque
+from collections.abc import Callable, Hashable, Iterator, Mapping
+from typing import Any, TypeAlias, TypeVar
+
+import msgspec
+import torch
+import xxhash
+from torch import Tensor
+
+from farpoint import errors
+from farpoint.client.devices import place_of
+from farpoint.client.plans import Plan
+from farpoint.client.pointer import location_of, point_at
+from farpoint.client.record_function import Function, name_and_writes, record
+from farpoint.client.site_streams import nowhere
+from farpoint.client.transport import issue
+from farpoint.client.transport.courier import dry_threads
+from farpoint.client.transport.storage import Place, Storage, empty_caches
+from farpoint.client.transport.stream import Note, Waiter
+from farpoint.wire import frames, tensors
+from farpoint.wire import instructions as ins
+from farpoint.wire.layout import Layout
+from farpoint.wire.replies import Answer, Failure
+
+T = TypeVar("T")
+
+_HARMLESS = (ins.Open, ins.OpenPrivate, ins.Catalogue, ins.Mark)
+"""Requests that a dry call makes in earnest."""
+_KEYS_MAX = 1024
+
+
+class Reading(msgspec.Struct, array_like=True, gc=False):
+    failure: Failure | None
+    data: bytes
+    layouts: list[Layout | None]
+
+
+class Account(msgspec.Struct, array_like=True, gc=False):
+    """What one call's Python issued and read."""
+
+    digest: int = 0
+    events: int = 0
+    """Its instructions, and the beginnings and ends of its sections."""
+    readings: list[Reading | None] = []
+    is_whole: bool = False
+    """Otherwise an exception ended it."""
+
+
+class CutShort(BaseException):
+    """Ends a dry call where the recorded one ended, or where a read has no answer."""
+
+
+class Kept:
+    """A storage that a watched call has used, and that has outlived it."""
+
+    __slots__ = ("_home", "_storage", "call", "is_hollow", "is_made", "is_written", "name", "role")
+
+    def __init__(self, storage: Storage, call: int, section: int, label: str, number: int) -> None:
+        self._storage, self._home = weakref.ref(storage), storage.place
+        self.call, self.name = call, f"{call}.{section}.{number}"
+        """The name is the same in every run of the same program."""
+        self.role = label, number, storage.size_bytes
+        """That is the same for what a section makes at each call, and at each site."""
+        self.is_made = self.is_written = self.is_hollow = False
+
+    @property
+    def device(self) -> torch.device:
+        return self._home.device
+
+    @property
+    def is_missing(self) -> bool:
+        return self.is_hollow or self._home.stream.failure is not None
+
+    def whole(self) -> Tensor | None:
+        """All its bytes, unless it has been dropped."""
+        if (storage := self._storage()) is None:
+            return None
+        layout = Layout.contiguous("uint8", (max(storage.size_bytes, 0),))
+        return point_at(storage, tensors.interned(layout))
+
+
+class _Section(issue.Relay):
+    def __init__(self, call: "_Call", label: str, is_digested: bool) -> None:
+        super().__init__(issue.current_capture())
+        self.call, self.label, self.is_digested = call, label, is_digested
+        self.numbers: dict[int, int] = {}
+        self.is_diverted = issue.diversion_id() is not None
+
+    def take(self, *issued: issue.Issued) -> None:
+        passed = [sent for each in issued if (sent := self.call.see(self, each))]
+        if passed:
+            super().take(*passed)
+
+
+class _Call:
+    def __init__(self, witness: "Witness", past: Account | None) -> None:
+        self.witness, self.past = witness, past
+        self.account, self.hash = Account(), xxhash.xxh3_64()
+        self.labels: list[str] = []
+        self.seen: dict[int, Kept] = {}
+        self.unmade: set[int] = set()
+        """The results of a function of one record, which exist nowhere."""
+        self.may_skip = True
+        self.guards: tuple[dict[Hashable, Any], Hashable] | None = None
+        self._unread = deque(past.readings if past else ())
+
+    def admits_skip(self, scope: object, key: Hashable) -> bool:
+        known = self.witness._watched.setdefault(scope, {})
+        self.guards = known, key
+        return self.may_skip and key in known
+
+    def mark(self, label: str | None, is_digested: bool) -> None:
+        self._count()
+        thread, inner = threading.get_ident(), issue.current_capture()
+        if isinstance(inner, _Section):
+            issue.set_capture(thread, inner.outer)
+        if label:
+            self.labels.append(label)
+            issue.set_capture(thread, _Section(self, label, is_digested))
+
+    def see(self, section: _Section, issued: issue.Issued) -> issue.Issued | None:
+        """Gives what is to be sent in its place."""
+        place, item, note, storages = issued
+        if isinstance(item, ins.SaveGenerator | ins.LoadGenerator):
+            # The client adds these wherever the thread holds a generator's state.
+            if not (self.witness.is_dry and isinstance(item, ins.SaveGenerator)):
+                return issued
+            # That state may be loaded long after the dry call.
+            place.courier.submit(((place.stream, item, note),))
+            return None
+        self._count()
+        numbers = section.numbers
+        for storage in storages:
+            if storage.id not in numbers:
+                numbers[storage.id] = number = len(numbers)
+                if storage.id not in self.seen:
+                    self.seen[storage.id] = self.witness._kept.get(storage) or Kept(
+                        storage, self.witness.calls, len(self.labels), section.label, number
+                    )
+        terms: Any = type(item).__name__
+        if isinstance(call := item.call if isinstance(item, ins.Measure) else item, ins.Call):
+            terms = note.definitions[0].signature, call.offsets, call.scalars
+            if section.is_diverted:
+                self.unmade.update(call.results)
+            else:
+                self._note_made(*call.results)
+            for at in name_and_writes(note.definitions[0])[1]:
+                written = self.seen[call.operands[at]]
+                written.is_written, written.is_hollow = True, self.witness.is_dry
+        elif isinstance(item, ins.Upload | ins.Receive):
+            terms = item.layout, getattr(item, "data", None)
+            self._note_made(item.result)
+        elif isinstance(item, ins.Fetch | ins.Send):
+            terms = terms, item.layout, item.offset
+        elif isinstance(item, ins.Seed):
+            terms = item.seed
+        if section.is_digested:
+            self.hash.update(frames.encode(terms))
+            self.hash.update(array("q", [numbers[each.id] for each in storages]))
+        if not self.witness.is_dry:
+            is_read = isinstance(item, ins.Fetch | ins.Measure)
+            return (place, item, self._recording(note), storages) if is_read else issued
+        if isinstance(item, _HARMLESS):
+            place.courier.submit(((place.stream, item, note),))
+        elif note.waiter:
+            self._answer(item, note.waiter)
+        return None if note.waiter or isinstance(item, ins.Seed) else issued
+
+    def _note_made(self, *ids: int) -> None:
+        for each in ids:
+            self.seen[each].is_made, self.seen[each].is_hollow = True, self.witness.is_dry
+
+    def _count(self) -> None:
+        if self.past and not self.past.is_whole and self.account.events >= self.past.events:
+            raise CutShort
+        self.account.events += 1
+
+    def _recording(self, note: Note) -> Note:
+        witness, waiter, readings = self.witness, note.waiter, self.account.readings
+        assert waiter
+        at = len(readings)
+        readings.append(None)
+
+        def keep(answer: Answer) -> None:
+            witness.room_bytes -= sum(map(len, answer.data))
+            if witness.room_bytes >= 0:
+                readings[at] = Reading(answer.failure, b"".join(answer.data), answer.layouts)
+            waiter.finish(answer)
+
+        return dataclasses.replace(note, waiter=Waiter(keep))
+
+    def _answer(self, request: ins.Instruction, waiter: Waiter) -> None:
+        if not isinstance(request, ins.Fetch | ins.Measure):
+            return waiter.finish(Answer(0))
+        reading = self._unread.popleft() if self._unread else None
+        if reading and isinstance(request, ins.Fetch) and not reading.failure:
+            is_same = len(reading.data) == tensors.packed(request.layout).span_bytes
+            reading = reading if is_same else None
+        self.account.readings.append(reading)
+        if reading is None:
+            raise CutShort
+        self.witness.room_bytes -= len(reading.data)
+        waiter.finish(Answer(0, reading.failure, [memoryview(reading.data)], reading.layouts))
+
+
+class Witness:
+    """The Trainer's view of the researcher's Python. One thread uses it at a time."""
+
+    Account: TypeAlias = Account
+    CutShort: TypeAlias = CutShort
+    Kept: TypeAlias = Kept
+
+    def __init__(self, room_bytes: int, absence: str) -> None:
+        """`absence` is the error for any use of a hollow tensor."""
+        self.room_bytes = room_bytes
+        """For the values that calls read."""
+        self.calls = 0
+        self.account = Account()
+        """That of the last call, even if it raised."""
+        self.labels: list[str] = []
+        """Those of the last call's sections."""
+        self.is_dry = False
+        self._absence = Failure.of(errors.SetupError, absence)
+        self._kept: weakref.WeakKeyDictionary[Storage, Kept] = weakref.WeakKeyDictionary()
+        self._watched: weakref.WeakKeyDictionary[Any, dict[Hashable, Any]]
+        self._watched = weakref.WeakKeyDictionary()
+        self._hidden: list[Kept] = []
+        self._nowheres: dict[Place, Place] = {}
+
+    def call(
+        self, function: Callable[..., T], *args: Any, past: Account | None, may_skip: bool = False
+    ) -> T:
+        """`past` is for a dry call. `may_skip` says that a plan's guards cover its digest."""
+        thread, outer, call = threading.get_ident(), issue.current_capture(), _Call(self, past)
+        call.may_skip = may_skip and (past is None or past.is_whole)
+        self.calls += 1
+        try:
+            issue.watchers[thread] = call
+            if isinstance(function, Plan):
+                # A plan takes no part inside another capture. It sees for itself that this is dry.
+                issue.set_capture(thread, None)
+            result = function(*args)
+            call.account.is_whole = True
+            return result
+        finally:
+            issue.watchers.pop(thread, None)
+            issue.set_capture(thread, outer)
+            self._close(call)
+
+    @contextlib.contextmanager
+    def dry(self) -> Iterator[None]:
+        """Inside, this thread sends nothing. Outside, whatever is hollow raises when it is used."""
+        if self.is_dry:
+            yield
+            return
+        thread, outer = threading.get_ident(), issue.current_capture()
+        try:
+            self.is_dry = True
+            dry_threads.add(thread)
+            issue.set_capture(thread, _Void())
+            for kept in self._hidden:
+                if kept.is_hollow and (storage := kept._storage()):
+                    storage.place = kept._home
+            yield
+        finally:
+            issue.set_capture(thread, outer)
+            dry_threads.discard(thread)
+            self.is_dry = False
+            self._hide()
+
+    def hollow_out(self, tensor: Tensor) -> None:
+        """In a dry block: its value is that of an earlier moment."""
+        storage = location_of(tensor)[0]
+        self._kept.setdefault(storage, Kept(storage, 0, 0, "", 0)).is_hollow = True
+
+    def kept(self, besides: list[Tensor]) -> list[Kept]:
+        """In the order of their first use."""
+        known = {location_of(each)[0] for each in besides}
+        return [kept for storage, kept in list(self._kept.items()) if storage not in known]
+
+    def replace(self, tensor: Tensor, value: Tensor) -> bool:
+        """Give a tensor and all its views the storage of `value`, which must not be used again.
+
+        Unlike `copy_`, that mends a failed or hollow one. False if their storages differ in form.
+        """
+        (old, *form), (new, *other) = location_of(tensor), location_of(value)
+        if (old.size_bytes, form) != (new.size_bytes, other):
+            return False
+        old.id, new.id, old._life, new._life = new.id, old.id, new._life, old._life
+        old.place, new.place = new.place, old.place
+        if kept := self._kept.get(old):
+            kept._home, kept.is_hollow = old.place, self.is_dry
+        # Plans remember ids.
+        empty_caches()
+        return True
+
+    @staticmethod
+    def is_missing(tensor: Tensor) -> bool:
+        return location_of(tensor)[0].place.stream.failure is not None
+
+    @staticmethod
+    def sum_dry(function: Function, fields: Mapping[str, Tensor]) -> Any:
+        """What `PrivateDataset.sum` does in Python, for a dataset with these fields."""
+        place = place_of(next(iter(fields.values())).device)
+        layouts = {
+            name: tensors.interned(Layout.contiguous(location_of(each)[1].dtype, each.shape[1:]))
+            for name, each in fields.items()
+        }
+        recording = record(function, layouts, place)
+        vector = recording.vector
+        return recording.unpack(point_at(Storage(place, vector.span_bytes), vector))
+
+    def _close(self, call: _Call) -> None:
+        account, labels = call.account, call.labels
+        account.digest = call.hash.intdigest()
+        if call.guards:
+            known, key = call.guards
+            if not account.events and call.may_skip and key in known:
+                (account.digest, account.events), labels = known[key]
+            elif account.is_whole and len(known) < _KEYS_MAX:
+                known[key] = (account.digest, account.events), labels
+        self.account, self.labels = account, labels
+        for object_id, kept in call.seen.items():
+            if (storage := kept._storage()) and object_id not in call.unmade:
+                self._kept.setdefault(storage, kept)
+
+    def _hide(self) -> None:
+        self._hidden = [each for each in list(self._kept.values()) if each.is_hollow]
+        for kept in self._hidden:
+            if storage := kept._storage():
+                home = kept._home
+                if home not in self._nowheres:
+                    self._nowheres[home] = nowhere(
+                        home.courier, home.stream.site, home.device, self._absence
+                    )
+                storage.place = self._nowheres[home]
+
+
+def section(label: str | None, is_digested: bool = True) -> None:
+    """Begin a section of a watched call, or with None end it. A plan may still skip that call."""
+    if watcher := issue.current_watcher():
+        watcher.mark(label, is_digested)
+
+
+class _Void(issue.Capture):
+    def take(self, *issued: issue.Issued) -> None:
+        if any(note.waiter for _, _, note, _ in issued):
+            raise CutShort

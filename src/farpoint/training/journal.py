@@ -1,0 +1,93 @@
+"""All that a run's Python has been through, in order, so that a new process can go through it too.
+
+A checkpoint holds the journal beside the tensors. It never holds a Python object of the researcher.
+"""
+
+from typing import Any
+
+import msgspec
+
+import farpoint as fp
+
+
+class Cohort(msgspec.Struct, array_like=True):
+    """What a step's Python sees of one site's records."""
+
+    count: int
+    least: int
+    fields: dict[str, tuple[str, list[int], list[int]]]
+    """Each one's type, the shape of a record, and its strides."""
+
+
+class _Entry(msgspec.Struct, array_like=True, gc=False):
+    pass
+
+
+class Stepped(_Entry, tag=0):
+    account: fp.Witness.Account | None
+    """None if its Python cannot be run again."""
+    settings: int = 0
+    """A digest of the optimizers' groups before it."""
+    losses: list[float] | None = None
+    is_reported: bool = False
+
+
+class Regrouped(_Entry, tag=1):
+    """The run began, went back, or changed its sites."""
+
+    back_to: int | None
+    """How many entries there were when the snapshot was taken that it went on from."""
+    cohorts: dict[str, Cohort]
+    made: dict[str, fp.Witness.Account]
+    """Of making a newcomer's model and optimizer."""
+    is_whole: bool = False
+
+
+class Told(_Entry, tag=2):
+    is_loss: bool
+    fields: list[Any]
+    is_reported: bool = False
+
+
+class Adjusted(_Entry, tag=3):
+    """The Trainer set the optimizers' groups and the schedules."""
+
+    outlines: dict[str, Any]
+
+
+class FitBegan(_Entry, tag=4):
+    """What follows came after the script's edits."""
+
+
+class Failed(_Entry, tag=5):
+    """`fit` raised for a NaN."""
+
+    message: str
+
+
+Entry = Stepped | Regrouped | Told | Adjusted | FitBegan | Failed
+
+
+class Look(msgspec.Struct, array_like=True):
+    """A call of `evaluate` or `model`."""
+
+    step: int
+    call: str
+    code: dict[str, str]
+    """The fingerprint of the functions that it was given."""
+    line: str
+    """For one before the first `fit`: where the script made it."""
+    result: bytes | None = None
+    """None if there was no room for it."""
+
+
+class Journal(msgspec.Struct, array_like=True):
+    entries: list[Entry] = []
+    looks: list[Look] = []
+
+    def encoded(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def decoded(cls, data: bytes) -> "Journal":
+        return msgspec.msgpack.decode(data, type=cls)

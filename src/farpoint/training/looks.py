@@ -1,0 +1,148 @@
+"""What `evaluate` and `model` gave, for a script that asks again while it catches up."""
+
+import contextlib
+import dataclasses
+import linecache
+import os
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+import numpy as np
+import torch
+import xxhash
+from torch import Tensor, nn
+
+import farpoint as fp
+from farpoint.training.federation import Federation, parts_for
+from farpoint.training.journal import Look
+from farpoint.training.kept_local import named_tensors
+from farpoint.training.member import Member
+from farpoint.training.reachable import is_plain
+from farpoint.training.replication import copy_on, loose_tensors, renaming
+from farpoint.training.state import Frozen, Snapshot
+from farpoint.training.timeline import Timeline
+
+ROOM_BYTES_IN_A_FILE, ROOM_BYTES_AT_SITES = 256 << 20, 16 << 20
+_CPU = torch.device("cpu")
+
+
+class Looks:
+    def __init__(self, looks: list[Look], room_bytes: int, *, is_strict: bool) -> None:
+        """It adds to the journal's own list."""
+        self._all, self._is_strict = looks, is_strict
+        self.room_bytes = room_bytes - sum(len(each.result or b"") for each in looks)
+        self._unasked: dict[int, list[Look]] = {}
+        self._asked: dict[int, list[Look]] = {}
+        for each in looks:
+            self._unasked.setdefault(each.step, []).append(each)
+
+    def recall(self, asked: Look, *, again: bool) -> Look | None:
+        """The next such look of the saved run. With `again`, the last one serves twice."""
+        waiting, done = self._unasked.get(asked.step, []), self._asked.setdefault(asked.step, [])
+        for each in waiting:
+            if self._answers(each, asked):
+                waiting.remove(each)
+                done.append(each)
+                return each
+        return next((x for x in reversed(done) if again and self._answers(x, asked)), None)
+
+    def keep(self, look: Look) -> None:
+        if look not in self._all[-8:]:
+            size_bytes = len(look.result or b"")
+            look.result = look.result if size_bytes <= self.room_bytes else None
+            self.room_bytes -= len(look.result or b"")
+            self._all.append(look)
+
+    def _answers(self, saved: Look, asked: Look) -> bool:
+        shared = saved.code.keys() & asked.code.keys() if self._is_strict else ()
+        is_same_code = all(saved.code[path] == asked.code[path] for path in shared)
+        return saved.call == asked.call and is_same_code and asked.line in ("", saved.line)
+
+
+def calling_line() -> str:
+    """The text of the line that called into the Trainer, with the name of its file."""
+    frame = sys._getframe()
+    while frame.f_back and frame.f_globals.get("__package__") == __package__:
+        frame = frame.f_back
+    file, number = frame.f_code.co_filename, frame.f_lineno
+    text = f"{os.path.basename(file)} {linecache.getline(file, number).strip() or number}"
+    return xxhash.xxh3_64_hexdigest(text.encode())
+
+
+def rows_text(rows: Any) -> Any:
+    if isinstance(rows, Mapping):
+        return {site: rows_text(own) for site, own in sorted(rows.items())}
+    array = np.asarray(rows.cpu() if isinstance(rows, Tensor) else rows)
+    return None if rows is None else xxhash.xxh3_64_hexdigest(repr(array.tolist()).encode())
+
+
+def encoded_numbers(result: Any) -> bytes | None:
+    with contextlib.suppress(TypeError):
+        return msgspec.msgpack.encode(result)
+    return None
+
+
+def encoded_model(model: nn.Module, room_bytes: int) -> bytes | None:
+    tensors = [each for _, each in named_tensors(model)]
+    if sum(each.nbytes for each in tensors) > room_bytes or not all(x.is_cpu for x in tensors):
+        return None
+    frozen = Frozen.of(tensors)
+    segments = [
+        (str(x.dtype), x.view(torch.uint8).numpy().tobytes()) for x in frozen.local if len(x)
+    ]
+    empty = [(str(each.dtype), b"") for each in frozen.local if not len(each)]
+    return msgspec.msgpack.encode([frozen.outline, segments + empty])
+
+
+def decoded_model(data: bytes, member: Member) -> nn.Module:
+    """A copy of the member's model, as Python has it now, with those values."""
+    outline, segments = msgspec.msgpack.decode(data)
+    local = []
+    for name, content in segments:
+        dtype = getattr(torch, name.removeprefix("torch."))
+        empty = torch.empty(0, dtype=dtype)
+        local.append(torch.frombuffer(bytearray(content), dtype=dtype) if content else empty)
+    model = member.learner.model
+    given = {id(each): each for each in loose_tensors(model) if not each.is_cpu}
+    pairs = zip(named_tensors(model), Frozen(outline, [], local).thawed(_CPU), strict=True)
+    for (_, own), value in pairs:
+        is_parameter = isinstance(own, nn.Parameter)
+        given[id(own)] = nn.Parameter(value, own.requires_grad) if is_parameter else value
+    return renaming(_CPU, copy_on(model, _CPU, given), member.site.device).eval()
+
+
+def outline_of(model: nn.Module) -> list[Any]:
+    """What its layers hold besides the values of parameters and buffers, as far as that shows."""
+
+    def outlined(value: Any) -> Any:
+        if isinstance(value, Tensor) and value.is_cpu and value.numel() <= 4096:
+            return value.tolist()
+        size = len(value) if isinstance(value, list | dict | set) else None
+        return repr(value) if is_plain(value) else (type(value).__name__, size)
+
+    return [
+        {name: outlined(value) for name, value in vars(layer).items() if name != "training"}
+        for layer in model.modules()
+    ]
+
+
+def view_of(start: Snapshot, timeline: Timeline) -> Federation:
+    """The checkpoint's models at the sites, only to be looked at. It calls no optimizer's maker."""
+    learner = next(iter(timeline.members.values())).learner
+    held = set(map(id, learner.held))
+    is_held = [id(each) in held for each in learner.model.parameters()]
+
+    def holder(model: nn.Module) -> torch.optim.Optimizer:
+        pairs = zip(model.parameters(), is_held, strict=True)
+        return torch.optim.SGD([each for each, is_chosen in pairs if is_chosen])
+
+    recipe = dataclasses.replace(timeline.recipe, optimizer=holder, scheduler=None)
+    witness, names, members = fp.Witness(0, ""), sorted(timeline.datasets), []
+    datasets = [timeline.datasets[name] for name in names]
+    for site in (each.site for each in datasets):
+        members.append(member := Member(recipe, site, copy_on(recipe.model, site.device)))
+        member.load_model(parts_for(site.name, start, names), witness)
+        member.load_flags(parts_for(site.name, start, names))
+    return Federation(recipe, members, datasets, start, witness, timeline.steps_per_pass)

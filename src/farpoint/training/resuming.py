@@ -1,0 +1,223 @@
+"""Goes on from a checkpoint by running the researcher's Python again, with nothing computed.
+
+The script starts from its beginning, and each `fit` takes its part of the journal. Every step must
+issue what it issued before. At the journal's end, Python's state has rebuilt itself, and the
+checkpoint's tensors fill the hollow ones.
+"""
+
+import contextlib
+import dataclasses
+from collections.abc import Callable, Generator, Iterator
+
+import farpoint as fp
+from farpoint.training import kept
+from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
+from farpoint.training.federation import parts_for
+from farpoint.training.journal import (
+    Adjusted,
+    Entry,
+    Failed,
+    FitBegan,
+    Journal,
+    Regrouped,
+    Stepped,
+    Told,
+)
+from farpoint.training.records import Records
+from farpoint.training.stand_ins import StandIn
+from farpoint.training.state import Frozen, Moment, Snapshot
+from farpoint.training.timeline import Timeline
+
+READ_ONLY = "tensors that are only read"
+"""The name of a checkpoint's note with their digests."""
+STATE_OF_FORMAT_1 = ("state of loss", "state of model")
+"""The parts in which that format kept what it had found of Python's state."""
+_UNKNOWN = fp.Witness.Account(is_whole=True)
+
+
+class Resumption:
+    def __init__(
+        self, session: "fp.Session", timeline: Timeline, start: Snapshot, title: str, strict: bool
+    ) -> None:
+        """Unless `strict`, the researcher vouches for whatever differs."""
+        self.start, self.title = start, title
+        self.has_begun = False
+        self._session, self._timeline, self._is_strict = session, timeline, strict
+        self._is_verified, self._runs_blind = bool(start.journal), False
+        self._position = 0
+        self._snapshots: dict[int, Snapshot] = {}
+        parts_for("", start, list(timeline.datasets))
+        if start.journal:
+            timeline.journal = Journal.decoded(start.journal)
+        else:
+            self._make_up_journal()
+        self._entries = list(timeline.journal.entries)
+        self._wanted = {each.back_to for each in self._entries if isinstance(each, Regrouped)}
+        with self._dry():
+            self._take_next()
+
+    @property
+    def is_at_end(self) -> bool:
+        left = range(self._position, len(self._entries))
+        return all(isinstance(self._entries[at], FitBegan) for at in left)
+
+    @property
+    def is_over(self) -> bool:
+        return self._position == len(self._entries)
+
+    def events_until(
+        self, steps: int, show: Callable[[Event], None]
+    ) -> Generator[Event, None, None]:
+        """Goes as far as a `fit` to that step went, and gives the events that were reported."""
+        self.has_begun = True
+        while self._goes_on(steps):
+            try:
+                if event := self._until_reported(steps, show):
+                    yield event
+            finally:
+                if self._position in self._wanted and not self._timeline.is_torn:
+                    # As it was taken then, after the report.
+                    with self._dry():
+                        self._snapshots[self._position] = self._timeline.snapshot()
+
+    def last_snapshot(self) -> Snapshot:
+        """The checkpoint, to go on from now. Raises if the script gave other tensors to read."""
+        timeline, digests = self._timeline, self.start.notes.get(READ_ONLY, {})
+        if kept.differs(timeline.witness, timeline.known_tensors(), digests):
+            with timeline.changing():
+                self._differs("the value of a tensor at a site that loss reads")
+        if not self._is_verified:
+            for name, member in timeline.members.items():
+                if parts := self.start.parts.get(name):
+                    member.load_settings(parts)
+            timeline.note_settings()
+        timeline.finite_step, self._position = self.start.step, len(self._entries)
+        moment = Moment(len(timeline.journal.entries), -1, 0, has_settings=True)
+        return dataclasses.replace(self.start, moment=moment)
+
+    def _make_up_journal(self) -> None:
+        """For a checkpoint of an earlier release. Its steps are run only if they had state."""
+        timeline, parts = self._timeline, self.start.parts
+        has_state = any(name in own for own in parts.values() for name in STATE_OF_FORMAT_1)
+        self._runs_blind = has_state and self._is_strict
+        timeline.go_on_from(None, parts.keys() & timeline.datasets.keys())
+        (first,) = timeline.journal.entries
+        assert isinstance(first, Regrouped)
+        timeline.note(Regrouped(None, first.cohorts, {}, is_whole=True))
+        timeline.journal.entries += [Stepped(None) for _ in range(self.start.step)]
+        self._position = 1
+
+    @contextlib.contextmanager
+    def _dry(self) -> Iterator[None]:
+        timeline = self._timeline
+        timeline.check_whole()
+        with timeline.changing(), timeline.witness.dry():
+            try:
+                yield
+            finally:
+                if hasattr(timeline, "federation"):
+                    timeline.federation.generators.put_away()
+
+    def _goes_on(self, steps: int) -> bool:
+        if self.is_over:
+            return False
+        following = self._entries[self._position]
+        return self._timeline.step < steps or not isinstance(following, Stepped | FitBegan)
+
+    def _until_reported(self, steps: int, show: Callable[[Event], None]) -> Event | None:
+        with self._dry():
+            while self._goes_on(steps):
+                entry, event = self._take_next()
+                if event:
+                    show(event)
+                if isinstance(entry, Failed) and self._is_strict:
+                    break
+                if isinstance(entry, Stepped | Told) and entry.is_reported:
+                    return event
+            else:
+                return None
+        raise fp.OperationFailed(entry.message)
+
+    def _take_next(self) -> tuple[Entry, Event | None]:
+        entry, timeline = self._entries[self._position], self._timeline
+        event: Event | None = None
+        if isinstance(entry, Stepped):
+            event = self._step(entry)
+        elif isinstance(entry, Regrouped):
+            self._regroup(entry)
+        elif isinstance(entry, Told):
+            event = (SiteLost if entry.is_loss else SiteReturned)(*entry.fields)
+        elif isinstance(entry, Adjusted):
+            for name in entry.outlines.keys() & timeline.members.keys():
+                timeline.members[name].adjust(Frozen(entry.outlines[name], [], []))
+        self._position += 1
+        if self._position in self._wanted:
+            self._snapshots[self._position] = timeline.snapshot()
+        return entry, event
+
+    def _step(self, entry: Stepped) -> StepDone | None:
+        timeline, federation = self._timeline, self._timeline.federation
+        timeline.steps_issued += 1
+        settings, step = federation.settings_digest(), federation.step + 1
+        if entry.account and settings != entry.settings:
+            self._differs(f"the optimizer's settings, such as its learning rate, in step {step}")
+        entry.settings = settings
+        if entry.account or self._runs_blind:
+            self._run_python(entry, step)
+        if not entry.account:
+            federation.pass_over()
+        if entry.losses is None:
+            return None
+        timeline.losses[step] = dict(zip(federation.names, entry.losses, strict=False))
+        return StepDone(step, timeline.losses[step])
+
+    def _run_python(self, entry: Stepped, step: int) -> None:
+        past, witness = entry.account or _UNKNOWN, self._timeline.witness
+        try:
+            self._timeline.federation.advance(past)
+        except fp.Witness.CutShort:
+            if past.is_whole:
+                self._differs(f"the values that loss reads in step {step}, or does not hold them")
+                entry.account = None
+                return
+        except Exception:
+            if past.is_whole:
+                raise
+        if entry.account and witness.account.digest != past.digest:
+            self._differs(
+                f"what loss, forward or the optimizer does in step {step}: in its operations, or "
+                "in a number or a tensor that it gives them"
+            )
+        entry.account = witness.account
+
+    def _regroup(self, entry: Regrouped) -> None:
+        timeline, sites = self._timeline, self._session.sites
+        if unknown := sorted(entry.cohorts.keys() - sites.keys()):
+            self._differs(f"its sites: it has taken steps at {unknown}, which the profile lacks")
+        is_private = timeline.recipe.settings.privacy is not None
+        datasets: list[Records] = [
+            StandIn(sites[name], cohort, is_private=is_private)
+            for name, cohort in entry.cohorts.items()
+            if name in sites
+        ]
+        start = None if entry.back_to is None else self._snapshots[entry.back_to]
+        digests = {name: each.digest for name, each in entry.made.items()}
+        try:
+            timeline.regroup(start, datasets, entry)
+        except fp.Witness.CutShort:
+            if entry.is_whole:
+                self._is_strict = True
+                self._differs("the values that optimizer or scheduler reads when it is called")
+        if any(entry.made[name].digest != digest for name, digest in digests.items()):
+            self._differs("the operations that optimizer or scheduler issues when it is called")
+        for tensor in timeline.known_tensors():
+            timeline.witness.hollow_out(tensor)
+
+    def _differs(self, what: str) -> None:
+        self._is_verified = False
+        if self._is_strict:
+            raise fp.SetupError(
+                f"{self.title} is of a run that differs in {what}. To resume it, run the same "
+                "script from its start, with the same reports and edits between fits. Use another "
+                "checkpoint to start afresh, or give check_code=False to go on all the same"
+            )

@@ -1,0 +1,366 @@
+"""A script that is run again after a crash ends as the unbroken one does, or says why not."""
+
+import copy
+import functools
+import os
+import threading
+
+import pytest
+import torch
+import torch.nn.functional as F
+from torch import nn
+from torch.optim.lr_scheduler import ReduceLROnPlateau
+from torch.optim.swa_utils import AveragedModel
+
+import farpoint as fp
+from farpoint.training import looks
+from tests.training import one_machine
+from tests.training.one_machine import OneMachine, assert_same, loss, network
+from tests.training.test_checkpoints import kept
+from tests.training.test_going_back import keeping
+from tests.training.test_trainer import modes
+
+__all__ = ["kept"]
+SWITCH = "FARPOINT_TEST_SWITCH"
+"""No search of Python's objects finds the environment."""
+
+
+class Crash(Exception):
+    pass
+
+
+def plain(model):
+    return {name: each.tolist() for name, each in model.state_dict().items()}
+
+
+def epoch_loop(make, crash):
+    optimizers, curve, best = [], [], None
+    trainer = make(rows=range(32), optimizer=keeping(optimizers))
+    curve.append(trainer.evaluate(rows=range(32, 48))["site-00"])
+    for epoch in range(1, 5):
+        trainer.fit(3 * epoch)
+        crash(trainer.step)
+        curve.append(trainer.evaluate(rows=range(32, 48))["site-00"])
+        best = trainer.model() if epoch == 1 else best
+        for each in optimizers:
+            each.param_groups[0]["lr"] *= curve[-1] / curve[0]
+    return trainer, curve, plain(best)
+
+
+def plateau_in_a_report(make, crash):
+    def optimizer(model):
+        made = one_machine.adamw(model)
+        plateaus.append(ReduceLROnPlateau(made, factor=0.5, patience=1, threshold=0.5))
+        return made
+
+    def report(event):
+        value = trainer.evaluate()["site-01"] if event.step % 4 == 0 else event.losses["site-00"]
+        for each in plateaus:
+            each.step(value)
+        crash(event.step)
+
+    plateaus = []
+    (trainer := make(optimizer=optimizer)).fit(12, report)
+    return trainer, plateaus[-1].num_bad_epochs
+
+
+def by_fits(trainer, crash):
+    for steps in (6, 9, 12):
+        trainer.fit(steps)
+        crash(steps)
+    return trainer
+
+
+def cache_that_draws(make, crash):
+    @functools.lru_cache
+    def projection(device):
+        return torch.randn(12, 12).to(device) + torch.randn(12, device=device)
+
+    def projected(model, batch):
+        return loss(model, batch | {"scans": batch["scans"] @ projection(batch["scans"].device)})
+
+    (trainer := make(loss=projected)).evaluate()
+    return (by_fits(trainer, crash),)
+
+
+def loss_that_reads(make, crash):
+    def balanced(model, batch):
+        value = loss(model, batch)
+        seen.append(value.item())
+        return value / (sum(seen) / len(seen))
+
+    seen = []
+    return by_fits(make(loss=balanced), crash), seen
+
+
+def event_that_a_report_sets(make, crash):
+    def report(event):
+        if event.step == 3:
+            late.set()
+        crash(event.step)
+
+    late = threading.Event()
+    trainer = make(loss=lambda model, batch: loss(model, batch) * (2 if late.is_set() else 1))
+    trainer.fit(12, report)
+    return (trainer,)
+
+
+def optimizer_with_an_attribute(make, crash):
+    class Warm(torch.optim.SGD):
+        taken = 0
+
+        def step(self):
+            self.taken += 1
+            self.param_groups[0]["lr"] = 0.01 * self.taken
+            super().step()
+
+    return (by_fits(make(optimizer=lambda model: Warm(model.parameters())), crash),)
+
+
+def average_in_a_hook(make, crash):
+    def optimizer(model):
+        made, average = one_machine.adamw(model), AveragedModel(model)
+        made.register_step_post_hook(lambda *_: average.update_parameters(model))
+        averages.append(average)
+        return made
+
+    averages = []
+    trainer = by_fits(make(optimizer=optimizer), crash)
+    return trainer, plain(copy.deepcopy(averages[-1]).cpu())
+
+
+def state_keyed_by_parameter(make, crash):
+    def pulled(model, batch):
+        for each in model.parameters():
+            means[each] = 0.9 * means.get(each, 0) + 0.1 * each.detach()
+        return loss(model, batch) + sum((x - means[x]).square().sum() for x in model.parameters())
+
+    means = {}
+    return (by_fits(make(loss=pulled), crash),)
+
+
+def hook_that_loss_installs(make, crash):
+    def hooked(model, batch):
+        if not hasattr(model, "is_hooked"):
+            model.is_hooked = model[0].register_forward_hook(lambda *given: given[2].clamp(max=0.5))
+        return loss(model, batch)
+
+    return (by_fits(make(loss=hooked), crash),)
+
+
+def skipped_loss_that_writes_to_the_script_s_tensor(make, crash):
+    def centred(model, batch):
+        mean = means[batch["scans"].device].lerp_(batch["scans"].mean(0), 0.1)
+        return loss(model, {"scans": batch["scans"] - mean, "labels": batch["labels"]})
+
+    means = {}
+    trainer = make(loss=centred)
+    for site in trainer._sites.values():
+        means[site.device] = torch.zeros(12, device=site.device)
+    return (by_fits(trainer, crash),)
+
+
+def recomputed_activations(make, crash):
+    def recomputing(model, batch):
+        scores = torch.utils.checkpoint.checkpoint(model, batch["scans"], use_reentrant=False)
+        return F.cross_entropy(scores, batch["labels"])
+
+    return (by_fits(make(loss=recomputing, micro_batch_size=8), crash),)
+
+
+SCRIPTS = [
+    *(epoch_loop, plateau_in_a_report, cache_that_draws, loss_that_reads, event_that_a_report_sets),
+    *(optimizer_with_an_attribute, average_in_a_hook, state_keyed_by_parameter),
+    *(hook_that_loss_installs, skipped_loss_that_writes_to_the_script_s_tensor),
+    recomputed_activations,
+]
+
+
+def outcome(script, make, crash_at=None):
+    def crash(step):
+        if step == crash_at:
+            raise Crash
+
+    trainer, *more = script(make, crash)
+    return trainer.losses, plain(trainer.model()), more
+
+
+def assert_survives(script, make_trainer, saving, **settings):
+    make = functools.partial(make_trainer, **settings)
+    saved = functools.partial(make, **saving)
+    for step in (6, 9):
+        with pytest.raises(Crash):
+            outcome(script, saved, step)
+    assert outcome(script, saved) == outcome(script, make)
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda each: each.__name__)
+def test_a_script_that_crashes_twice_ends_as_an_unbroken_one(make_trainer, tmp_path, script):
+    assert_survives(script, make_trainer, {"checkpoint": tmp_path / "run"})
+
+
+@modes
+def test_in_every_mode_and_at_the_sites(make_trainer, tmp_path, mode):
+    saving = {"checkpoint": tmp_path.name, "checkpoint_at": "sites"}
+    for script in (epoch_loop, state_keyed_by_parameter):
+        saving["checkpoint"] += "x"
+        assert_survives(script, make_trainer, saving, **mode)
+
+
+def test_catching_up_computes_nothing_and_skips_plain_python(make_trainer, tmp_path):
+    make_trainer(checkpoint=tmp_path / "run").fit(40)
+    resumed = make_trainer(checkpoint=tmp_path / "run")
+    resumed.fit(30)
+    assert resumed.is_catching_up and resumed._federation._shared_step.skips > 15
+    with pytest.raises(fp.SetupError, match="is_catching_up"):
+        next(resumed._federation.members[0].learner.model.parameters()).sum()
+    with pytest.raises(fp.SetupError, match=r"model was called at step 30.*no such call"):
+        resumed.model()
+    resumed.fit(41)
+    assert not resumed.is_catching_up
+    assert_same(resumed, OneMachine().fit(41))
+
+
+def test_unseeded_initial_weights_resume_with_a_word(make_trainer, tmp_path, caplog):
+    def unseeded():
+        return nn.Sequential(nn.utils.parametrizations.spectral_norm(nn.Linear(12, 2)))
+
+    make_trainer(first := unseeded(), checkpoint=tmp_path / "run").fit(4)
+    (resumed := make_trainer(unseeded(), checkpoint=tmp_path / "run")).fit(8)
+    (unbroken := make_trainer(first)).fit(8)
+    assert plain(resumed.model()) == plain(unbroken.model())
+    assert "began with other values" in caplog.text
+
+
+def test_other_class_weights_in_an_unseeded_model_are_refused(make_trainer, tmp_path):
+    def make(weight):
+        model = nn.Linear(12, 2)
+        model.register_buffer("weights", torch.tensor([1.0, weight]))
+        return make_trainer(model, checkpoint=tmp_path / "run")
+
+    make(1.0).fit(2)
+    with pytest.raises(fp.SetupError, match="the model's weights"):
+        make(3.0)
+
+
+def test_a_difference_in_one_early_step_is_refused(make_trainer, tmp_path, monkeypatch):
+    def script(factor, **more):
+        trainer = make_trainer(
+            loss=lambda model, batch: loss(model, batch) * float(os.environ[SWITCH]),
+            checkpoint=tmp_path / "run",
+            **more,
+        )
+        for steps, value in ((8, 1), (9, factor), (20, 1)):
+            monkeypatch.setenv(SWITCH, str(value))
+            trainer.fit(steps)
+        return trainer
+
+    expected = plain(script(1).model())
+    written = (tmp_path / "run").read_bytes()
+    with pytest.raises(fp.SetupError, match="in step 9"):
+        script(1.000001)
+    assert (tmp_path / "run").read_bytes() == written
+    assert plain(script(2, check_code=False).model()) == expected
+
+
+def test_so_is_another_value_of_a_tensor_at_a_site(session, make_trainer, tmp_path):
+    def script(value):
+        trainer = make_trainer(
+            loss=lambda model, batch: loss(model, batch) * scales[0],
+            sites=["site-00"],
+            checkpoint=tmp_path / "run",
+        )
+        scales.append(torch.tensor(value).to(session.sites["site-00"].device))
+        trainer.fit(3)
+
+    for value in (1.0, 1.0):
+        scales = []
+        script(value)
+    scales = []
+    with pytest.raises(fp.SetupError, match="tensor at a site that loss reads"):
+        script(2.0)
+
+
+def test_another_metric_does_not_get_the_saved_answer(make_trainer, tmp_path):
+    def script(power):
+        trainer = make_trainer(checkpoint=tmp_path / "run")
+        trainer.fit(2)
+        trainer.evaluate(lambda model, batch: loss(model, batch) ** power)
+        trainer.fit(4)
+
+    script(1)
+    with pytest.raises(fp.SetupError, match="evaluate was called at step 2"):
+        script(2)
+
+
+def test_a_model_that_found_no_room_is_refused(make_trainer, tmp_path, monkeypatch):
+    def script():
+        trainer = make_trainer(checkpoint=tmp_path / "run")
+        for steps in (2, 4):
+            trainer.fit(steps)
+            trainer.model()
+
+    monkeypatch.setattr(looks, "ROOM_BYTES_IN_A_FILE", 100)
+    script()
+    with pytest.raises(fp.SetupError, match="no room"):
+        script()
+
+
+def test_a_checkpoint_can_be_looked_at_without_its_script(make_trainer, kept):
+    trainer, _, _ = epoch_loop(functools.partial(make_trainer, **kept), lambda _: None)
+    opened = make_trainer(rows=range(32), **kept)
+    assert plain(opened.model()) == plain(trainer.model())
+    assert opened.evaluate(rows=range(32, 48)) == trainer.evaluate(rows=range(32, 48))
+
+
+def test_also_if_its_model_has_state_in_python(make_trainer, tmp_path):
+    class Warming(nn.Sequential):
+        calls = 0
+
+        def forward(self, scans):
+            self.calls += self.training
+            return super().forward(scans) * self.calls / 10
+
+    (trainer := make_trainer(Warming(network()), checkpoint=tmp_path / "run")).fit(4)
+    opened = make_trainer(Warming(network()), checkpoint=tmp_path / "run")
+    assert opened.evaluate() == trainer.evaluate() and opened.model().calls == 4
+
+
+def test_or_its_loss_has(make_trainer, tmp_path):
+    def make():
+        return make_trainer(loss=one_machine.Counting(), checkpoint=tmp_path / "run")
+
+    (trainer := make()).fit(4)
+    assert make().evaluate() == trainer.evaluate()
+
+
+def test_a_new_look_at_the_checkpoint_s_step_ends_catching_up(make_trainer, tmp_path):
+    def report(event):
+        if event.step == 4:
+            models.append(plain(resumed.model()))
+
+    make_trainer(checkpoint=tmp_path / "run").fit(4, lambda _: None)
+    models, resumed = [], make_trainer(checkpoint=tmp_path / "run")
+    resumed.fit(7, report)
+    assert models == [plain(OneMachine().fit(4).model())]
+    assert_same(resumed, OneMachine().fit(7))
+
+
+def test_a_script_that_goes_on_after_a_nan_does_so_again(make_trainer, tmp_path):
+    def script(steps, name):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        trainer.fit(2)
+        for rate in (torch.nan, 0.02):
+            for each in optimizers:
+                each.param_groups[0]["lr"] = rate
+            try:
+                trainer.fit(steps)
+            except fp.OperationFailed as error:
+                errors.append(str(error))
+        return plain(trainer.model())
+
+    errors = []
+    script(6, "run")
+    assert script(9, "run") == script(9, "whole")
+    assert len(errors) == 3 and errors[0] == errors[1]
