@@ -60,6 +60,7 @@ def test_blocks_never_overlap_and_all_memory_goes_back():
                         damaged.append(turn)
                 if turn % 100 == 0:
                     allocator.trim()
+                allocator.age(turn + seed / 3)
 
         torch.set_num_threads(1)
         threads = [threading.Thread(target=churn, args=(seed,)) for seed in range(3)]
@@ -69,6 +70,25 @@ def test_blocks_never_overlap_and_all_memory_goes_back():
         torch.ones(50_000_000)
         allocator.trim()
         assert psutil.Process().memory_info().rss - before.rss < 20_000_000
+    """)
+
+
+def test_only_pages_that_stay_unused_age():
+    check("""
+        import psutil, resource
+        torch.set_num_threads(1)
+        dropped, kept = torch.ones(25_000_000), torch.ones(30_000_000)
+        torch.ones(30_000_000)
+        allocator.age(1)
+        before = psutil.Process().memory_info().rss
+        faults = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
+        del dropped
+        for second in range(2, 8):
+            torch.ones(30_000_000)
+            allocator.age(second)
+        assert resource.getrusage(resource.RUSAGE_SELF).ru_minflt - faults < 5000
+        assert 90_000_000 < before - psutil.Process().memory_info().rss < 110_000_000
+        assert kept.min() == 1
     """)
 
 

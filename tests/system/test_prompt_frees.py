@@ -5,13 +5,14 @@ import socket
 import time
 
 import psutil
+import pytest
 import torch
 
 from farpoint.site import orders
 from farpoint.site.door.executors import ExecutorPipe
 from farpoint.sockets.loop import Loop
 from farpoint.wire import frames
-from farpoint.wire.limits import GIB, MIB
+from farpoint.wire.limits import GIB, KIB, MIB
 from tests.system.helpers import within
 
 SITE = "site-00"
@@ -86,6 +87,33 @@ def test_dropped_memory_goes_back_while_its_session_keeps_its_claim(make_cluster
         assert resident_while_working() > before_bytes + 350 * MIB
         dropped.clear()
         assert within(5, lambda: resident_while_working() < before_bytes + 100 * MIB)
+
+
+@pytest.mark.parametrize("piece_bytes", [128 * KIB, 8 * MIB])
+def test_dropped_memory_goes_back_although_as_much_is_made_at_once(make_cluster, piece_bytes):
+    """The new tensor fits in no hole that the old ones leave."""
+    cluster = make_cluster(sites=1, rtt_ms=0, memory_bytes=4 * GIB)
+    with cluster.connect() as session:
+        device = session.sites[SITE].device
+        counter = torch.zeros(1, device=device)
+
+        def filled(size_bytes):
+            return torch.ones(size_bytes, dtype=torch.uint8, device=device)
+
+        def resident_while_working():
+            counter.add_(1).item()
+            return executor_of(cluster).memory_info().rss
+
+        dropped = [filled(piece_bytes) for _ in range(48 * MIB // piece_bytes)]
+        kept = [filled(piece_bytes)]
+        for _ in range(30):
+            before_bytes = resident_while_working()
+            time.sleep(0.05)
+        dropped.clear()
+        resident_while_working()
+        kept.append(filled(50 * MIB))
+        assert within(5, lambda: resident_while_working() < before_bytes + 24 * MIB)
+        assert all(each.min().item() == 1 for each in kept)
 
 
 def test_a_close_passes_an_upload_on_a_thin_link(make_cluster):

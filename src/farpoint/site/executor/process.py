@@ -191,6 +191,7 @@ class _Process:
             needed_bytes = self._footprint_bytes()
             self._executor.tick()
             self._allocator.tick(needed_bytes)
+            self._allocator.age(now)
             if self._executor.session:
                 self._growth.renew()
         self._trim_unused(now)

@@ -18,6 +18,7 @@
 /* Middling blocks are left to glibc, and so are larger ones, which it unmaps when they are freed. */
 enum { BLOCK_BYTES_MIN = 1 << 18, BLOCK_BYTES_MAX = 1 << 28 };
 enum { HEADER_BYTES = LINE_BYTES, SHARED_BYTES_MIN = 1 << 19 };
+enum { STRETCH_BYTES = 1 << 16, LIVES = 2 };
 #define REGION_BYTES ((size_t)1 << 38)
 #define ROUNDED_UP(number, unit) (((uintptr_t)(number) + (unit) - 1) & -(uintptr_t)(unit))
 
@@ -34,6 +35,8 @@ static char *region, *top, *end;
 /* In order of address. No two touch, and none touches `top`. */
 static Block holes[REGION_BYTES / BLOCK_BYTES_MIN];
 static size_t hole_count;
+/* For each stretch of the region, how many more calls of `age` its freed pages wait for. */
+static uint8_t lives[REGION_BYTES / STRETCH_BYTES];
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 
 static void remove_hole(size_t at) {
@@ -61,6 +64,9 @@ static char *take(size_t bytes) {
 }
 
 static void give_back(Block block) {
+    const size_t first = (block.start - region) / STRETCH_BYTES;
+    const size_t last = (block.start + block.bytes - 1 - region) / STRETCH_BYTES;
+    memset(lives + first, LIVES, last - first + 1);
     size_t at = hole_count;
     while (at && holes[at - 1].start > block.start) at--;
     if (at < hole_count && holes[at].start == block.start + block.bytes) {
@@ -189,6 +195,35 @@ static PyObject *trim(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static void age_between(char *start, char *stop) {
+    const size_t first = ROUNDED_UP(start - region, STRETCH_BYTES) / STRETCH_BYTES;
+    const size_t after = (stop - region) / STRETCH_BYTES;
+    for (size_t at = first, dead = 0; at <= after; at++) {
+        if (at < after && lives[at] && !--lives[at]) {
+            dead++;
+        } else if (dead) {
+            madvise(region + (at - dead) * STRETCH_BYTES, dead * STRETCH_BYTES, MADV_DONTNEED);
+            dead = 0;
+        }
+    }
+}
+
+static PyObject *age(PyObject *module, PyObject *unused) {
+    pthread_mutex_lock(&lock);
+    for (Block *hole = holes; hole < holes + hole_count; hole++)
+        age_between(hole->start, hole->start + hole->bytes);
+    age_between(top, end);
+    pthread_mutex_unlock(&lock);
+    Py_RETURN_NONE;
+}
+
+static PyObject *trim_tiny(PyObject *module, PyObject *unused) {
+    pthread_mutex_lock(&lock);
+    trim_small();
+    pthread_mutex_unlock(&lock);
+    Py_RETURN_NONE;
+}
+
 static PyObject *start_meter(PyObject *module, PyObject *limit) {
     limit_bytes = PyLong_AsLongLong(limit);
     if (PyErr_Occurred()) return NULL;
@@ -209,6 +244,8 @@ static PyMethodDef methods[] = {
     {"install", install, METH_VARARGS, "Takes the handles of libc10 and libtorch_cpu."},
     {"begin", begin, METH_NOARGS, "The address of `zeroes`, or 0 if no tensor came and went here."},
     {"trim", trim, METH_NOARGS, "Gives the pages that no block uses back to the system."},
+    {"trim_tiny", trim_tiny, METH_NOARGS, "The same, for tiny tensors' pages alone."},
+    {"age", age, METH_NOARGS, "Gives back the large blocks' pages unused since the last call."},
     {0},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_tensor_memory", NULL, 0, methods};

@@ -4,7 +4,7 @@ import ctypes
 import os
 import resource
 from collections import deque
-from collections.abc import Callable
+from types import ModuleType
 
 from farpoint.wire.limits import GIB, MIB
 
@@ -14,6 +14,7 @@ _HEAP_BLOCK_BYTES_MAX = 32 * MIB
 _SLACK_BYTES = 4 * MIB
 _RECENT_TICKS = 2
 _TRIM_EVERY_S = 2.0
+_AGE_EVERY_S = 0.75
 _WORKSPACE_BYTES = 4 * GIB
 
 _libc = ctypes.CDLL(None)
@@ -27,7 +28,8 @@ class Allocator:
         self._recent_bytes: deque[int] = deque(maxlen=_RECENT_TICKS)
         self._untrimmed_bytes = 0
         self._trimmed_at = 0.0
-        self._trim_tensors: Callable[[], None] = lambda: None
+        self._aged_at, self._level_bytes = 0.0, 0
+        self._tensors: ModuleType | None = None
         if hasattr(_libc, "malloc_trim"):
             _libc.mallopt(_M_MMAP_THRESHOLD, _HEAP_BLOCK_BYTES_MAX)
             _libc.mallopt(_M_TRIM_THRESHOLD, GIB)
@@ -39,7 +41,7 @@ class Allocator:
                 from farpoint.site.kernels import internals as kernel_internals
 
                 kernel_internals.adopt_tensor_memory()
-                self._trim_tensors = kernel_internals.trim_tensor_memory
+                self._tensors = kernel_internals.tensor_memory
 
     def tick(self, needed_bytes: int) -> None:
         """`needed_bytes` is the most that sessions held since the last tick."""
@@ -56,8 +58,26 @@ class Allocator:
             self._trimmed_at = now
             self.trim()
 
+    def age(self, now: float) -> None:
+        """Gives back what dropped tensors have left, where new ones took other memory.
+
+        No count shows that. Large tensors' pages go when they have been unused for a period.
+        Smaller ones' have no age, so they go when the process has grown, as it does not in a
+        repeated step.
+        """
+        if self._tensors is None or now - self._aged_at < _AGE_EVERY_S:
+            return
+        self._aged_at, resident_bytes = now, _private_bytes()
+        if resident_bytes > self._level_bytes + 3 * _SLACK_BYTES:
+            self._level_bytes = resident_bytes
+            self._tensors.trim_tiny()
+            _libc.malloc_trim(0)
+        self._level_bytes = min(self._level_bytes, resident_bytes)
+        self._tensors.age()
+
     def trim(self) -> None:
-        self._trim_tensors()
+        if self._tensors:
+            self._tensors.trim()
         if hasattr(_libc, "malloc_trim"):
             _libc.malloc_trim(0)
 
@@ -81,9 +101,18 @@ def _limit_data(size_bytes: int) -> None:
 
 
 def _data_bytes() -> int:
-    """psutil takes 14 system calls for this, and it is read at every tick."""
+    return _sizes_bytes()[5]
+
+
+def _private_bytes() -> int:
+    _, resident_bytes, shared_bytes, *_ = _sizes_bytes()
+    return resident_bytes - shared_bytes
+
+
+def _sizes_bytes() -> list[int]:
+    """psutil takes 14 system calls for these, and they are read at every tick."""
     descriptor = os.open("/proc/self/statm", os.O_RDONLY)
     try:
-        return int(os.read(descriptor, 256).split()[5]) * resource.getpagesize()
+        return [int(pages) * resource.getpagesize() for pages in os.read(descriptor, 256).split()]
     finally:
         os.close(descriptor)
