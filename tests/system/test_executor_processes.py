@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import warnings
 
 import psutil
 import pytest
@@ -129,3 +130,12 @@ def test_a_crowd_keeps_no_more_freed_memory_than_the_quota_and_frees_promptly(ma
         assert within(5, lambda: cluster.stats(SITE).bytes >= 4 * step_elements)
         del dropped
         assert within(5, lambda: cluster.stats(SITE).bytes < MIB) and not endless.done()
+
+
+def test_kernels_warnings_do_not_fill_the_sites_log(make_cluster):
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    with cluster.connect() as session, warnings.catch_warnings(action="ignore"):
+        for _ in range(200):
+            assert ones(session, 1).var().isnan().item()
+    assert within(5, lambda: "session ended" in cluster.log_path(SITE).read_text())
+    assert "degrees of freedom" not in cluster.log_path(SITE).read_text()

@@ -29,6 +29,9 @@ _PIPE_BUFFER_BYTES = 4 * MIB
 _KEEPER_REPLACED_AFTER_S = 5.0
 _COMPUTING_PERCENT_MIN = 10
 """Timers alone take far less of a core."""
+_FORK_SERVER = "farpoint.site.executor.fork_server"
+_QUIET = {"TORCH_CPP_LOG_LEVEL": "ERROR"}
+"""Some kernels print a warning at every call, with which any session could fill the site's log."""
 
 _Request = orders.Fork | orders.ForkSum
 
@@ -203,7 +206,7 @@ class ForkServer:
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
                 descriptors = (theirs.fileno(), *self._shared)
-                process = children.start_module("farpoint.site.executor.fork_server", descriptors)
+                process = children.start_module(_FORK_SERVER, descriptors, _QUIET)
             self._running = ours, process
             ours.send(pickle.dumps(self._config))
             ours.settimeout(children.LOOK_S)
