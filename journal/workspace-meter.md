@@ -15,7 +15,9 @@ again for each further thread at work. The most that 13 shapes took, on 1 and 3 
 
 **Not built:** a trial in a forked process. It would survive any crash, but sees no paged operand and copies what a kernel writes.
 
-**Tests:** `tests/system/test_metering.py`, and `tests/system/test_memory_quota.py` unchanged.
+**Tests:** `tests/system/test_metering.py`, and `tests/system/test_memory_quota.py`. Its case "distinct values" expected
+6 million elements to fit a quota of 128 MiB. They take 240 MiB in plain PyTorch, and the old limit let the executor grow by 288. The
+case now has a quarter as many, and every case also checks the executor's growth when it succeeds.
 
-**Costs.** Without the native module, only converted operands and transforms are charged. What oneDNN or NNPACK take with `malloc`
+**Costs.** What oneDNN or NNPACK take with `malloc`
 is charged from the second call on, and MKL's other buffers never are. A transform that would just fit may be refused.

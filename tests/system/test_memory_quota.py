@@ -72,7 +72,8 @@ HUNGRY = {
         wide(on, count, torch.int16) < wide(on, count, torch.float64)
     )[-1, -1],
     "a median": lambda on, count: wide(on, count, torch.float64).median(),
-    "distinct values": lambda on, count: wide(on, count, torch.int64).unique().sum(),
+    # Its sort takes 40 bytes an element.
+    "distinct values": lambda on, count: wide(on, count // 4, torch.int64).unique().sum(),
     "a product that copies": lambda on, count: (
         wide(on, count, torch.float64) @ torch.linspace(0, 1, 2048, device=on).double().view(-1, 2)
     )[-1, -1],
@@ -91,7 +92,9 @@ def test_workspace_is_refused_past_the_quota_and_changes_no_bits_within_it(small
             HUNGRY[kind](device, 64 * MB).item()
         assert peak[0] < QUOTA_BYTES + OVERHEAD_BYTES
         expected = HUNGRY[kind]("cpu", 6 * MB)
-        assert [HUNGRY[kind](device, 6 * MB).cpu() for _ in range(2)] == [expected] * 2
+        with growth_of(small_site) as peak:
+            assert [HUNGRY[kind](device, 6 * MB).cpu() for _ in range(2)] == [expected] * 2
+        assert peak[0] < QUOTA_BYTES + OVERHEAD_BYTES
 
 
 def test_workspace_that_has_been_learned_is_charged_in_plans_too(small_site):

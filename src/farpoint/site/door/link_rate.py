@@ -31,9 +31,6 @@ _DRAIN_S, _DRAIN_GAIN_MIN = 0.5, 0.5
 _GAIN_MIN = 0.94
 _FALL = 0.6
 """What a short queue leaves of the rate above its least."""
-_LASTING_CUT, _LASTING_CUT_MAX = 0.02, 0.04
-"""For each further period of a short queue, or one that a capacity put a little too high keeps
-would never drain."""
 _RISE, _RISE_GROWTH, _RISE_MAX = 0.005, 1.4, 0.25
 _PROBE_PERIODS, _PROBE_REST_PERIODS = 100, 100
 _CONFIRMING_GAIN_MAX, _PROBE_GAIN_MAX = 1.25, 4.0
@@ -135,7 +132,6 @@ class LinkRate:
         self._proven_bytes_s = 0.0
         """The most that it has lately carried with no long queue."""
         self._rise = _RISE
-        self._lasting_cut = 0.0
 
     def binds(self, party: str | None) -> bool:
         """Whether the rate holds for the bytes of this researcher's client, or of this site."""
@@ -230,13 +226,10 @@ class LinkRate:
         elif self._settled_bytes_s:
             self._settled_bytes_s = max(self._settled_bytes_s, self.load_bytes_s)
         self.capacity_bytes_s = capacity_bytes_s = self._settled_bytes_s or None
-        cut, self._lasting_cut = self._lasting_cut, 0.0
         if capacity_bytes_s is None or now - self._needed_at > _UNNEEDED_S:
             self.bytes_s = math.inf
         elif queue_s >= max(_SHORT_QUEUE_S, _SHORT_QUEUE_BYTES / capacity_bytes_s):
             self._fall()
-            self.bytes_s *= 1 - cut
-            self._lasting_cut = min(cut + _LASTING_CUT, _LASTING_CUT_MAX)
         elif self.has_held_back:
             if self.bytes_s > capacity_bytes_s:
                 self._rise = min(self._rise * _RISE_GROWTH, _RISE_MAX)
