@@ -1,13 +1,14 @@
 # A short queue stood before a full link
 
 **Showed:** `test_a_small_transfer_hardly_waits_on_a_full_link[ada#small]` failed. Its result changes with any message's length: at
-12 delays it took 1.17 to 1.30 times as long as alone, where 1.25 is allowed.
+12 delays a transfer took 1.17 to 1.30 times as long as alone, where 1.25 is allowed.
 
-**Cause.** With a capacity put 5% too high, the least rate was about the link's own, so a short queue never drained.
+**Cause.** A bunch of echoes put the capacity 5% too high. The least rate was then about the link's own, so a short queue never drained.
 
-**Fix.** A short queue that lasts lowers the rate by 2% a period, to 4% below its least. At 40 delays the test now gives 1.13 to 1.22,
-in both its forms. The test did not change. The median of the samples as the capacity gave 1.17 to 1.23, and a lower threshold for
-a short queue up to 1.28.
+**Fix.** The capacity is the lesser of its samples' mean and median, and on a thin link a queue counts from 12 KiB, where it was 16.
+At 24 delays the test now gives 1.14 to 1.19, in both its forms. The test did not change.
 
-**Cost.** A shared link whose jitter always looks like a queue is held to 90% of its speed, where it was 94%. In
-`tests.simulation.measure_links` with 8 sites and 40 researchers, the median share stayed at 1.00, and the lowest tenth went from 0.79 to 0.78.
+**Tried.** Cutting the rate while a short queue lasts did as well, but kept only 90% of a link with jitter, and failed
+`tests/wire/test_link_rate.py`. The median alone gave up to 1.23, and a lower threshold alone up to 1.28.
+
+**Cost.** The estimate now errs a few percent low, until the probe corrects it. The link in that test was as full as before.

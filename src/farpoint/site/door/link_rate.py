@@ -23,8 +23,8 @@ _PERIOD_S = 0.1
 _QUEUED_READINGS_MIN, _QUEUED_PERIOD_S_MAX = 3, 1.0
 """On a link so thin that readings are rare, a period with a long queue waits for more."""
 _SHORT_QUEUE_S, _LONG_QUEUE_S = 0.003, 0.02
-_SHORT_QUEUE_BYTES = 16 * KIB
-"""Two turns, which on a thin link take longer than that."""
+_SHORT_QUEUE_BYTES = 12 * KIB
+"""A turn and a half, which on a thin link takes longer than that."""
 _UNDELAYED_PART = 0.3
 """A queue counts if all but this part of the bytes met it."""
 _DRAIN_S, _DRAIN_GAIN_MIN = 0.5, 0.5
@@ -209,7 +209,9 @@ class LinkRate:
 
     def _estimate(self, samples: list[float]) -> tuple[float, int]:
         """The capacity, and the number of samples behind it."""
-        mean, known = max(statistics.fmean(samples), _BYTES_S_MIN), self._settled_bytes_s
+        # One bunch of echoes raises the mean, and a capacity put too high keeps a queue standing.
+        usual = min(statistics.fmean(samples), statistics.median_low(samples))
+        mean, known = max(usual, _BYTES_S_MIN), self._settled_bytes_s
         is_alike = known / _CHANGE_MIN < mean < known * _CHANGE_MIN
         # Echoes come in bunches behind a queue of their own, so an estimate errs upwards.
         known_count = min(self._settled_samples, _SAMPLES_MAX if mean > known else _DOUBTED_SAMPLES)
