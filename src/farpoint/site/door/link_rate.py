@@ -35,6 +35,8 @@ _RISE, _RISE_GROWTH, _RISE_MAX = 0.005, 1.4, 0.25
 _PROBE_PERIODS, _PROBE_REST_PERIODS = 100, 100
 _CONFIRMING_GAIN_MAX, _PROBE_GAIN_MAX = 1.25, 4.0
 _SAMPLES_MAX, _DOUBTED_SAMPLES = 16, 2
+_MEDIAN_PART_MIN = 0.96
+"""Of the mean. Under a long delay bytes come in bursts, and most periods carry far less."""
 _CHANGE_MIN = 2.0
 """Rates that differ by this factor are not those of one link."""
 _UNLIMITED_MARGIN = 1.4
@@ -210,7 +212,8 @@ class LinkRate:
     def _estimate(self, samples: list[float]) -> tuple[float, int]:
         """The capacity, and the number of samples behind it."""
         # One bunch of echoes raises the mean, and a capacity put too high keeps a queue standing.
-        usual = min(statistics.fmean(samples), statistics.median_low(samples))
+        usual = statistics.fmean(samples)
+        usual = min(max(statistics.median_low(samples), _MEDIAN_PART_MIN * usual), usual)
         mean, known = max(usual, _BYTES_S_MIN), self._settled_bytes_s
         is_alike = known / _CHANGE_MIN < mean < known * _CHANGE_MIN
         # Echoes come in bunches behind a queue of their own, so an estimate errs upwards.
