@@ -9,6 +9,10 @@ was behind a window of chunks in the socket, and the client hung up after 2 s, w
 **Fix.** An urgent free names the position of its last use, and the site applies it there. This changes the protocol. A `Close`
 behind unacknowledged chunks is sent again on a fresh connection after 1 s, and the client waits for it while it hears the site.
 
+A link that turned thin under a full window still held an urgent free for up to 19 s, in simulation. One that is behind over a chunk
+for 0.9 s now takes a fresh connection, and is applied within 3.1 s of the drop. That connection starts from the least window: with
+the usual 256 KiB the free was stuck again, and the client dialled for ever.
+
 **Tests.** `tests/races/test_urgent_frees.py`, and `test_a_close_passes_an_upload_on_a_thin_link` in
 `tests/system/test_prompt_frees.py`.
 

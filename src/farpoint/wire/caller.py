@@ -6,6 +6,7 @@ good, on a refusal or after a whole lease of silence.
 
 import math
 import secrets
+from collections import deque
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from farpoint import errors
 from farpoint.wire import frames
 from farpoint.wire.activity import Activity
 from farpoint.wire.limits import (
+    CHUNK_BYTES,
     CLOCK_DRIFT_MAX,
     FRAME_BYTES_MAX,
     LEASE_S,
@@ -27,6 +29,8 @@ from farpoint.wire.replies import Failure
 _QUIET_S = 3.0
 _RENEWAL_LAG_S_MAX = 10.0
 """Renewals or beats this late are stuck in the connection's buffers, or on a one-way link."""
+_URGENT_LAG_S_MAX = 0.9
+"""Frees that are behind over a chunk for this long are in a window too wide for its link."""
 _REDIAL_S = 0.45
 _PATIENT_REDIAL_S = 3.0
 """While a dial is pending and the lease has time. More handshakes would sink a busy site."""
@@ -105,6 +109,8 @@ class Caller:
         """How long this process has lately not run, and until when."""
         self._opened_at = self._dialled_at = self._beaten_at = float("-inf")
         self._is_lagging = self._is_worn = False
+        self._urgent: deque[tuple[float, int]] = deque()
+        """When each recent urgent message was written, and after how many bytes of chunks."""
 
     def send(self, message: bytes | memoryview) -> None:
         self._flow.send(message)
@@ -120,6 +126,7 @@ class Caller:
     def send_urgent(self, message: bytes) -> None:
         if self._is_accepted:
             self._write(frames.Urgent(message))
+            self._urgent.append((self._network.now(), self.flows.channel.written_bytes))
 
     def require_incarnation(self, incarnation: str) -> None:
         """End unless the stream is, or will be, accepted by that run of the site."""
@@ -176,6 +183,9 @@ class Caller:
         for dial in [dial for dial, at in self._dials.items() if now - at > _DIAL_TIMEOUT_S]:
             del self._dials[dial]
             dial.close()
+        while self._urgent and now - self._urgent[0][0] > _URGENT_LAG_S_MAX:
+            if self._urgent.popleft()[1] - self.flows.channel.acknowledged_bytes > CHUNK_BYTES:
+                self.flows.channel.is_clogged = self._is_worn = True
         is_quiet = now - max(self._heard_at, self._opened_at) > _QUIET_S
         lacks_beats = now - max(self._beaten_at, self._opened_at) > _RENEWAL_LAG_S_MAX
         if self._connection is None or is_quiet or lacks_beats or self._is_lagging or self._is_worn:
@@ -312,6 +322,7 @@ class Caller:
             self._connection.close()
         self._connection = None
         self._is_accepted = False
+        self._urgent.clear()
         self.flows.detach()
 
     def _cancel_dials(self) -> None:

@@ -46,7 +46,7 @@ class Channel:
         self._waiting: deque[_Piece] = deque()
         self._flying: deque[_Piece] = deque()
         self._flying_bytes = 0
-        self._acknowledged = 0
+        self._acknowledged = self.acknowledged_bytes = 0
         self._acknowledged_at_attach = 0
         self._window = window or Window()
         self._parts: dict[int, list[bytes | memoryview]] = {}
@@ -54,6 +54,8 @@ class Channel:
         self.unfinished_bytes = 0
         self._unasked_bytes = self._asked_for = 0
         self._owes_ack = False
+        self.is_clogged = False
+        """Set it to have the next connection start from the least window."""
 
     @property
     def room_bytes(self) -> int:
@@ -64,12 +66,18 @@ class Channel:
     def is_all_acknowledged(self) -> bool:
         return not self._flying
 
+    @property
+    def written_bytes(self) -> int:
+        """Of all chunks so far, each counted once."""
+        return self.acknowledged_bytes + self._flying_bytes
+
     def attach(self, connection: Connection, ack: int, now: float) -> None:
         """Carry on over a new connection, from the first chunk that the other end lacks."""
         self._connection = None
         self.acknowledge(ack, now)
         was_fruitless = bool(self._flying) and self._acknowledged == self._acknowledged_at_attach
-        self._window.restart(now, was_fruitless=was_fruitless)
+        self._window.restart(now, was_fruitless=was_fruitless or self.is_clogged)
+        self.is_clogged = False
         self._acknowledged_at_attach = self._acknowledged
         self._waiting.extendleft(reversed(self._flying))
         self._flying.clear()
@@ -104,6 +112,7 @@ class Channel:
             if is_last:
                 self._delivered()
         if carried_bytes:
+            self.acknowledged_bytes += carried_bytes
             self._window.carried(carried_bytes, now)
         if self._waiting:
             self._write(now)
