@@ -14,3 +14,7 @@ session that trains for ever does not keep it waiting for ever. A receive takes 
 **Tests.** The last four in `tests/races/test_waiting_for_room.py`.
 
 **Cost.** At a full site a light step may wait for a moment, and a refusal comes only after the others' backlogs have run.
+
+**On the way.** A value that had come whole before its receive then passed the quota, since its room was already reserved. That made
+`test_quotas_refuse_under_faults_and_crashes_use_none_up` fail now and then. The quota is now checked before the reservation, and
+`test_a_value_that_has_come_whole_before_its_receive_still_needs_room` in `tests/races/test_early_parcels.py` shows it every time.

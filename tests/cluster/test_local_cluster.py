@@ -1,5 +1,6 @@
 """`LocalCluster` with real sites."""
 
+import contextlib
 import ipaddress
 import os
 import signal
@@ -218,16 +219,16 @@ def test_data_and_grants_outlive_the_cluster_in_their_root(tmp_path):
 
 def test_a_dead_executors_time_is_still_counted(make_cluster):
     cluster = make_cluster(sites=1, rtt_ms=0)
-    with cluster.connect() as session:
+    with contextlib.closing(cluster.connect()) as session:
         assert torch.ones(2).to(session.sites["site-00"].device).sum().item() == 2
         executors = [psutil.Process(pid) for pid in cluster.executor_pids("site-00")]
         assert executors and {each.pid for each in executors} < set(cluster.pids("site-00"))
-    tree = map(psutil.Process, cluster.pids("site-00"))
-    spent_s = sum(sum(process.cpu_times()[:4]) for process in tree)
-    for executor in executors:
-        executor.kill()
-    psutil.wait_procs(executors, PATIENCE_S)
-    assert cluster.cpu_seconds()["sites"] >= spent_s - 1e-6
+        tree = map(psutil.Process, cluster.pids("site-00"))
+        spent_s = sum(sum(process.cpu_times()[:4]) for process in tree)
+        for executor in executors:
+            executor.kill()
+        psutil.wait_procs(executors, PATIENCE_S)
+        assert cluster.cpu_seconds()["sites"] >= spent_s - 1e-6
 
 
 def test_the_session_fixture_gives_working_pointers(cluster, session):

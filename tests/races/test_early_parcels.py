@@ -97,3 +97,16 @@ def test_early_parcels_past_the_quota_fail_their_own_transfers_only():
             with pytest.raises(fp.QuotaExceeded, match="ahead of their use"):
                 world.result(each)
         assert y.tolist() == [2] * 4
+
+
+@pytest.mark.parametrize("kernel_s", [0, 0.1, 3])
+def test_a_value_that_has_come_whole_before_its_receive_still_needs_room(kernel_s):
+    with World(session_memory_bytes=12 * MIB) as world:
+        ada = world.connect("ada")
+        source, held = ones(ada, "b", 2 * ELEMENTS), ones(ada, "a", 11 * ELEMENTS)
+        next_kernel_takes(world.sites["a"], kernel_s)
+        held.add_(1)
+        too_much = source.to(held.device)
+        with pytest.raises(fp.QuotaExceeded):
+            too_much[-1].item()
+        assert held[-1].item() == 2
