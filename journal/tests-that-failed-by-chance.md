@@ -8,3 +8,6 @@
 | `gate/test_table.py` depended on the order of sets | It took a row for one record's, although the label said that others may lie there too | It leaves such rows out, as its docstring says. `make test` also fixes `PYTHONHASHSEED` |
 
 No limit changed, and the product pays nothing.
+
+`tests/simulation/test_old_folders.py` once failed on a busy machine with "the disk does not answer". The catalogue's one second of
+patience is real time. The simulation now waits without limit, and `tests/catalogue/test_hung_disks.py` still tests the limit.

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from farpoint.site.catalogue import stalls
 from farpoint.site.executor.generator import Generator
 from farpoint.wire.limits import LEASE_S
 from tests.simulation import checkers
@@ -45,6 +46,8 @@ class World(contextlib.ExitStack):
         self.patch = self.enter_context(pytest.MonkeyPatch.context()).setattr
         self.patch(secrets, "token_hex", lambda size: names.randbytes(size).hex())
         self.patch(os, "fsync", self._sync)
+        # It is real time, in which a busy machine would pass for a disk that does not answer.
+        self.patch(stalls, "PATIENCE_S", None)
         self.generator = Generator(None)
         """The clients' own. Sites share their process here, and must not seem to draw from it."""
         self.generator.install()
