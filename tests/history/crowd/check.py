@@ -33,22 +33,26 @@ class Program:
         if self._machine is None or step < self._machine.step:
             model, settings = jobs.job(self.name)
             self._machine, self._applied = OneMachine(model, **settings), 0
-        for kind, site, after in self.changes[self._applied :]:
+        for kind, site, after, extra_calls in self.changes[self._applied :]:
             if after < self._machine.step:
                 self._machine = None
                 return self.at(step)
             self._machine.fit(after)
             (self._machine.drop if kind == "SiteLost" else self._machine.take_back)(site)
+            if isinstance(self._machine.loss, jobs.Swelling):
+                self._machine.loss.calls += extra_calls
             self._applied += 1
         return self._machine.fit(step)
 
     def resumptions(self, step):
         """A checkpoint of a step with changes may be from before or after each of them."""
-        least, most = (sum(after < end for *_, after in self.changes) for end in (step, step + 1))
+        least, most = (
+            sum(after < end for _, _, after, _ in self.changes) for end in (step, step + 1)
+        )
         for count in range(most, least - 1, -1):
             changes = self.changes[:count]
-            absent = [s for s in RECORDS if sum(site == s for _, site, _ in changes) % 2]
-            yield Program(self.name, [*changes, *[("SiteReturned", s, step) for s in absent]])
+            absent = [s for s in RECORDS if sum(site == s for _, site, *_ in changes) % 2]
+            yield Program(self.name, [*changes, *[("SiteReturned", s, step, 0) for s in absent]])
 
 
 class TrainingChecker(check.Checker):
@@ -87,7 +91,8 @@ class TrainingChecker(check.Checker):
                 return list({tuple(each.changes): each for each in found}.values())
             case "SiteLost" | "SiteReturned":
                 for program in programs:
-                    program.changes.append((call.op, value["site"], value["step"]))
+                    change = call.op, value["site"], value["step"], value.get("extra_calls", 0)
+                    program.changes.append(change)
             case "StepDone":
                 self.judged["steps"] += 1
                 step = value["step"]

@@ -103,7 +103,9 @@ class Trainee:
 
     def _fit(self, steps, run):
         def report(event):
-            self.call(type(event).__name__, lambda: vars(event), **run)
+            # An earlier researcher has logged those that lead to the checkpoint.
+            if not self._trainer.is_catching_up:
+                self.call(type(event).__name__, lambda: vars(event), **run)
 
         self._trainer.fit((self._trainer.step // steps + 1) * steps, report, progress=False)
         return self._trainer.step
