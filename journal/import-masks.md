@@ -14,7 +14,4 @@
 **Failed try.** Comparing the files' bit depths refused a 1-bit mask after an 8-bit one of 0 and 1, and missed 1 against 255 at one
 depth. The values are compared instead.
 
-**Limit.** A record's only scan in the field `scans` counts as a mask only if it is stored as integers up to 16, so that phantoms can
-still be resampled.
-
-**Cost.** Soft masks need a field and files that are not named as masks.
+**Cost.** Soft masks need `--units`. `import-other-forms.md` has what is still taken for a phantom.

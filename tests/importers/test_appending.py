@@ -199,3 +199,74 @@ def test_classes_do_not_renumber_the_masks_of_an_append_alone(imported, grown, s
     imported(("masks", scans))
     with pytest.raises(SetupError, match="the dataset with 255"):
         grown(("masks", scans), classes={"masks": ["0:none", "255:lesion"]})
+
+
+def table_of(path, rows, columns="age,bmi", **classes):
+    path.write_text("\n".join([columns, *rows]))
+    return {"labels": Labels(path, {"x": columns}), "classes": classes}
+
+
+ROWS = ["50,22.5", "61,30.1", "47,25", "70,19.9"]
+
+
+@pytest.mark.parametrize("rows", [["51,22.5", *ROWS[1:]], [*ROWS[1:], "33,21"], sorted(ROWS)])
+def test_a_table_without_ids_is_not_appended_again(imported, grown, tmp_path, rows):
+    imported(**table_of(tmp_path / "t.csv", ROWS))
+    with pytest.raises(SetupError, match="already has rows"):
+        grown(**table_of(tmp_path / "u.csv", rows))
+    assert len(grown(**table_of(tmp_path / "u.csv", [ROWS[0], "1,2"]))["x"]) == 6
+
+
+def test_a_column_of_classes_is_known_again_by_its_runs(imported, grown, tmp_path):
+    first, second = np.random.default_rng(0).integers(0, 2, (2, 200)).astype(str)
+    imported(**table_of(tmp_path / "t.csv", first, "ill"))
+    with pytest.raises(SetupError, match="already has rows"):
+        grown(**table_of(tmp_path / "t.csv", first[1:], "ill"))
+    assert len(grown(**table_of(tmp_path / "t.csv", second, "ill"))["x"]) == 400
+
+
+def test_codes_that_are_also_names_are_given_again(imported, grown, tmp_path):
+    imported(**table_of(tmp_path / "t.csv", ["1"], "ill", x=["1:0", "2:1"]))
+    with pytest.raises(SetupError, match="give --classes again"):
+        grown(**table_of(tmp_path / "u.csv", ["1"], "ill"))
+    assert grown(**table_of(tmp_path / "u.csv", ["1"], "ill", x=["1:0", "2:1"]))["x"].tolist() == [
+        0,
+        0,
+    ]
+
+
+@pytest.mark.parametrize("swapped", [["*t1*post*", "*t1*pre*"], ["*ost.nii", "*re.nii"]])
+def test_channels_of_one_kind_keep_their_order(imported, grown, scans, swapped):
+    write_nifti(scans / "p/t1_pre.nii")
+    write_nifti(scans / "p/t1_post.nii")
+    imported(scans, patterns={"scans": ["*t1*pre*", "*t1*post*"]})
+    with pytest.raises(SetupError, match="order"):
+        grown(scans, patterns={"scans": swapped})
+    assert len(grown(scans, patterns={"scans": ["*t1_pre*", "*t1_post*"]})["scans"]) == 2
+
+
+def test_a_pattern_picks_the_dataset_s_kind_of_scan(imported, grown, scans):
+    write_series(scans / "p", Modality="MR", SeriesDescription="Ax T2")
+    imported(scans, patterns={"scans": ["*t2*"]})
+    write_series(scans / "p", Modality="MR", SeriesDescription="Ax T2 FLAIR")
+    with pytest.raises(SetupError, match="FLAIR, but it has T2"):
+        grown(scans, patterns={"scans": ["*t2*"]})
+
+
+def test_units_that_the_dataset_did_not_keep_show_in_its_values(steward, imported, grown, scans):
+    options = {"patterns": {"scans": ["ct", "pet"]}}
+    pet = {"Modality": "PT", "SeriesNumber": 2, "RescaleIntercept": 0}
+    write_series(scans / "a/ct")
+    write_series(scans / "a/pet", Units="BQML", RescaleSlope=3000, **pet)
+    imported(scans, **options)
+    forget_facts(steward)
+    write_series(scans / "a/pet", Units="GML", RescaleSlope=1, **pet)
+    with pytest.raises(SetupError, match=r"SUVbw.*units may differ"):
+        grown(scans, **options)
+    write_series(scans / "a/pet", Units="BQML", RescaleSlope=500, **pet)
+    assert len(grown(scans, **options)["scans"]) == 2
+
+
+def test_a_few_rows_of_the_same_classes_are_other_patients(imported, grown, tmp_path):
+    imported(**table_of(tmp_path / "t.csv", "012", "ill"))
+    assert grown(**table_of(tmp_path / "t.csv", "201", "ill"))["x"].tolist() == [0, 1, 2, 2, 0, 1]

@@ -110,3 +110,26 @@ def test_a_jpeg_mask_is_refused_under_any_name(imported, scans, name, options):
     write_picture(scans / name, LESION * 255, **options)
     with pytest.raises(SetupError, match="JPEG changes"):
         imported(("masks", scans))
+
+
+@pytest.mark.parametrize(
+    "values",
+    [ORGAN // 2 * 255, np.float32(ORGAN // 2), np.int8(ORGAN) - 1, np.indices(ORGAN.shape)[0] * 60],
+)
+def test_a_mask_that_is_a_record_s_only_scan_is_never_blended(imported, scans, values):
+    write_nifti(scans / "p.nii", values.astype(np.int16) if values.itemsize == 8 else values)
+    with pytest.raises(SetupError, match="--mask scans"):
+        imported(scans, spacing=(0.7,))
+
+
+def test_smoothed_edges_do_not_join_two_scales(imported, scans):
+    write_picture(scans / "a.png", LESION)
+    write_picture(scans / "b.png", np.arange(256, dtype=np.uint8).reshape(16, 16))
+    with pytest.raises(SetupError, match="one class or two"):
+        imported(("masks", scans))
+
+
+def test_a_mask_with_units_keeps_its_fractions(imported, scans):
+    write_nifti(scans / "p.nii", ORGAN / 4)
+    found = imported(("masks", scans), units={"masks": "probability"})
+    assert found["masks"].unique().tolist() == [0, 0.5]

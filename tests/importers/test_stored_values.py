@@ -200,3 +200,19 @@ def test_lossy_samples_differ_from_itk_only_by_padding_and_rounding(sample):
     assert np.abs(sample("JPGExtended") - by_itk("JPGExtended")).max() <= 1
     upright = sample("693_J2KI")[0].T[:, ::-1, ::-1]
     assert np.array_equal(upright, np.maximum(by_itk("693_J2KI"), -1024))
+
+
+def test_a_line_break_may_follow_a_compressed_nrrd(imported, scans):
+    image = SimpleITK.GetImageFromArray(np.full((2, 2, 2), 7, np.int16))
+    SimpleITK.WriteImage(image, str(scans / "p.nrrd"), True)
+    with (scans / "p.nrrd").open("ab") as file:
+        file.write(b"\n")
+    assert imported(scans)["scans"].unique().tolist() == [7]
+
+
+def test_arrays_saved_end_to_end_are_refused(imported, tmp_path):
+    with (tmp_path / "x.npy").open("wb") as file:
+        np.save(file, np.ones(3))
+        np.save(file, np.ones(2))
+    with pytest.raises(SetupError, match="more than its first array"):
+        imported(tmp_path / "x.npy")

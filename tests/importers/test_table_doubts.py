@@ -168,3 +168,30 @@ def test_channels_with_labels_of_their_own_are_no_one_record(read, scans):
     with pytest.raises(SetupError, match="--each-scan"):
         read(text, scans)
     assert read(text, scans, each_scan=True) == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("text", "line"),
+    [
+        ("age,label\n50,1\n61,1\n47,1\n158,3\n", 5),
+        ("id,age,label\nRazem,158,3\np1,50,1\np2,61,1\np3,47,1\n", 2),
+        ("age,bmi,label\n50,20,1\n61,25,1\n47,30,1\n52.67,25,1\n", 5),
+        ("id,label\np1,1\np2,1\nMean age,1\nQ1,1\n", 4),
+    ],
+)
+def test_a_summary_is_known_by_its_values_or_its_first_word(read, text, line):
+    with pytest.raises(SetupError, match=f"line {line}.*summary"):
+        read(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,label\nNO-001,1\nDK-002,2\nSE-003,3\n",
+        "id,label\nP1-T,1\nP2-T,2\nP2-N,3\n",
+        "finding,id,label\nAML,p1,1\naverage,p2,2\nALL,p3,3\n",
+        "smoker,label\nY,1\nY,2\nN,3\n",
+    ],
+)
+def test_ids_and_findings_are_no_summaries(read, text):
+    assert read(text) == [1, 2, 3]

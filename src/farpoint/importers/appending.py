@@ -10,6 +10,7 @@ from farpoint.importers.dataset import gather, layouts
 from farpoint.importers.facts import require_agreement
 from farpoint.importers.field import Field
 from farpoint.importers.grid import same_spacing
+from farpoint.importers.labels import CROSSED
 from farpoint.importers.options import Sources
 from farpoint.importers.table import fold
 from farpoint.wire.descriptions import FieldDescription
@@ -76,6 +77,11 @@ def _fitted_alike(sources: Sources, stored: Mapping[str, Layout], known: _Descri
         for name, each in known.items()
         if each.classes and name in columns and not sources.classes_of(name)
     }
+    for name in (each for each in classes if CROSSED in dict(known[each].facts)):
+        raise SetupError(
+            f"the table of the dataset's {name!r} had codes that are also names of its classes, "
+            "so the new one could mean either: give --classes again"
+        )
     sources = dataclasses.replace(
         sources,
         dtypes={**{name: layout.dtype for name, layout in stored.items()}, **sources.dtypes},

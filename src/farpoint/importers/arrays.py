@@ -4,7 +4,6 @@ import dataclasses
 import fnmatch
 import json
 import math
-import re
 import zipfile
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
@@ -16,7 +15,7 @@ import torch
 
 from farpoint.errors import SetupError
 from farpoint.importers.field import Field
-from farpoint.importers.file_names import is_mask_word
+from farpoint.importers.field_names import require_no_identifier, require_plain_words
 from farpoint.importers.grid import Array
 from farpoint.importers.masks import require_whole
 from farpoint.importers.options import Sources
@@ -36,20 +35,14 @@ _SAFETENSORS_TYPES = {
 }
 
 
-_FIELD_WORD = re.compile(
-    r"[xy]|(scan|image|img|volume|input|feature|target|outcome|weight|age|time|event)s?"
-    r"|data|train|test|val|valid|validation",
-    re.IGNORECASE,
-)
-
-
 def read_arrays(sources: Sources, known: Collection[str] = ()) -> list[tuple[str, Field]]:
     """`known` has the fields of the dataset that the arrays are appended to."""
     named: list[tuple[str, Field]] = []
     for name, path in sources.paths:
         arrays = _arrays_in(path)
-        if name is None and path.suffix.lower() == ".npy" and path.stem not in known:
-            _check_plain_name(path)
+        check = require_plain_words if path.suffix.lower() == ".npy" else require_no_identifier
+        for key in () if name else sorted(arrays.keys() - {*known, *sources.fields_named()}):
+            check(key, path)
         keys = list(arrays)
         for pattern in sources.patterns.get(name or "", ()):
             keys = fnmatch.filter(keys, pattern)
@@ -60,15 +53,6 @@ def read_arrays(sources: Sources, known: Collection[str] = ()) -> list[tuple[str
             )
         named += [(name or key, _screened(arrays[key], name or key, sources)) for key in keys]
     return named
-
-
-def _check_plain_name(path: Path) -> None:
-    words = re.split("[-_]", path.stem)
-    if not all(_FIELD_WORD.fullmatch(each) or is_mask_word(each) for each in words):
-        raise SetupError(
-            f"researchers would see the name of {path} as its field's, and it could identify "
-            "somebody: name the field, as in scans=PATH"
-        )
 
 
 def _arrays_in(path: Path) -> dict[str, Field]:
@@ -92,7 +76,7 @@ def _screened(field: Field, name: str, sources: Sources) -> Field:
         for path, piece in field.pieces():
             values = (piece.float() if piece.dtype == torch.bfloat16 else piece).numpy()
             kept = screened(values, path, name, non_finite, classes)
-            if name in sources.masks:
+            if name in sources.masks and name not in sources.units:
                 require_whole(kept, path, name)
             yield path, piece if kept is values else torch.from_numpy(kept)
 
@@ -145,6 +129,11 @@ def _read_npy(path: Path) -> Field:
 
     with reading(path):
         array = np.lib.format.open_memmap(path, mode="r")
+    if path.stat().st_size > array.offset + array.nbytes:
+        raise SetupError(
+            f"{path} holds more than its first array, as after several saves to one open file: "
+            "join the arrays, and save them once"
+        )
     return _in_pieces(path, array.shape, array.dtype.name, rows)
 
 

@@ -1,5 +1,6 @@
 """Checks that the files of a record are of one patient and one visit, and that none is left out."""
 
+import collections
 import itertools
 import re
 from collections.abc import Collection, Sequence
@@ -13,12 +14,23 @@ from farpoint.importers.scan import scan_name
 _WILDCARD = re.compile(r"[*?]|\[.*?\]")
 _SEPARATORS = "-_. "
 _BOUNDARY = re.compile(r"[-_. ]+|(?<=[^0-9])(?=[0-9])")
+_YEAR = "(?:19[5-9]|20[0-4])[0-9]"
 _VISIT = re.compile(
     r"(?<![a-z0-9])(?:(?P<entity>sub|ses|run)-(?P<label>[a-z0-9]+)"
-    r"|(?P<word>session|ses|visit|timepoint|tp|week|month|year|day)[-_ ]?(?P<number>[0-9]+)"
-    r"|(?P<stage>baseline|follow[-_ ]?up|pre-?op|post-?op)(?![a-z])"
-    r"|(?P<date>(?:19|20)[0-9]{2}-?[01][0-9]-?[0-3][0-9])(?![0-9]))"
+    r"|(?P<word>session|ses|visit|timepoint|tp|week|wk|month|year|day|fu|study|exam)[-_ ]?"
+    r"(?P<number>[0-9]+)"
+    r"|(?P<stage>baseline|follow[-_ ]?up|(?:pre|mid|post)[-_ ]?(?:op|rt|tx|treatment|therapy)"
+    r"|[0-9]+[-_ ]?(?:day|week|month|year)s?|(?<=/)(?:bl|fu)(?=/))(?![a-z])"
+    rf"|(?P<date>(?:19|20)[0-9]{{2}}[-_]?[01][0-9][-_]?[0-3][0-9]"
+    rf"|(?<![0-9]\.)(?:{_YEAR}\.[01][0-9]\.[0-3][0-9]|[0-3][0-9][-_.][0-3][0-9][-_.]{_YEAR})"
+    r"(?!\.[0-9]))(?![0-9])"
+    rf"|(?<=/)(?:(?P<phase>pre|post|before|after)|(?P<version>v[0-9]+)|(?P<when>{_YEAR}))(?=/))"
 )
+_REGISTERED = re.compile(r"(?<![a-z])(co-?)?registered", re.IGNORECASE)
+_WITHIN_A_VISIT = ("run", "phase")
+"""Scans of one visit may differ in these, but a mask is drawn on one of them."""
+_BESIDE_A_VISIT = {*_WITHIN_A_VISIT, "sub", "study", "exam", "date", "version", "when"}
+"""All other words name the visit itself, so `baseline` is not `month6`."""
 
 
 class Member(NamedTuple):
@@ -34,6 +46,16 @@ class Member(NamedTuple):
     """It need not line up with the others."""
     study: str
     frame_of_reference: str
+    field: str
+
+
+class _Mention(NamedTuple):
+    """What a path says of its visit."""
+
+    label: str
+    """As it is compared."""
+    text: str
+    """As a pattern would have it, without separators."""
 
 
 def require_one_patient(members: Sequence[Member], records: Collection[str]) -> None:
@@ -48,7 +70,10 @@ def require_one_patient(members: Sequence[Member], records: Collection[str]) -> 
         stem, folder = stems[each.path], each.inside.parts[0]
         # Bare numbers may count a folder's files.
         is_name = not stem.isdecimal() or folder in stems.values()
-        if is_name and stem != folder and (stem in records or _are_siblings(stem, folder)):
+        others = [head for head in _heads(stem) if head in records and not head.isdecimal()]
+        is_own = _bare(folder) in _bare(stem)
+        is_another = stem in records or _are_siblings(stem, folder)
+        if (is_name and stem != folder and is_another) or (others and not is_own):
             raise SetupError(
                 f"{each.path} is in the folder of {folder!r}, but is named after {stem!r}: "
                 "move it, or correct its name"
@@ -60,28 +85,39 @@ def require_one_patient(members: Sequence[Member], records: Collection[str]) -> 
                 f"{mask.path} and {scans[0].path} are numbered differently, so they may be of two "
                 "patients or visits: give each record its own files, or pick the mask with --match"
             )
+    paths = {each.path for each in members}
+    for mask in (each for each in nested if each.is_mask and not each.is_apart):
+        place = mask.inside.parent
+        is_asked = _is_asked(_Mention(_bare(place.name), _bare(place.name)), mask)
+        if any(each.inside.parent == place for each in scans) or is_asked:
+            continue
+        for scan in (each for each in scans if len(each.inside.parts) == len(place.parts) + 1):
+            if (twin := mask.path.with_name(scan.path.name)) not in paths and twin.is_file():
+                raise SetupError(
+                    f"{mask.path} would be the mask of {scan.path}, but lies beside {twin}: pick "
+                    "that scan, or name the mask's folder in --match if it fits both"
+                )
 
 
 def require_one_visit(members: Sequence[Member]) -> None:
     """Scans of several visits are one record only if the patterns ask for those visits."""
-    scans: dict[str, dict[str, Member]] = {}
+    scans: list[Member] = []
     for each in sorted(members, key=lambda each: each.is_mask):
-        asked = " ".join(each.patterns).lower()
-        for word, label in _visit(each.inside).items():
-            seen = scans.setdefault(word, {})
-            is_meant = each.is_apart or _is_asked(word, label, asked)
-            # A session's runs are all of one visit, but a mask is drawn on one of them.
-            if seen and label not in seen and not is_meant and (each.is_mask or word != "run"):
-                raise _strangers(each, next(iter(seen.values())), "visit")
-            if not each.is_mask:
-                seen[label] = each
+        for word, own in () if each.is_apart else _visit(each.inside).items():
+            is_meant = word in _WITHIN_A_VISIT or _REGISTERED.search(each.inside.name)
+            if _is_asked(own, each) or (is_meant and not each.is_mask):
+                continue
+            verdicts = [(_agrees(each, word, scan), scan) for scan in scans]
+            others = [scan for verdict, scan in verdicts if verdict is False]
+            if others and not any(verdict for verdict, _ in verdicts):
+                raise _strangers(each, others[0], "visit")
+        if not each.is_mask:
+            scans.append(each)
     dicom = [each for each in members if each.study and not each.is_apart]
     for one, other in itertools.pairwise(dicom):
-        # Scans that were registered to each other share a frame of reference.
-        is_joined = one.frame_of_reference and one.frame_of_reference == other.frame_of_reference
         # Visits that their paths tell apart were asked for, or refused above.
         is_asked = _visit(one.inside) != _visit(other.inside) and other.patterns
-        if one.study != other.study and not (is_joined or is_asked):
+        if one.study != other.study and not (_are_registered(one, other) or is_asked):
             raise SetupError(
                 f"{one.path} and {other.path} would be one record, but they differ in their study "
                 "and frame of reference, as two visits do: give each record its own files, "
@@ -95,23 +131,41 @@ def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str,
     `matched` has each picked file's name, its record's, and the pattern.
     """
     starts, ends = {owner.lower() for _, owner, _ in matched}, set()
-    for name, _, pattern in matched:
-        name, parts = name.lower(), _WILDCARD.split(scan_name(pattern.lower().rstrip("*.")))
-        if parts[0]:
-            ends.add(name.removeprefix(parts[0]).lstrip(_SEPARATORS))
-        elif (literal := next(filter(None, parts), "")) and literal in name:
-            starts.add(name[: name.rindex(literal)].rstrip(_SEPARATORS))
+    around = {(pattern, *_around(pattern, name.lower())) for name, _, pattern in matched}
+    uses = collections.Counter((pattern, head) for pattern, head, _ in around)
+    for pattern, head, tail in around:
+        # In `ct_lung_001`, it is what follows the pattern that tells the records apart.
+        is_numbered = len(around) == 1 and tail[-1:].isdigit() and not re.search("[0-9]", head)
+        if tail and (not head or uses[pattern, head] > 1 or is_numbered):
+            ends |= {tail, split_name(tail)[0] or tail}
+        else:
+            starts.add(head)
     # A pattern that is a whole name leaves nothing to tell records apart by.
-    for path in () if "" in starts | ends else unmatched:
+    for path in () if "" in starts else unmatched:
         name = scan_name(path.name).lower()
-        heads = {name[: found.start()] for found in re.finditer(r"[-_. ]|$", name)}
-        tails = {name[found.end() :] for found in _BOUNDARY.finditer(name)}
-        owner, kind = split_name(name)
-        if not (starts & {*heads, owner} or ends & ({name, *tails} if kind is None else {owner})):
+        owner, _ = split_name(name)
+        tails = {owner[found.end() :] for found in _BOUNDARY.finditer(owner)}
+        joined = re.fullmatch("(.*?[0-9])([a-z].*)", name)
+        heads = [joined[1]] if joined and split_name(joined[2])[1] is not None else []
+        if not (starts & {*heads, *_heads(name), owner} or ends & {name, owner, *tails}):
             raise SetupError(
                 f"--match picks no scan of the record of {path}: correct --match, move that "
                 "record out, or give --each-scan if only the files that match are wanted"
             )
+
+
+def _around(pattern: str, name: str) -> tuple[str, str]:
+    """What a file's name has before and after the pattern's first plain text."""
+    parts = _WILDCARD.split(scan_name(pattern.lower().rstrip("*.")))
+    literal = next(filter(None, parts), "")
+    if not literal or literal not in name:
+        return name, ""
+    head, _, tail = name.partition(literal) if parts[0] else name.rpartition(literal)
+    return head.rstrip(_SEPARATORS), tail.lstrip(_SEPARATORS)
+
+
+def _heads(name: str) -> list[str]:
+    return [name[: found.start()] for found in re.finditer(r"[-_. ]|$", name)]
 
 
 def _is_file(member: Member) -> bool:
@@ -131,21 +185,53 @@ def _are_siblings(one: str, other: str) -> bool:
     return texts[0] == texts[1] and numbers[0] != numbers[1]
 
 
-def _visit(path: Path) -> dict[str, str]:
-    return {
-        found["entity"] or found["word"] or str(found.lastgroup): (
-            re.sub("[-_ ]", "", found[str(found.lastgroup)]).lstrip("0")
-        )
-        for found in _VISIT.finditer(str(path).lower())
-    }
+def _visit(path: Path) -> dict[str, _Mention]:
+    mentions = {}
+    for found in _VISIT.finditer(str(path).lower()):
+        label, text = _bare(found[str(found.lastgroup)]).lstrip("0"), _bare(found[0])
+        if date := found["date"]:
+            is_year_last = re.match("[0-9]{2}[-_.]", date)
+            label = text[4:] + text[:4] if is_year_last else text
+            text = label[:4]
+        mentions[found["entity"] or found["word"] or str(found.lastgroup)] = _Mention(label, text)
+    return mentions
 
 
-def _is_asked(word: str, label: str, patterns: str) -> bool:
-    return (label[:4] if word in ("date", "stage") else word) in patterns.replace("-", "")
+def _agrees(member: Member, word: str, scan: Member) -> bool | None:
+    """None if the scan's path does not say."""
+    own, other = _visit(member.inside), _visit(scan.inside)
+    if word == "date" and _are_registered(member, scan):
+        return True
+    if word in other:
+        return own[word].label == other[word].label
+    if any(own[word].label == other[each].label for each in other.keys() - _BESIDE_A_VISIT):
+        return None
+    names = other.keys() - _BESIDE_A_VISIT
+    return False if word not in _BESIDE_A_VISIT and names and not names & own.keys() else None
+
+
+def _are_registered(one: Member, other: Member) -> bool:
+    return bool(one.frame_of_reference) and one.frame_of_reference == other.frame_of_reference
+
+
+def _is_asked(visit: _Mention, member: Member) -> bool:
+    """A field of scans may also be named after its visit."""
+    # A date is asked for by its year.
+    whole = re.compile(re.escape(visit.text) + ("" if visit.text.isdigit() else "(?![0-9])"))
+    label = re.compile(rf"(?<![a-z0-9])0*{re.escape(visit.label or '0')}(?![0-9])")
+    asked = [*member.patterns, "" if member.is_mask else member.field]
+    # Separators go, but not those between numbers: `ses-1_3T` has `ses1`.
+    joined = (re.sub("(?<![0-9])[-_. ]|[-_. ](?![0-9])", "", each.lower()) for each in asked)
+    return any(map(whole.search, joined)) or any(label.search(each.lower()) for each in asked)
+
+
+def _bare(text: str) -> str:
+    return re.sub("[-_. ]", "", text.lower())
 
 
 def _strangers(one: Member, other: Member, topic: str) -> SetupError:
-    cure = ", or name both visits in --match if that is meant" if topic == "visit" else ""
+    cure = ", or if that is meant, name both visits in --match or give --own-grid FIELD"
+    cure = cure if topic == "visit" else ""
     return SetupError(
         f"{one.path} and {other.path} would be one record, but they differ in their {topic}: "
         f"give each record its own files{cure}"

@@ -14,9 +14,12 @@ from farpoint.importers.facts import to_keep
 from farpoint.importers.field import Field, convert
 from farpoint.importers.file_names import channel_named
 from farpoint.importers.grid import Array
+from farpoint.importers.label_rows import are_line_names
 from farpoint.importers.labels import read_labels
+from farpoint.importers.magnitudes import of_like_size
 from farpoint.importers.options import Sources, class_parts
 from farpoint.importers.records import Record
+from farpoint.importers.repeated_rows import require_new_rows
 from farpoint.importers.scan_fields import read_scans
 from farpoint.importers.table import fold
 from farpoint.site.policy.steward import Steward
@@ -78,6 +81,10 @@ def import_fields(
 
     `advance` is told the bytes of each piece written. `append_to` is the version to add them to.
     """
+    names = next(iter(fields.values())).names
+    if append_to and names and are_line_names(names):
+        stored = steward.store.open(name).fields
+        require_new_rows({key: stored[key][:] for key in fields}, fields)
     # An append changes a description only by adding facts.
     described = {
         key: field.description
@@ -90,7 +97,12 @@ def import_fields(
         if append_to and steward.import_named(name).version != append_to:
             raise SetupError(f"{name!r} was replaced while the headers were read: append again")
         for field_name, field in fields.items():
-            for path, piece in field.pieces():
+            pieces = field.pieces()
+            if append_to and field.scans_a_record:
+                old = steward.store.open(name)
+                known = old.description.descriptions.get(field_name)
+                pieces = of_like_size(field_name, field, known, old.fields[field_name])
+            for path, piece in pieces:
                 values = convert(piece, field.dtype, path)
                 writer.write(field_name, values)
                 advance(values.nbytes)

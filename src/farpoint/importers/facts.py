@@ -8,6 +8,7 @@ from pathlib import Path
 
 from farpoint.errors import SetupError
 from farpoint.importers import units
+from farpoint.importers.channel_names import common_kind
 from farpoint.importers.file_names import channel_named, checksum, is_usual_channel, words_in
 from farpoint.importers.options import Sources
 from farpoint.importers.records import ScanField
@@ -21,6 +22,9 @@ Facts = Mapping[str, str]
 def facts_of(found: ScanField, sources: Sources) -> dict[str, str]:
     patterns = sources.patterns.get(found.name, ())
     is_measured = not found.is_mask and units.unit_named(sources.units.get(found.name, "unstated"))
+    sources_of = [
+        _source(kind, patterns[at] if patterns else "") for at, kind in enumerate(found.kinds)
+    ]
     facts = {}
     for at, scans in enumerate(zip(*(each.scans for each in found.records), strict=True)):
         said: dict[str, set[str | None]] = {"directions": {_directions(scans)}}
@@ -28,7 +32,11 @@ def facts_of(found: ScanField, sources: Sources) -> dict[str, str]:
             said["units"] = {_unit(scan.meaning.units) for scan in scans}
             said["modality"] = {scan.meaning.modality for scan in scans}
         if patterns or not found.is_mask:
-            said["source"] = {_source(found.kinds[at], patterns[at] if patterns else "")}
+            # Two channels may both be T1, before and after contrast.
+            is_shared = patterns and sources_of.count(sources_of[at]) > 1
+            said["source"] = {_pattern_checksum(patterns[at]) if is_shared else sources_of[at]}
+        if patterns and is_measured and not sources.each_scan:
+            said["kind"] = {common_kind([each.origins[at] for each in found.records])}
         for topic, values in said.items():
             if len(stated := list(filter(None, values))) == 1:
                 facts[f"{topic} of scan {at}"] = stated[0]
@@ -46,6 +54,8 @@ def to_keep(facts: Facts, description: FieldDescription) -> dict[str, str]:
 
 def require_agreement(field: str, old: Facts, new: Facts, has_names: bool) -> None:
     """`has_names` is whether the steward vouches for the channels with --channels."""
+    # One channel that is found in another way has only one place left, but two could be swapped.
+    changed = [key for key in new if _topic(key) == "source" and old.get(key, new[key]) != new[key]]
     for key, after in new.items():
         before, topic = old.get(key), _topic(key)
         group = key.partition(",")[0] if topic == "name" else topic
@@ -55,7 +65,12 @@ def require_agreement(field: str, old: Facts, new: Facts, has_names: bool) -> No
         if topic == "source":
             are_usual = before and is_usual_channel(before) and is_usual_channel(after)
             is_wrong = bool(moved or (are_usual and not has_names and "MR" not in (before, after)))
+            is_wrong |= key in changed and len(changed) > 1 and not has_names
             cure = "give --match once for each channel, in the dataset's order"
+            cure += "" if moved else ", and --channels if the patterns differ from its import's"
+        elif topic == "kind":
+            is_wrong = bool(before) and not has_names
+            cure = "correct --match, or give --channels if they are the dataset's all the same"
         elif topic == "name":
             is_wrong, cure = bool(before or moved), "number the segments or classes alike"
         else:
@@ -82,9 +97,13 @@ def _source(kind: str | None, pattern: str) -> str | None:
     """A usual channel's name, by the files or else the pattern, or a checksum of the pattern."""
     if kind and is_usual_channel(kind):
         return kind
-    words = sorted(map(channel_named, words_in(pattern)))
-    usual = list(filter(is_usual_channel, words))
-    return usual[0] if len(usual) == 1 else checksum(" ".join(words)) if words else None
+    usual = [each for each in map(channel_named, words_in(pattern)) if is_usual_channel(each)]
+    return usual[0] if len(usual) == 1 else _pattern_checksum(pattern)
+
+
+def _pattern_checksum(pattern: str) -> str | None:
+    words = sorted(words_in(pattern))
+    return checksum(" ".join(words)) if words else None
 
 
 def _directions(scans: Sequence[Scan]) -> str | None:

@@ -27,7 +27,6 @@ _JOB_SCANS_MAX = 16
 _WORKER_BYTES_A_VOXEL = 40
 """At most: the file, its values as float64, and two places in the shared memory."""
 _MEMORY_SHARE = 0.25
-_SMALL_CLASS_MAX = 16
 _LUMA = np.array([0.299, 0.587, 0.114])
 
 _Job = list[tuple[Sequence[Placed], int]]
@@ -49,6 +48,8 @@ class Fit:
     frames: int | None = None
     is_measured: bool = False
     """The steward says that it is no mask."""
+    has_units: bool = False
+    """A mask with units, such as probabilities, may have fractions."""
 
 
 def channels_of(scan: Scan, colour: str | None, frames: int | None) -> int:
@@ -120,7 +121,7 @@ def _values(placed: Placed, fit: Fit) -> Array:
         raise SetupError(f"{scan.path} does not match its own header: export it again")
     values = _coloured(values, scan.meaning.is_colour, fit)
     values = screened(values, scan.path, fit.field, fit.non_finite, fit.classes)
-    if fit.is_mask:
+    if fit.is_mask and not fit.has_units:
         masks.require_whole(values, scan.path, fit.field)
     if placed.target is scan.grid:
         return values
@@ -140,15 +141,9 @@ def _values(placed: Placed, fit: Fit) -> Array:
 
 
 def _check_no_mask(values: Array, scan: Scan, fit: Fit) -> None:
-    # All that a record has as "scans" is seldom a mask, so it must also be stored as masks are.
-    field, is_alone = fit.field, len(values) == fit.shape[0]
-    if (
-        field == "scans"
-        and is_alone
-        and (values.dtype.kind not in "iu" or values.max() > _SMALL_CLASS_MAX)
-    ):
-        return
-    if masks.looks_like_a_mask(values):
+    field = fit.field
+    is_alone = field == "scans" and len(values) == fit.shape[0]
+    if masks.looks_like_a_mask(values) and not (is_alone and masks.may_be_a_phantom(values)):
         raise SetupError(
             f"{scan.path} looks like a mask, whose classes --spacing would blend: give --mask "
             f"{field}, or if it is none, its --modality, such as {field}=MR"

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from farpoint.errors import SetupError
 from farpoint.importers.records import Record
 from farpoint.importers.scan import scan_name
-from farpoint.importers.summaries import summary_among
+from farpoint.importers.summaries import like_ids, summary_among, summary_by_value
 from farpoint.importers.table import Row, Table, fold
 
 _ID_HEADER = re.compile(
@@ -76,11 +76,7 @@ def _own_ids(table: Table, id_column: str | None, columns: Sequence[int]) -> lis
         raise table.refuse(
             last, "only this row's first cell is empty: fill it in, or remove the row"
         )
-    for column in {0, *likely} - {*columns}:
-        at = summary_among([row.cells[column] for row in table.rows], column in likely)
-        if at is not None:
-            cure = f"remove the row, or if it is one, rename {table.rows[at].cells[column]!r}"
-            raise table.refuse(table.rows[at], f"this is a summary, not a record: {cure}")
+    _require_no_summary(table, likely, columns)
     if not likely:
         return _line_names(table)
     lines: dict[str, int] = {}
@@ -91,6 +87,28 @@ def _own_ids(table: Table, id_column: str | None, columns: Sequence[int]) -> lis
             cure = "keep one, or name an --id-column that differs in every row"
             raise table.refuse(row, f"{name!r} is also on line {line}: {cure}")
     return [row.cells[likely[0]] for row in table.rows]
+
+
+def _require_no_summary(table: Table, ids: Sequence[int], columns: Sequence[int]) -> None:
+    named = like_ids([row.cells[ids[0]] for row in table.rows]) if ids else set()
+    for column in {0, *ids} - {*columns}:
+        # Beside an id like the others, "average" or "ALL" is a finding.
+        rows = [row for at, row in enumerate(table.rows) if column in ids or at not in named]
+        at = summary_among([row.cells[column] for row in rows], column in ids) if rows else None
+        if at is not None:
+            cure = f"remove the row, or if it is one, rename {rows[at].cells[column]!r}"
+            raise table.refuse(rows[at], f"this is a summary, not a record: {cure}")
+    at = summary_by_value([row.cells for row in table.rows])
+    if at is not None and at not in named:
+        raise table.refuse(
+            table.rows[at],
+            "this is the total or the mean of the other rows, as in a summary: remove the row, or "
+            "if it is a record, move it among the others",
+        )
+
+
+def are_line_names(names: Sequence[str]) -> bool:
+    return without_checksum(names[0]) != names[0]
 
 
 def _line_names(table: Table) -> list[str]:

@@ -1,5 +1,6 @@
 """Labels from a table. Only the named columns are read, and only as numbers."""
 
+import dataclasses
 import decimal
 import itertools
 import re
@@ -17,6 +18,8 @@ from farpoint.importers.table import Row, Table, fold, read_table
 from farpoint.wire.descriptions import FieldDescription
 from farpoint.wire.tensors import DTYPES
 
+CROSSED = "codes of the classes"
+"""The fact that a class's code in the table was another's name, as in `1:0,2:1`."""
 _NUMBER = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]{1,3})?")
 _THOUSANDS = re.compile(r"[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}")
 _FRACTION = re.compile(r"[+-]?[0-9]*([.,])[0-9]+(e[+-]?[0-9]+)?")
@@ -54,9 +57,11 @@ def read_labels(
             numbers = _numbers(table, rows, column, labels, field, (missing or {}).get(field))
             vectors.append(_vector(table, rows, numbers, field, dtype, bool(stated)))
         channels = tuple(table.header[at] for at in each) if len(each) > 1 else None
-        fields[field] = _field(
-            table.path, torch.stack(vectors, 1).squeeze(1), dtype, channels, names
-        )
+        made = _field(table.path, torch.stack(vectors, 1).squeeze(1), dtype, channels, names)
+        parts = [tuple(map(fold, each)) for each in class_parts(labels.classes.get(field, ()))]
+        titles = {title for _, title in parts}
+        is_crossed = any(code != title and code in titles for code, title in parts)
+        fields[field] = dataclasses.replace(made, facts={CROSSED: "yes"} if is_crossed else {})
     return fields
 
 

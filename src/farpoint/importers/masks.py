@@ -12,6 +12,9 @@ _WHITES = (255, 65535)
 _STORED = "the dataset"
 _CLASSES_MAX = 256
 _FEW_CLASSES = 8
+_SMALL_CLASS_MAX = 16
+_PHANTOM_VALUES_MAX = 3
+_GREYS_MIN = 32
 _FLAT_SHARE_MIN = 0.75
 _SAMPLE_VOXELS = 1 << 16
 
@@ -20,14 +23,15 @@ def require_whole(values: Array, path: Path, field: str) -> None:
     if values.dtype.kind in "fc" and not np.array_equal(values, np.rint(values), equal_nan=True):
         raise SetupError(
             f"{path} is a mask, but has fractions, as after scaling or interpolation: save it with "
-            f"whole classes, or if {field!r} is no mask, name the field and its files otherwise"
+            f"whole classes, or if they are meant, give --units {field}=probability"
         )
 
 
 def looks_like_a_mask(values: Array) -> bool:
     """Few whole values, in flat regions. A measurement has noise."""
     sample = values.flat[:: max(values.size // _SAMPLE_VOXELS, 1)]
-    if values.dtype.kind == "c" or len(np.unique(sample)) > _CLASSES_MAX or values.min() < 0:
+    # Some masks have -1 for what is to be ignored.
+    if values.dtype.kind == "c" or len(np.unique(sample)) > _CLASSES_MAX or values.min() < -1:
         return False
     found = np.unique(values)
     if not (1 < len(found) <= _CLASSES_MAX and np.allclose(found, np.rint(found), atol=0.05)):
@@ -37,6 +41,13 @@ def looks_like_a_mask(values: Array) -> bool:
     axes = (np.moveaxis(values, at, 0) for at in range(1, values.ndim) if values.shape[at] > 1)
     same = [(each[1:] == each[:-1])[each[1:] != found[0]] for each in axes]
     return bool(np.concatenate(same).mean() > _FLAT_SHARE_MIN)
+
+
+def may_be_a_phantom(values: Array) -> bool:
+    """A test object or two, of values that no tool gives to classes."""
+    found = np.unique(values)
+    is_small = found[-1] <= _SMALL_CLASS_MAX and (values.dtype.kind != "f" or 1 in found)
+    return len(found) <= _PHANTOM_VALUES_MAX and not is_small and found[-1] not in _WHITES
 
 
 class Scales:
@@ -53,6 +64,9 @@ class Scales:
         marks = [1] if (values == 1).any() else []
         if not self._has_classes or source == _STORED:
             marks += {*_WHITES} & {float(values.real.max())}
+        if len(marks) > 1 and len(np.unique(values)) >= _GREYS_MIN:
+            # Smoothed edges take every grey up to white, so this 1 is no class.
+            del marks[0]
         self._marks = dict.fromkeys(map(int, marks), source) | self._marks
         self._has_both |= len(marks) > 1
         return bool(marks)

@@ -80,6 +80,7 @@ def find_records(sources: Sources) -> list[ScanField]:
                 field.name in sources.own_grids,
                 found.series.study if found.series else "",
                 found.scan.frame_of_reference,
+                field.name,
             )
             for field, record in zip(fields, records, strict=True)
             for found in record.origins

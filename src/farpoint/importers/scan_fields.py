@@ -9,7 +9,11 @@ import torch
 from farpoint.errors import SetupError
 from farpoint.importers import masks, units
 from farpoint.importers.alignment import aligned
-from farpoint.importers.channel_names import require_the_scans_order, require_the_segments_numbers
+from farpoint.importers.channel_names import (
+    require_one_kind,
+    require_the_scans_order,
+    require_the_segments_numbers,
+)
 from farpoint.importers.facts import facts_of
 from farpoint.importers.field import Field
 from farpoint.importers.fitting import Fit, channels_of, fitted
@@ -36,6 +40,8 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
     description = _describe(found, records, sources)
     if stated := sources.channels.get(name):
         require_the_scans_order(found, stated, sources.patterns.get(name, ()))
+    if not found.is_mask and units.unit_named(sources.units.get(name, "unstated")):
+        require_one_kind(found, sources.patterns.get(name, ()))
     is_image = is_first or name == "scans" or description.modality or found.channels
     if sources.spacing and not (found.is_mask or is_image or name in sources.modalities):
         raise SetupError(
@@ -54,6 +60,7 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
         colour,
         frames,
         is_measured=name in sources.modalities,
+        has_units=name in sources.units,
     )
 
     scales = masks.Scales(name, fit.classes is not None) if found.is_mask else None

@@ -1,6 +1,9 @@
 """Tells a table's rows of totals and statistics from its records."""
 
+import collections
+import decimal
 import re
+import statistics
 from collections.abc import Sequence
 
 from farpoint.importers.table import fold
@@ -12,9 +15,13 @@ _SURE = (
 _ANYWHERE = re.compile(rf"{_SURE}( ?[(:=±].*| n ?=.*)?")
 _AT_THE_END = re.compile(
     rf"{_SURE}|all|n|avg|sd|se|sem|std|stde?v|stddev|deviation|var|variance|min|minimum|max"
-    r"|maximum|range|iqr|mode|summary|missing|percent"
+    r"|maximum|range|iqr|mode|summary|missing|percent|cv|ci"
 )
 """These may also be somebody's initials, or a finding."""
+_TITLE = re.compile(r"(total|mean|median|average|sum) ")
+_CATEGORIES = {"n", "all", "missing"}
+_NUMBER = re.compile(r"[+-]?[0-9]{1,18}([.,][0-9]{1,18})?")
+_TERMS_MIN = 3
 _HEXADECIMAL = re.compile(r"[a-f-]{6,}")
 
 
@@ -22,18 +29,58 @@ def summary_among(cells: Sequence[str], are_ids: bool) -> int | None:
     """The place in a column of a cell that titles a summary."""
     texts = list(map(fold, cells))
     for at, text in enumerate(texts):
-        if _ANYWHERE.fullmatch(text):
+        is_title = are_ids and not _is_numbered(text) and _TITLE.match(text)
+        if is_title or _ANYWHERE.fullmatch(text):
             return at
     *others, last = texts
     words = {*re.findall(r"[^\W_]+", last.replace(".", ""))}
     own = words.difference(*(re.findall(r"[^\W_]+", text) for text in others))
-    if others and any(map(_AT_THE_END.fullmatch, own)):
+    if not are_ids and len({*others}) < len(others):
+        own -= _CATEGORIES
+    if others and any(map(_AT_THE_END.fullmatch, own)) and len(others) not in like_ids(texts):
         return len(others)
     # In any language: words that follow a run of numbered ids.
     is_numbered = [_is_numbered(text) for text in texts]
     count = sum(is_numbered)
     is_tail = 1 < count < len(texts) and all(is_numbered[:count]) and texts[count]
     return count if are_ids and is_tail else None
+
+
+def like_ids(cells: Sequence[str]) -> set[int]:
+    """The places of those that have letters and numbers in the same pattern as another."""
+    forms = [re.sub("[0-9]+", "0", re.sub(r"[^\W\d_]+", "a", each)) for each in cells]
+    uses = collections.Counter(forms)
+    return {
+        at
+        for at, form in enumerate(forms)
+        if uses[form] > 1 and "a" in form and _is_numbered(fold(cells[at]))
+    }
+
+
+def summary_by_value(rows: Sequence[Sequence[str]]) -> int | None:
+    """A first or last row that is the others' total or mean in every column of numbers."""
+    columns = [
+        [decimal.Decimal(cell.replace(",", ".")) for cell in column]
+        for column in zip(*rows, strict=True)
+        if all(map(_NUMBER.fullmatch, column))
+    ]
+    for at in (len(rows) - 1, 0) if len(rows) > _TERMS_MIN else ():
+        pairs = [(column[at], column[:at] + column[at + 1 :]) for column in columns]
+        # A few small numbers add up by chance, and a record has no more decimals than the rest.
+        terms = sum(sum(map(bool, others)) for own, others in pairs if own)
+        is_finer = any(_step(own) < min(map(_step, others)) for own, others in pairs)
+        is_total = all(abs(own - sum(others)) <= abs(own) / 10**9 for own, others in pairs)
+        is_mean = all(
+            abs(own - statistics.mean(others)) <= max(_step(own) / 2, abs(own) / 10**9)
+            for own, others in pairs
+        )
+        if (is_total and terms >= 2 * _TERMS_MIN) or (is_mean and is_finer and len(pairs) > 1):
+            return at
+    return None
+
+
+def _step(number: decimal.Decimal) -> decimal.Decimal:
+    return decimal.Decimal(10) ** int(number.as_tuple().exponent)
 
 
 def _is_numbered(text: str) -> bool:

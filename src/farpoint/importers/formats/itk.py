@@ -5,7 +5,6 @@ It drops a few header fields that change what the numbers mean, so those are rea
 
 import contextlib
 import functools
-import gzip
 import itertools
 import math
 import os
@@ -188,9 +187,19 @@ def _verify(path: Path, header: Mapping[str, str], header_bytes: int) -> None:
         detached = data_file(path)
         content = detached.read_bytes() if detached else path.read_bytes()[header_bytes:]
         if is_gzip:
-            gzip.decompress(content.split(b"\n", _skipped_lines(header))[-1])
+            _check_gzip(content.split(b"\n", _skipped_lines(header))[-1])
         else:
             zlib.decompress(content, zlib.MAX_WBITS | 32)
+
+
+def _check_gzip(content: bytes) -> None:
+    """A line break may follow the last member."""
+    while content.strip(b"\0\r\n "):
+        member = zlib.decompressobj(zlib.MAX_WBITS | 16)
+        member.decompress(content)
+        if not member.eof:
+            raise ValueError("its compressed values are cut short")
+        content = member.unused_data
 
 
 def _read(path: Path, header: Mapping[str, str], header_bytes: int) -> Array:

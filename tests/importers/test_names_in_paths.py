@@ -1,0 +1,145 @@
+"""What names say of records, visits, channels and fields is heeded, and ordinary names pass."""
+
+import numpy as np
+import pytest
+
+from farpoint.errors import SetupError
+from tests.importers.exports import VOLUME, corners
+from tests.importers.test_record_doubts import scans_options, write_all, write_described
+
+
+@pytest.mark.parametrize(
+    "names",
+    ["lung_001 thorax_002", "ct_lung_001 ct_thorax_002", "ct_lung_ann ct_thorax_bo ct_lung_cy"],
+)
+def test_a_record_named_after_the_pattern_never_vanishes(imported, scans, names):
+    write_all(scans, *names.split())
+    with pytest.raises(SetupError, match=r"--match picks no scan .*thorax"):
+        imported(scans, **scans_options("*lung*"))
+
+
+@pytest.mark.parametrize(
+    ("names", "pattern"),
+    [
+        ("lung_001 bone_001 lung_002", "*lung*"),
+        ("ct_lung_001 ct_bone_001_seg ct_lung_002", "*lung*"),
+        ("ann_t1_3 ann_t2_4 bo_t1_5", "*t1*"),
+        ("01T1 01T2 02T1", "*T1.nii"),
+        ("image_p1_ct label_p1_ct image_p2_ct", "image*"),
+    ],
+)
+def test_the_other_files_of_such_a_record_need_no_match(imported, scans, names, pattern):
+    write_all(scans, *names.split())
+    assert corners(imported(scans, **scans_options(pattern))["scans"]) == [[1], [3]]
+
+
+def test_a_pattern_picks_one_kind_of_scan(imported, scans):
+    write_described(scans / "a", "Ax T2", patient="a")
+    write_described(scans / "b", "Ax T2 FLAIR", patient="b")
+    with pytest.raises(SetupError, match="another kind of scan"):
+        imported(scans, **scans_options("*t2*"))
+    assert len(imported(scans, **scans_options("*t2*"), units={"scans": "arbitrary"})["scans"]) == 2
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "baseline/ct month12/mask",
+        "pre/ct post/mask",
+        "preRT/ct midRT/mask",
+        "ses-1/ct visit2/mask",
+        "01-05-2019-head/ct 03-09-2021-neck/mask",
+        "2019_01_05/t1 2021_03_09/flair",
+        "v1/t1 v2/flair",
+        "study1/t1 study2/flair",
+        "2019/t1 2021/flair",
+    ],
+)
+def test_two_visits_are_no_one_record(imported, scans, names):
+    write_all(scans / "p", *names.split())
+    with pytest.raises(SetupError, match="differ in their visit"):
+        imported(scans)
+
+
+@pytest.mark.parametrize(
+    ("names", "patterns"),
+    [
+        ("pre/t1 post/t1ce", ""),
+        ("ses-preop/t1 ses-postop/t1", "*preop* *postop*"),
+        ("visit_01/t1 visit_02/t1", "*1/t1* *02/t1*"),
+        ("2019-01-05/t1 2021-01-05/t1", "*2019* *2021*"),
+        ("midRT/midRT_t2 midRT/preRT_t2_registered", "*midRT_t2* *registered*"),
+    ],
+)
+def test_scans_of_one_visit_or_of_those_asked_for_are_channels(imported, scans, names, patterns):
+    write_all(scans / "p", *names.split())
+    assert corners(imported(scans, **scans_options(patterns))["scans"]) == [[1, 2]]
+
+
+def test_fields_may_be_named_after_their_visits(imported, tmp_path):
+    write_all(tmp_path, "a/p/p_baseline", "b/p/p_followup")
+    found = imported(("baseline", tmp_path / "a"), ("followup", tmp_path / "b"))
+    assert [corners(each) for each in found.values()] == [[[1]], [[2]]]
+
+
+@pytest.mark.parametrize(
+    ("names", "scan", "mask", "problem"),
+    [
+        ("p/spring/ct p/autumn/ct p/autumn/mask", "spring", "mask*", "lies beside"),
+        ("p/ses-1/ct p/ses-2/mask", "*ses-*/ct*", "*ses-*/mask*", "visit"),
+        ("p/v1/ct p/v2/mask", "ct*", "mask*", "visit"),
+        ("p1/ct p1/p2_liver p2/ct p2/p1_liver", "ct*", "*liver*", "named after"),
+    ],
+)
+def test_a_pattern_excuses_only_what_it_names(imported, scans, names, scan, mask, problem):
+    write_all(scans, *names.split())
+    with pytest.raises(SetupError, match=problem):
+        imported(("scans", scans), ("masks", scans), patterns={"scans": [scan], "masks": [mask]})
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "channels"),
+    [
+        ("Ax_FSE", "Ax_T2_FLAIR", "T2 FLAIR"),
+        ("MPRAGE", "Ax_T1_post", "T1 T1c"),
+        ("trace", "DWI_ADC", "DWI ADC"),
+        ("T1_pre", "T1+C", "T1 T1c"),
+    ],
+)
+def test_a_series_is_of_its_narrowest_kind(imported, scans, first, second, channels):
+    write_described(scans / "p", first, second)
+    found = imported(scans, **scans_options(f"{first} {second}", channels))
+    assert corners(found["scans"]) == [[1, 2]]
+    with pytest.raises(SetupError, match="--channels"):
+        imported(scans, **scans_options(f"{second} {first}", channels))
+
+
+def test_one_channel_may_be_renamed(imported, described, scans):
+    write_all(scans, "p/p_ct", "p/p_pet")
+    imported(scans, **scans_options(channels="CT SUV"))
+    assert described().channels == ("CT", "SUV")
+    with pytest.raises(SetupError, match="--channels"):
+        imported(scans, **scans_options(channels="SUV CT"))
+
+
+def test_everyday_names_of_array_files_name_their_fields(imported, tmp_path):
+    names = ["ct", "a", "bmi", "t1", "trainX", "y1", "images_224", "diagnosis", "troponin"]
+    for name in names:
+        np.save(tmp_path / f"{name}.npy", VOLUME)
+    paths = [tmp_path / f"{name}.npy" for name in names]
+    assert list(imported(*paths, dtypes={"troponin": "int32"})) == names
+
+
+@pytest.mark.parametrize("name", ["smith", "p1", "scan_017", "J_S", "ct_smith", "128"])
+def test_other_names_of_array_files_do_not(imported, tmp_path, name):
+    np.save(tmp_path / f"{name}.npy", VOLUME)
+    with pytest.raises(SetupError, match="identify somebody"):
+        imported(tmp_path / f"{name}.npy")
+
+
+@pytest.mark.parametrize("name", ["John Smith", "smith_john_1970", "patient_2", "p001", "A1234567"])
+def test_an_array_named_after_a_patient_names_no_field(imported, tmp_path, name):
+    np.savez(tmp_path / "a.npz", **{name: VOLUME})
+    with pytest.raises(SetupError, match="identify somebody"):
+        imported(tmp_path / "a.npz")
+    assert list(imported(("scans", tmp_path / "a.npz"))) == ["scans"]
