@@ -1,6 +1,6 @@
 # Other forms of the import bugs, and refusals of ordinary files
 
-**How it showed.** About 230 made-up inputs went through `farpoint site import` at 9045a69 and after the fixes in the other
+**How it showed.** 247 imports of made-up files went through `farpoint site import` at 9045a69 and after the fixes in the other
 `import-*.md` files, and the stored values were compared. Some follow public layouts (Decathlon, nnU-Net, BraTS, BIDS, KiTS, LiTS, ACDC,
 HECKTOR, autoPET, TotalSegmentator, ISIC, CheXpert, NIH, MedMNIST, TCIA). No script showed these. They are of the kinds of
 `imports/match_drops_loose_records`, `imports/match_takes_wrong_scan`, `imports/mask_of_other_visit_paired`,

@@ -143,3 +143,8 @@ def test_an_array_named_after_a_patient_names_no_field(imported, tmp_path, name)
     with pytest.raises(SetupError, match="identify somebody"):
         imported(tmp_path / "a.npz")
     assert list(imported(("scans", tmp_path / "a.npz"))) == ["scans"]
+
+
+def test_scans_that_are_each_a_record_may_be_of_several_kinds(imported, scans):
+    write_all(scans, "p/t1", "p/t2")
+    assert corners(imported(scans, each_scan=True, **scans_options("t*"))["scans"]) == [[1], [2]]

@@ -40,7 +40,8 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
     description = _describe(found, records, sources)
     if stated := sources.channels.get(name):
         require_the_scans_order(found, stated, sources.patterns.get(name, ()))
-    if not found.is_mask and units.unit_named(sources.units.get(name, "unstated")):
+    may_mix = sources.each_scan or not units.unit_named(sources.units.get(name, "unstated"))
+    if not (found.is_mask or may_mix):
         require_one_kind(found, sources.patterns.get(name, ()))
     is_image = is_first or name == "scans" or description.modality or found.channels
     if sources.spacing and not (found.is_mask or is_image or name in sources.modalities):
