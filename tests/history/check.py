@@ -112,12 +112,12 @@ class Checker:
 
     def _met_a_failed_disk(self, call):
         """The error must name the cause. Poison carries it to later calls, and to other sites."""
-        return any(
-            words in call.message
-            for fault in self.history.faults
-            if fault.begin < call.end
-            for words in FAILED_DISKS.get(fault.kind, ())
-        )
+        faults = [fault for fault in self.history.faults if fault.begin < call.end]
+        if "No such file or directory" in call.message:
+            # The store went in the middle of this call, or of one that it reports on.
+            away = (fault for fault in faults if fault.kind == "unmount")
+            return any(call.begin < fault.end or call.op == "synchronize" for fault in away)
+        return any(words in call.message for f in faults for words in FAILED_DISKS.get(f.kind, ()))
 
     def _share_may_be_gone(self, sharing, now):
         crashes = (f for f in self.history.faults if f.kind == "crash")

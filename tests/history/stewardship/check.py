@@ -299,9 +299,6 @@ class Checker:
                 return True
         if call.error in LOSSES:
             return "block" in limits or self._may_be_lost(call)
-        if call.op == "count" and "a step was cut short" in call.message:
-            # The Trainer was going back after a withdrawal, and something else stopped that.
-            return bool(limits or self._may_be_lost(call))
         if call.error == "QuotaExceeded":
             # A dead or silent client's step keeps its room for a lease.
             holders, span = (*CROWD, *SITES), (call.begin - LEASE_S, call.end)
