@@ -27,8 +27,8 @@ def read_version(store, name="d"):
 def files(*folders):
     found = (path for folder in folders for path in folder.rglob("*"))
     found = (path for path in found if "catalogue" not in path.parts[-2:])
-    found = (path for path in found if not path.name.startswith(("lock", "belongs-to-")))
-    return sorted(path for path in found if path.is_file())
+    found = (path for path in found if not path.name.startswith("belongs-to-"))
+    return sorted(path for path in found if path.is_file() and path.name != "lock")
 
 
 def data_files(*folders):
