@@ -1,0 +1,81 @@
+# Recorded histories, checked against the promises
+
+A model that had written none of the fixes recorded these runs, with every node its own process, on a 32-core machine whose load
+was between 25 and 85. Five scenes come from a second checker outside the repository, with 15 rules of its own. Its only change was
+to pass over reports that a Trainer repeats while it catches up. The others are the three fault runs of `tests/history/`.
+
+## What was run
+
+| Code | Run, seed | Calls | Faults | Broken |
+|---|---|---|---|---|
+| 48e1608 | Scene `stops`, 101 | 5,399 | 61 | Finding 1 |
+| 48e1608 | Scene `rot`, 102 | 4,672 | 232 | None |
+| 48e1608 | Scene `disks`, 103 | 6,705 | 82 | None |
+| 48e1608 | Scene `thin`, 104 | 550 | 56 | None |
+| 8848fe2 | Scene `losses`, 105 | 1,354 | 230 | None |
+| 8848fe2 | `mishaps`, 201 | 90,564 | 367 | None |
+| 8848fe2 | `neighbours` on five sites, 204 | 53,951 | 80 | None |
+| 8848fe2 | `storm`, 206 | 12,913 | 225 | None |
+| 8848fe2 | Stewards: `stops`, 202 | 8,596 | 233, with 26 stops inside locks | None |
+| 8848fe2 | Stewards: `faults`, 203 | 10,642 | 748 | Wrong guess 1 |
+| 8dc9b7a | `mishaps`, 1 | Cut short | | Finding 2 |
+| 618c2a3 | `leases` on four sites, 209 | 23,122 | 57 | None |
+| 618c2a3 | Stewards: `harmless`, 210 | 7,483 | 1,107 | None |
+| 618c2a3 | Crowd: `crashes`, 207, and `lost-sites`, 208 | 24,290 | 839 | None |
+| 9553c36 | `disks`, 211, `old-folders`, 212, and `harmless`, 213 | 130,737 | 1,034 | None |
+| 9553c36 | Stewards: `leases`, 214 | 9,545 | 119 | None |
+| The new resuming, before it landed | Scene `losses`, 106 | 884 | 230 | Finding 3 |
+| The same | Crowd: `lost-sites`, 215, and stewards: `faults`, 216 | 11,366 | 892 | None |
+| a1282df | `mishaps`, 217 | 49,725 | 244 | Wrong guess 2 |
+| bff9fd3 | Scenes `disks`, 107, and `losses`, 108 | 6,688 | 329 | None |
+| bff9fd3 | Stewards: `faults`, 218, and crowd: `long-stops`, 219 | 31,033 | 683 | None |
+| 94297a0 | Scene `stops`, 109 | 5,656 | 61 | None |
+
+No run gave a wrong value, released a scan or lost an acknowledged save. Some of these commits were rebased afterwards. The scenes
+`rot` and `thin` ran only on the first.
+
+## Findings
+
+1. **A dropped tensor stayed resident beside its successor.** The site's count was right, but 256 MiB stayed for as long as the session
+   worked, since a small tensor took the start of the hole and the bytes in use never stayed low. 9045a69 has it too. It is fixed: see
+   `memory-beside-its-successor.md`. The reproduction now takes 1.1 s.
+2. **A site made its missing store again**, if the folder went in the middle of a write, and then confirmed saves into it.
+   `make_directory` made all parents after the folder had been admitted. A reproduction showed it in 10 of 30 trials, and in none after the fix.
+3. **`fit` raised although a site was left.** All of a checkpoint's holders were lost while the Trainer caught up, and the site that was
+   left was a newcomer with no state yet. `Trainer.sites` then named a site outside the run. Nothing was lost. It was seen once, and no
+   run has checked a fix.
+
+## Wrong guesses of the new rules
+
+1. A copy may be lost only with one of its own records. That holds for saves and shares. A pointer is not acknowledged, and may have
+   been computed from a field that was lost already, so pointers keep the older rule.
+2. An absent store's errors all say "mount its disk". One that goes in the middle of a commit gives "No such file or directory", which
+   now passes only while the store is away.
+
+## What the runs cover
+
+| Promises | Runs |
+|---|---|
+| Right values, poison, lost pointers, shares, means and replays | The main run, the crowd, and every scene but `losses` |
+| Saves, damage, repair, and full, old, empty and absent disks | `disks`, `old-folders`, `mishaps`, the stewards, and the scenes `disks` and `rot` |
+| The 5 s and the 30 s, refusal after a lease, and harmless silences | `leases`, `harmless`, `neighbours` and the crowd by the sites' counts; the scenes in resident memory too |
+| No hang, and no wait for a stopped neighbour | `neighbours`, the stewards' and the scene's `stops`, and `long-stops` |
+| The Trainer's bits, checkpoints, and lost and returning sites | The crowd, the stewards, and the scenes `losses`, `disks` and `rot` |
+| Scans stay, budgets, revocation, withdrawal and the audit log | The thefts of the main run, and the stewards |
+
+They do not cover imports from files or upgrades, equal shares of cores and links, malformed frames, links of 16 kbit/s, dropped
+sessions, what a plan keeps, skipped calls that reach only some sites, a report that raises, NaN, another run's checkpoint, the number of a
+Trainer's copies, a private Trainer's bits, or whether a private sum's failures depend on values. No run had a power cut, a real `ENOSPC`,
+a real mount point, a jump of the clock, or a holder of a lock that a debugger had frozen.
+
+## Changes to `tests/history/`
+
+- **The counting Trainer** had a weight for each patient, which the gate now rightly refuses. Each record has a dense field instead, of
+  ones with a two in its slot. The weights still give each record's uses exactly, and the rules and their forgeries are unchanged.
+- **New faults:** executors and stewards stopped inside locks, a flooded link, files cut short or removed, stray files, a store that goes
+  away, and an old backup copied into a running store. **New requests:** autocast, checkpointing, three thefts, and saves beside withdrawals.
+- **Stricter rules:** no file holds a record once `withdraw` returns, where the search waited 5 s; a withdrawal excuses only the loss of
+  saves and shares that held its records; a neighbour waits for no stopped process; and a torn recovery from a withdrawal is no excuse.
+- Of the five directed tests in `test_neighbours.py`, four fail on 9045a69. The drop on a link that strangers fill passes there too.
+- The other changes since 9045a69 are as strict. Odd seeds no longer share executors, since no site does. A parcel for an ended session must
+  now be gone after `close`, where it had a lease.
