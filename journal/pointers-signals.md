@@ -7,5 +7,9 @@
 A signal is now judged by the frame in which the first one landed, and waits once however often it comes. A write that raises is
 counted.
 
-Tests: `test_signals.py`. The first script aborted once on a loaded machine, while the guard still had a method in Python and the
-extensions were being rebuilt. The cause was not found, and it has not come back in 39 runs since.
+Tests: `test_signals.py`.
+
+The first script once aborted with "terminate called without an active exception". Python ends a daemon thread at exit, which aborts
+if the collector is then freeing a tensor, and the interrupted passes leave it many cycles. A program that exits during such a
+collection gave that same message in 4 of 6 runs without `Collector.stop`, which came after the abort, and in none of 6 with it.
+Test: `test_exit.py`.

@@ -143,12 +143,15 @@ def test_autocast_under_vmap(matches):
     matches(program)
 
 
-@pytest.mark.parametrize("form", ["view", "leaf"])
-def test_a_moved_tensor_is_cast_as_often_as_on_the_cpu(matches, form):
+@pytest.mark.parametrize("form", ["view", "view, by another site", "leaf"])
+def test_a_moved_tensor_is_cast_as_often_as_on_the_cpu(session, matches, form):
     def program(device):
         given = torch.randn(8, 8)
         if form == "view":
             leaf = weight = given.t().to(device).requires_grad_()
+        elif form == "view, by another site":
+            other = device if device.type == "cpu" else session.sites["site-01"].device
+            leaf = weight = given.t().to(other).to(device).requires_grad_()
         else:
             leaf, weight = given.requires_grad_(), given.to(device)
         with torch.autocast("cpu"):

@@ -97,6 +97,18 @@ def test_a_forked_worker_runs_backward_and_frees_its_session_when_it_ends(make_c
     assert cluster.stats("site-00") == Usage()
 
 
+def test_an_exit_that_closes_twice_does_not_wait_for_itself(cluster):
+    """A spawned worker does, as a worker and then as a program."""
+    script = """
+from farpoint.client import open_sessions
+from farpoint.client.transport import collector
+collector._LAST_ROUND_S_MAX = 1000
+session, ones = connect()
+open_sessions._close_all()
+"""
+    assert output_of(script, cluster) == ""
+
+
 def test_a_collection_that_has_begun_is_finished_at_exit(cluster):
     script = """
 session, ones = connect()

@@ -2,7 +2,7 @@
 
 import copy
 import io
-import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -127,11 +127,35 @@ def test_a_draw_after_a_state_that_lacks_the_site_raises(session):
 def test_another_thread_s_site_is_left_alone(session):
     theirs = session.sites["site-01"]
     theirs.manual_seed(7)
-    with torch.random.fork_rng():
-        thread = threading.Thread(target=draw, args=[theirs])
-        thread.start()
-        thread.join()
+    with ThreadPoolExecutor(1) as pool, torch.random.fork_rng():
+        pool.submit(draw, theirs).result()
     assert draw(theirs) == seeded(7, 4)[2:]
+
+
+def test_the_draws_of_threads_that_began_and_ended_inside_are_undone(matches):
+    def program(device):
+        def noise():
+            with ThreadPoolExecutor(1) as pool:
+                return pool.submit(torch.rand, 2, device=device).result()
+
+        with torch.random.fork_rng():
+            inside = noise(), torch.rand(2, device=device), noise()
+        x = torch.ones(2, device=device, requires_grad=True)
+        y = checkpoint(lambda x: x * noise(), x, use_reentrant=False)
+        return inside, y, torch.autograd.grad(y.sum(), x), noise()
+
+    matches(program)
+
+
+def test_a_site_that_an_older_thread_also_drives_is_left_alone(session):
+    theirs = session.sites["site-01"]
+    with ThreadPoolExecutor(1) as older:
+        older.submit(theirs.manual_seed, 7).result()
+        with torch.random.fork_rng():
+            with ThreadPoolExecutor(1) as younger:
+                younger.submit(draw, theirs).result()
+            older.submit(draw, theirs).result()
+    assert draw(theirs) == seeded(7, 6)[4:]
 
 
 def test_a_reopened_site_s_generator_stays_unusable(session):
@@ -169,6 +193,15 @@ def test_a_session_does_not_repeat_one_that_was_seeded_while_open(cluster, sessi
     first = draw(session.sites["site-00"])
     with cluster.connect() as second:
         assert draw(second.sites["site-00"]) != first == seeded(12)
+
+
+@pytest.mark.parametrize("transform", [torch.func.grad, torch.func.functionalize])
+def test_fork_rng_inside_a_transform(matches, transform):
+    def noisy(x):
+        with torch.random.fork_rng():
+            return (x * F.dropout(torch.ones(8, device=x.device))).sum()
+
+    matches(lambda device: [transform(noisy)(torch.ones(8, device=device)) for _ in range(2)])
 
 
 def test_compiled_code_for_the_cpu_can_save_a_state(device):

@@ -30,10 +30,28 @@ def test_scores_with_ties_and_infinities_are_ranked_and_nan_is_refused(device, s
     labels = (torch.rand(200) < scores).double()
     scores[:3], scores[3:6] = math.inf, -math.inf
     found = score(scores.to(device), labels.to(device))
-    assert found == pytest.approx(score(scores, labels), rel=1e-12)
+    assert found == score(scores, labels)
     scores[7] = math.nan
     with pytest.raises(fp.OperationFailed, match="NaN"):
         score(scores.to(device), labels.to(device))
+
+
+@pytest.mark.parametrize("score", [metrics.compute_roc_auc, metrics.compute_average_precision])
+@pytest.mark.parametrize("dtype", [*DTYPES, torch.bool])
+@pytest.mark.parametrize("decimals", [1, 4, 15])
+def test_scores_are_rounded_as_monai_rounds_them(device, score, dtype, decimals):
+    count = 1000 if dtype is torch.uint8 else 20_000  # MONAI's own count of ties wraps around.
+    scores = torch.rand(count, 2, dtype=torch.float64).round(decimals=decimals)
+    labels = (torch.rand(count, 2) < scores).to(dtype)
+    for part in ((slice(None), 0), slice(None)):
+        found = score(scores[part].to(device), labels[part].to(device))
+        assert repr(float(found)) == repr(float(score(scores[part], labels[part])))
+
+
+def test_labels_that_monai_would_miscount_are_refused(device):
+    labels = (torch.arange(3000, device=device) % 2).half()
+    with pytest.raises(fp.OperationFailed, match="too narrow"):
+        metrics.compute_roc_auc(labels.float(), labels)
 
 
 TRANSFORMS = {
@@ -131,5 +149,38 @@ def test_kornia_takes_its_branch_for_the_cpu(matches, name):
         x = torch.rand(2, 3, 96, 96).to(device).requires_grad_()
         y = KORNIA[name](x)
         return y, torch.autograd.grad(y.square().sum(), x), x.device == device
+
+    matches(program)
+
+
+@pytest.mark.parametrize("odd", [0.5, 3e38, math.nan])
+@pytest.mark.parametrize(("name", "side"), [("box blur", 2048), ("laplacian", 32)])
+def test_kornia_s_filters_avoid_overflow_as_on_the_cpu(matches, name, side, odd):
+    def program(device):
+        x = torch.rand(1, 1, side, side)
+        x[..., :9, :9] = odd
+        return KORNIA[name](x.to(device))
+
+    matches(program)
+
+
+@pytest.mark.parametrize("model", ["homography", "fundamental"])
+def test_kornia_s_ransac(matches, model):
+    def program(device):
+        points = torch.rand(40, 2) * 50
+        pair = points.to(device), (points * 1.1 + 2 + torch.randn(40, 2) * 0.3).to(device)
+        torch.manual_seed(1)
+        found = kornia.geometry.RANSAC(model)(*pair)
+        return found, [each.device == device for each in found]
+
+    matches(program)
+
+
+def test_torchvision_s_elastic_transform_of_float16(matches):
+    functional = pytest.importorskip("torchvision.transforms.v2.functional")
+
+    def program(device):
+        image, shifts = torch.rand(1, 16, 16).half(), torch.randn(1, 16, 16, 2) / 9
+        return functional.elastic(image.to(device), shifts.to(device))
 
     matches(program)

@@ -49,6 +49,51 @@ def test_shared_buffers_and_views_stay_shared_as_on_the_cpu(session, matches, dt
     matches(program)
 
 
+def test_a_plain_attribute_that_is_a_buffer_stays_that_buffer(matches):
+    def program(device):
+        model = nn.Sequential(nn.BatchNorm1d(4))
+        model.mean = model[0].running_mean
+        model.to(device)(torch.randn(3, 4).to(device))
+        return model.mean
+
+    matches(program)
+
+
+def test_modules_that_move_one_by_one_go_on_sharing_a_buffer(matches):
+    def program(device):
+        one, other, emptied = (nn.BatchNorm1d(4) for _ in range(3))
+        other.running_mean = emptied.running_mean = one.running_mean
+        one.to(device)(torch.randn(3, 4).to(device))
+        other.to(device)(torch.randn(3, 4).to(device))
+        emptied.to_empty(device=device).running_mean.fill_(5)
+        return one.running_mean, other.running_mean
+
+    matches(program)
+
+
+def test_a_shared_buffer_arrives_with_its_present_values_at_each_site(session, device):
+    weight, other = torch.ones(2), session.sites["site-01"].device
+    losses = [nn.CrossEntropyLoss(weight).to(each) for each in (device, other)]
+    assert [loss.weight.device for loss in losses] == [device, other] and weight.is_cpu
+    weight.numpy()[0] = 3
+    losses.append(nn.CrossEntropyLoss(weight).to(device))
+    assert losses[-1].weight.tolist() == [3, 1]
+    session.reopen("site-00")
+    assert nn.CrossEntropyLoss(weight).to(device).weight.tolist() == [3, 1]
+
+
+def test_buffers_of_any_layout_move(matches):
+    def program(device):
+        model = nn.Module()
+        column, number = torch.randn(3, 2)[:1, 1], torch.randn(2, dtype=torch.cfloat).conj()
+        given = column, number, torch.empty(2, 0), torch.tensor(True), torch.randn(3).bfloat16()
+        for index, buffer in enumerate(given):
+            model.register_buffer(f"buffer{index}", buffer)
+        return [buffer.resolve_conj() + 0 for buffer in model.to(device).buffers()]
+
+    matches(program)
+
+
 def test_type_keeps_the_optimizer_attached(matches):
     def program(device):
         model = nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8)).to(device)

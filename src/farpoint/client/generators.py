@@ -4,6 +4,8 @@
 draw. So a state starts with none of theirs. Just before a thread changes a site's generator, the
 site saves it for each state that this thread has taken and still holds. Restoring a state
 therefore touches no other site, and undoes no draws at the sites that other threads drive.
+
+Threads that both began and ended in between drive no site any more, so their draws are undone too.
 """
 
 import contextlib
@@ -12,7 +14,7 @@ import threading
 import weakref
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Any, SupportsIndex
+from typing import Any, SupportsIndex, TypeVar
 
 import torch
 
@@ -31,6 +33,7 @@ STATE_LAYOUT = interned(Layout.contiguous("uint8", (GENERATOR_STATE_BYTES,)))
 _PICKLED = "farpoint_sites"
 """The attribute of a pickled state that lists each site's name, with its seed or its state."""
 
+T = TypeVar("T")
 Saved = Storage | int | None
 """A state at its site, or the seed of a site that is not dialled, if it has one."""
 
@@ -47,8 +50,21 @@ class _Snapshot:
     diversion: int | None
     """That of the record function which took it. Such a function has generators of its own."""
     sites: dict[SiteStreams, Saved] = field(default_factory=dict)
+    elders: list[threading.Thread] = field(default_factory=threading.enumerate)
+    borrowed: dict[SiteStreams, Saved] = field(default_factory=dict)
+    """As they were before a thread that began later changed them."""
+    borrowers: dict[SiteStreams, set[threading.Thread]] = field(default_factory=dict)
+    """The other threads that have changed each."""
     seeding: _Seeding | None = None
     """The one that `seed_all` has replaced since."""
+
+    def to_restore(self) -> dict[SiteStreams, Saved]:
+        states = dict(self.sites)
+        for site, saved in self.borrowed.copy().items():
+            threads = self.borrowers[site] - {threading.current_thread()}
+            if not any(each.is_alive() or each in self.elders for each in threads):
+                states[site] = saved
+        return states
 
 
 class _OfThread(threading.local):
@@ -61,6 +77,8 @@ class _OfThread(threading.local):
 
 
 _thread = _OfThread()
+_snapshots: weakref.WeakKeyDictionary[_Snapshot, None] = weakref.WeakKeyDictionary()
+"""Those of all threads."""
 _seeding = _Seeding(None)
 _sites: weakref.WeakKeyDictionary[SiteStreams, None] = weakref.WeakKeyDictionary()
 """In the order of their sessions."""
@@ -167,6 +185,8 @@ def _state(tensor: torch.Tensor, snapshot: _Snapshot) -> State:
 def _get_rng_state(original: Any) -> torch.Tensor:
     snapshot = _Snapshot(issue.diversion_id())
     _thread.snapshots = [*filter(lambda each: each(), _thread.snapshots), weakref.ref(snapshot)]
+    if snapshot.diversion is None:
+        _snapshots[snapshot] = None
     return _state(original(), snapshot)
 
 
@@ -175,7 +195,10 @@ def _set_rng_state(original: Any, new_state: torch.Tensor) -> None:
     original(new_state)
     states: dict[SiteStreams, Saved | torch.Tensor]
     if isinstance(new_state, State):
-        states, _seeding = dict(new_state.snapshot.sites), new_state.snapshot.seeding or _seeding
+        states, _seeding = (
+            dict(new_state.snapshot.to_restore()),
+            new_state.snapshot.seeding or _seeding,
+        )
     else:
         states = _by_site(getattr(new_state, _PICKLED, []))
         _thread.left_behind |= _thread.drawn_at
@@ -209,7 +232,8 @@ def _by_site(listed: list[tuple[str, Any]]) -> dict[SiteStreams, Saved | torch.T
 def _fetched(site: SiteStreams, snapshot: _Snapshot) -> torch.Tensor | int | None:
     """None for a generator that is lost or poisoned."""
     try:
-        saved = snapshot.sites[site] if site in snapshot.sites else _saved(site)
+        states = snapshot.to_restore()
+        saved = states[site] if site in states else _saved(site)
         return futures.value_now(saved, STATE_LAYOUT, 0) if isinstance(saved, Storage) else saved
     except errors.FarpointError:
         return None
@@ -221,16 +245,24 @@ def _note_as_set(stream: Stream) -> None:
 
 
 def _before_changing_at(stream: Stream) -> None:
-    for site in _open_sites() if _own_snapshots() else ():
+    for site in _open_sites() if _snapshots or _own_snapshots() else ():
         if (place := site.current_place()) and place.stream is stream:
             _before_changing(site)
 
 
 def _before_changing(site: SiteStreams) -> None:
-    if lacking := [each for each in _own_snapshots() if site not in each.sites]:
+    own, thread = _own_snapshots(), threading.current_thread()
+    lacking = [each.sites for each in own if site not in each.sites]
+    for snapshot in _alive(_snapshots) if issue.diversion_id() is None else ():
+        if snapshot not in own:
+            is_first = site not in snapshot.borrowers and site not in snapshot.sites
+            snapshot.borrowers.setdefault(site, set()).add(thread)
+            if is_first and thread not in snapshot.elders:
+                lacking.append(snapshot.borrowed)
+    if lacking:
         saved = _saved(site)
-        for snapshot in lacking:
-            snapshot.sites[site] = saved
+        for states in lacking:
+            states.setdefault(site, saved)
 
 
 def _saved(site: SiteStreams) -> Saved:
@@ -245,5 +277,9 @@ def _own_snapshots() -> list[_Snapshot]:
 
 
 def _open_sites() -> list[SiteStreams]:
-    alive = filter(None, (reference() for reference in _sites.keyrefs()))
-    return [site for site in alive if not site.courier.is_stopped]
+    return [site for site in _alive(_sites) if not site.courier.is_stopped]
+
+
+def _alive(table: weakref.WeakKeyDictionary[T, None]) -> Iterable[T]:
+    """Safe while another thread adds to it."""
+    return filter(None, (reference() for reference in table.keyrefs()))

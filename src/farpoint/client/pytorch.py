@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
 import torch
-from torch.utils import backend_registration
+from torch.utils import _pytree, backend_registration
 
 from farpoint import errors, native
 from farpoint.client import engine
@@ -37,6 +37,7 @@ TENSOR_DEVICE: Any = vars(torch._C.TensorBase)["device"]
 TENSOR_GRAD: Any = vars(torch._C.TensorBase)["grad"]
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
+map_only: Any = _pytree.tree_map_only
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 increment_versions: Callable[[Any], None] = torch._C._increment_version
 is_tracing: Callable[[], bool] = torch._C._is_tracing
@@ -111,8 +112,9 @@ def zero_wrapper(kind: type[T], layout: Layout, offset_bytes: int, device: torch
 
 
 def subclassed(kind: type[T], tensor: torch.Tensor) -> T:
-    """Unlike `as_subclass` it gives no view, which compiled code would have to detach."""
-    return torch.Tensor._make_subclass(kind, tensor)
+    """It gives neither a view, which compiled code would detach, nor a wrapper of `torch.func`."""
+    with _C._DisableFuncTorch():
+        return torch.Tensor._make_subclass(kind, tensor)
 
 
 def key_bits_of(tensor: torch.Tensor) -> int:
@@ -175,6 +177,10 @@ def onednn_convolution_format(arguments: dict[str, Any]) -> torch.memory_format 
 def is_view(tensor: torch.Tensor) -> bool:
     """As autograd tracks it."""
     return tensor._base is not None
+
+
+def count_writes(tensor: torch.Tensor) -> int:
+    return 0 if tensor.is_inference() else int(tensor._version)
 
 
 def is_held_only_by_its_caller(operand: torch.Tensor) -> bool:

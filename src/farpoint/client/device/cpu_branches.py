@@ -18,8 +18,8 @@ from farpoint.client import pytorch
 from farpoint.client.pointer import Pointer
 
 _LIBRARIES = ("kornia", "torchvision")
-_CHECKING_VALUES = ("_check_class_labels", "_needs_convolution_for_extreme_cpu_values")
-"""Kornia's checks that read extreme values on the CPU. Those may not leave a site."""
+_CHECKING_LABELS = "_check_class_labels"
+"""On the CPU it reads the extreme labels. The operation that follows fails on a bad one anyway."""
 _CPU = torch.device("cpu")
 
 
@@ -44,7 +44,7 @@ def _device(pointer: Pointer) -> Any:
 @functools.cache
 def _readings_of_type(code: CodeType) -> frozenset[int]:
     """The offsets at which the code reads `.device`, only to read `.type` of it."""
-    if code.co_name in _CHECKING_VALUES:
+    if code.co_name == _CHECKING_LABELS:
         return frozenset()
     steps = (step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG")
     return frozenset(

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from types import ModuleType
 from typing import Any
 
+import numpy as np
 import torch
 import wrapt
 
@@ -20,27 +21,50 @@ from farpoint import errors
 from farpoint.client import pytorch
 from farpoint.client.device import facades
 from farpoint.client.pointer import Pointer
+from farpoint.client.transport import issue
 
 Function = Callable[..., Any]
 
 _MONAI_QUANTILE_MAX = 1_000_000
 _RANKED_DTYPES = (torch.float32, torch.float64, torch.uint8, torch.int16, torch.int32, torch.int64)
+_SCALARS: dict[torch.dtype, Any] = {torch.float32: np.float32, torch.float64: np.float64}
 
 
-def _roc_auc(scores: torch.Tensor, labels: torch.Tensor) -> float:
-    """The Mann-Whitney statistic, in which tied scores share their ranks."""
-    ranked = scores.sort().values
-    twice_ranks = sum(torch.searchsorted(ranked, scores, right=side) for side in (False, True)) + 1
-    positives, twice_total = int(labels.sum()), int((twice_ranks * labels.long()).sum())
-    wins = (twice_total - positives * (positives + 1)) / 2
-    return wins / (positives * (len(labels) - positives))
+def _ties(scores: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, ...]:
+    """For each score, lowest first: its ties' start and end, and the positives before those."""
+    ranked, order = scores.sort()
+    start, end = (torch.searchsorted(ranked, ranked, right=side) for side in (False, True))
+    positives = torch.nn.functional.pad(labels[order].long().cumsum(0), (1, 0))
+    return start, end, positives[start], positives[end]
 
 
-def _average_precision(scores: torch.Tensor, labels: torch.Tensor) -> float:
-    ranked, order = (-scores.double()).sort()
-    found = labels[order].double()
-    at_least = torch.searchsorted(ranked, ranked, right=True)
-    return float((found.cumsum(0)[at_least - 1] / at_least * found).sum() / found.sum())
+def _sum_in_order(terms: torch.Tensor) -> float:
+    """As a loop rounds it. `sum` adds in a tree, and `cumsum` in float64."""
+    slots = torch.zeros(terms.shape, dtype=torch.int64, device=terms.device)
+    return float(slots.bincount(terms))
+
+
+def _roc_auc(scores: torch.Tensor, labels: torch.Tensor, dtype: torch.dtype) -> Any:
+    """The Mann-Whitney statistic. MONAI's is exact until the first tie, and then in `dtype`."""
+    start, end, below, through = _ties(scores, labels)
+    is_last = end == torch.arange(1, len(end) + 1, device=end.device)
+    wins = (through - below).double() * (start - below + end - through) / 2 * is_last
+    is_exact = (end - start > 1).cumsum(0) == 0
+    positives = int(labels.long().sum())
+    pairs = positives * (len(labels) - positives)
+    if dtype is torch.float64 or (~is_exact).sum() == 0:
+        return float(wins.sum()) / pairs
+    terms = torch.cat([(wins * is_exact).sum()[None], wins * ~is_exact])
+    return _SCALARS[dtype](_sum_in_order(terms.to(dtype))) / pairs
+
+
+def _average_precision(scores: torch.Tensor, labels: torch.Tensor, dtype: torch.dtype) -> Any:
+    start, _, below, through = _ties(scores, labels)
+    is_first = start == torch.arange(len(start), device=start.device)
+    positives = int(labels.long().sum())
+    found = (through - below).to(dtype) * (positives - below).to(dtype)
+    terms = found / (len(start) - start).to(dtype) * is_first
+    return _SCALARS[dtype](_sum_in_order(terms.flip(0))) / positives
 
 
 def _scoring(measure: Function, original: Function, scores: Any, labels: Any) -> Any:
@@ -52,8 +76,19 @@ def _scoring(measure: Function, original: Function, scores: Any, labels: Any) ->
                 raise errors.OperationFailed(
                     "some scores are NaN, and have no rank: leave them out, or use `nan_to_num`"
                 )
-            return measure(scores.detach().contiguous(), labels)
+            return measure(scores.detach().contiguous(), labels.detach(), _counting_dtype(labels))
     return original(scores, labels)
+
+
+def _counting_dtype(labels: torch.Tensor) -> torch.dtype:
+    """MONAI counts in the type that NumPy gives the sum of a Python float and a label."""
+    label = torch.zeros(1, dtype=labels.dtype, device="cpu").numpy()[0]
+    dtype = torch.from_numpy(np.asarray(0.0 + label)).dtype
+    if dtype not in _SCALARS or len(labels) * torch.finfo(dtype).eps > 1:
+        raise errors.OperationFailed(
+            f"MONAI would count {len(labels)} labels in {dtype}, which is too narrow: use `long()`"
+        )
+    return dtype
 
 
 def _convert_data_type(original: Function, data: Any, *args: Any, **kwargs: Any) -> Any:
@@ -159,6 +194,35 @@ def _pearson(original: Function, *args: Any) -> Any:
     return facades.run(original, *args) if is_half else original(*args)
 
 
+def _has_extremes(original: Function, image: Any, terms: int) -> Any:
+    """Kornia reads the extremes themselves. Only a yes or no about them may leave a site."""
+    if not isinstance(image, Pointer):
+        return original(image, terms)
+    # A function of one record can read nothing.
+    if issue.diversion_id() is not None:
+        return False
+    if not original(torch.full((min(image.numel(), 1),), math.nan, device="cpu"), terms):
+        return False
+    is_within = image.detach().abs().double() <= torch.finfo(image.dtype).max / (2 * terms)
+    return bool((~is_within).sum() > 0)
+
+
+def _ransac(original: Function, ransac: Any, *args: Any, **kwargs: Any) -> Any:
+    """It tests a device that it has stored. It reads the matches anyway, so it runs here."""
+    given = [each for each in (*args, *kwargs.values()) if isinstance(each, Pointer)]
+    if not given:
+        return original(ransac, *args, **kwargs)
+    args, kwargs = pytorch.map_only(Pointer, torch.Tensor.cpu, (args, kwargs))
+    return tuple(each.to(given[0].device) for each in original(ransac, *args, **kwargs))
+
+
+def _elastic(original: Function, image: Any, *args: Any, **kwargs: Any) -> Any:
+    """torchvision tests a device that it has stored, and on the CPU widens float16."""
+    if isinstance(image, Pointer) and image.dtype is torch.float16:
+        return original(image.float(), *args, **kwargs).half()
+    return original(image, *args, **kwargs)
+
+
 _REPLACEMENTS: list[tuple[str, str, Function]] = [
     ("monai.metrics.rocauc", "_calculate", functools.partial(_scoring, _roc_auc)),
     (
@@ -174,6 +238,9 @@ _REPLACEMENTS: list[tuple[str, str, Function]] = [
     ("monai.transforms.spatial.array", "Resample.__call__", _resample),
     ("torchmetrics.utilities.compute", "normalize_logits_if_needed", _normalize_logits),
     ("torchmetrics.functional.regression.pearson", "_pearson_corrcoef_compute", _pearson),
+    ("kornia.filters.blur", "_needs_convolution_for_extreme_cpu_values", _has_extremes),
+    ("kornia.geometry.ransac", "RANSAC.forward", _ransac),
+    ("torchvision.transforms.v2.functional._geometry", "elastic_image", _elastic),
     ("torchsurv.loss.cox", "_searchsorted", _searchsorted),
 ]
 
@@ -190,8 +257,8 @@ def _replace(name: str, replacement: Function, module: ModuleType) -> None:
     except AttributeError:
         return
 
-    if module.__name__.startswith("torchmetrics"):
-        # Its other modules import these by name.
+    if module.__name__.startswith(("kornia.filters", "torchmetrics", "torchvision")):
+        # Their other modules import these by name.
         pytorch.redefine(original, replacement)
         return
 

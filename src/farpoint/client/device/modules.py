@@ -6,6 +6,8 @@ that the module no longer uses.
 """
 
 import functools
+import hashlib
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -13,6 +15,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils.weak import WeakIdKeyDictionary
 
 from farpoint import errors
 from farpoint.client import pytorch
@@ -22,6 +25,9 @@ from farpoint.client.pointer import OWN_ATTRIBUTES, Pointer, attributes_of, poin
 from farpoint.client.transport import untracking
 from farpoint.wire import tensors
 from farpoint.wire.layout import ITEM_BYTES, Layout
+
+_copies: Any = WeakIdKeyDictionary()
+"""For each buffer on the CPU, its living copies, by their stream, layout and first values."""
 
 
 def keep_parameters_when_moving() -> None:
@@ -35,6 +41,8 @@ def _convert(apply: Callable[..., Any], module: nn.Module, change: Any, recurse:
     try:
         return apply(module, move, recurse)
     finally:
+        if move is not change:
+            move.redirect_attributes()
         # TorchScript holds the contents of a parameter, which have gone to another object.
         if isinstance(module, torch.jit.ScriptModule) and move.replaced:
             parameters = pytorch.tensor_tables(module)[0]
@@ -75,6 +83,8 @@ class _Move:
         self._shared: dict[int, _Stretch] = {}
         self._arrived: dict[int, Tensor] = {}
         self._done: dict[int, Tensor] = {}
+        self._buffers: dict[int, tuple[Tensor, Tensor]] = {}
+        """By id: each that has crossed, and what it became."""
         self.replaced: dict[int, tuple[Tensor, Tensor]] = {}
         """By id: an object with a parameter's former contents, and the parameter."""
 
@@ -98,8 +108,24 @@ class _Move:
                 moved = moved.clone()
             if id(tensor) in parameters:
                 return self._replace(tensor, moved)
+        # On the CPU it would still be the same tensor, unless it is converted or emptied.
+        is_alike = (moved.dtype, moved.stride()) == (tensor.dtype, tensor.stride())
+        if is_alike and self._change(moved) is moved:
+            if id(tensor) not in self._shared:
+                moved = _first_copy(tensor, moved)
+            self._buffers[id(tensor)] = tensor, moved
         vars(moved).update(attributes_of(tensor))
         return moved
+
+    def redirect_attributes(self) -> None:
+        """A plain attribute that was one of the buffers still is."""
+        for part in self._parts() if self._buffers else ():
+            for name, value in vars(part).copy().items():
+                if id(value) in self._buffers:
+                    vars(part)[name] = self._buffers[id(value)][1]
+
+    def _parts(self) -> Iterable[nn.Module]:
+        return self._module.modules() if self._recurse else [self._module]
 
     def _replace(self, parameter: Tensor, moved: Tensor) -> Tensor:
         gradient = None if parameter.grad is None else self._change(parameter.grad)
@@ -128,8 +154,7 @@ class _Move:
     def _survey(self) -> dict[int, Tensor]:
         """Refuses what cannot be kept, before anything has moved."""
         if self._parameters is None:
-            parts = self._module.modules() if self._recurse else [self._module]
-            tables = list(map(pytorch.tensor_tables, parts))
+            tables = list(map(pytorch.tensor_tables, self._parts()))
             parameters = {id(it): it for own, _ in tables for it in own.values() if it is not None}
             buffers = [it for _, own in tables for it in own.values() if it is not None]
             for parameter in parameters.values():
@@ -151,6 +176,23 @@ class _Move:
             for each in stretch.members:
                 self._arrived[id(each)] = _view(copy, tensors.layout_of(each), _start(each) - start)
         return self._arrived[id(tensor)]
+
+
+def _first_copy(buffer: Tensor, moved: Tensor) -> Tensor:
+    """Modules that share a buffer on the CPU share one at each site, though each moves alone."""
+    is_plain = type(buffer) is Tensor and buffer.is_cpu and not buffer.requires_grad
+    if not is_plain or type(moved) is not Pointer:
+        return moved
+    # PyTorch does not count writes through NumPy or `data`, nor those of batch norm.
+    values = (
+        buffer.reshape(-1).clone(memory_format=torch.contiguous_format).view(torch.uint8).numpy()
+    )
+    contents = pytorch.count_writes(buffer), hashlib.sha256(values.data).digest()
+    storage, layout, _ = moved._location
+    copies = _copies.setdefault(buffer, weakref.WeakValueDictionary())
+    first: Pointer = copies.setdefault((storage.place.stream, layout, contents), moved)
+    is_unchanged = (first.device, first._location[1]) == (moved.device, layout)
+    return first if is_unchanged and not first.requires_grad else moved
 
 
 def _crosses(source: torch.device, target: torch.device) -> bool:

@@ -63,7 +63,7 @@ def _to_copy(tensor: torch.Tensor, *, device: torch.device | None = None, **opti
         if (dtype, wanted.stride()) != (moved.dtype, moved.stride()):
             moved = moved.new_empty_strided(wanted.shape, wanted.stride(), dtype=dtype).copy_(moved)
     is_same = dtype is tensor.dtype and (keeps_strides or moved.stride() == tensor.stride())
-    if is_same and pytorch.is_view(tensor):
+    if is_same and (pytorch.is_view(tensor) or id(tensor) in moved_views):
         moved_views[id(moved)] = moved
     return moved
 

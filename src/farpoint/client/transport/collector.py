@@ -69,7 +69,8 @@ class Collector:
 
     def __init__(self, streams: Callable[[], Iterable[Stream]], untracker: Untracker) -> None:
         self.collections = 0
-        self._in_a_round = threading.Lock()
+        self._in_a_round = threading.RLock()
+        """Reentrant, since a spawned worker stops it twice as it exits."""
         self._streams = streams
         self._untracker = untracker
         self._own_threshold: int | None = None

@@ -1,0 +1,95 @@
+"""Where a program on pointers still differs from the CPU in silence."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import kornia
+import pytest
+import torch
+from torch import nn
+
+from tests.coverage.comparison import assert_matches
+
+pytestmark = pytest.mark.timeout(120)
+
+
+def differs(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+
+
+@differs("it names the CPU's generator alone")
+@pytest.mark.parametrize("way", ["seed", "state"])
+def test_the_default_generator_covers_the_sites(session, way):
+    def program(device):
+        state = torch.default_generator.get_state()
+        torch.rand(2, device=device)
+        if way == "seed":
+            torch.default_generator.manual_seed(5)
+        else:
+            torch.default_generator.set_state(state)
+        return torch.rand(2, device=device)
+
+    assert_matches(program, session)
+
+
+@differs("a thread that lives on may be driving a site of its own")
+def test_fork_rng_undoes_the_draws_of_a_pool_that_outlives_it(session):
+    def program(device):
+        with ThreadPoolExecutor(1) as pool:
+            with torch.random.fork_rng():
+                pool.submit(torch.rand, 2, device=device).result()
+            return torch.rand(2, device=device)
+
+    assert_matches(program, session)
+
+
+@differs("a buffer may have been given to modules at several sites, so it cannot follow one")
+def test_a_reference_to_a_buffer_follows_its_module(session):
+    def program(device):
+        norm = nn.BatchNorm1d(4)
+        mean = norm.running_mean
+        norm.to(device)(torch.randn(3, 4).to(device))
+        return mean
+
+    assert_matches(program, session)
+
+
+@differs("a site's device is not the CPU")
+def test_any_code_that_tests_for_the_cpu_takes_that_branch(session):
+    def program(device):
+        x = torch.randn(64).to(device)
+        return x / 3 if x.device.type == "cpu" else x * (1 / 3)
+
+    assert_matches(program, session)
+
+
+@differs("the number of casts differs, and so the precision in which gradients are added")
+@pytest.mark.parametrize("form", ["copied view", "moved for each use", "fetched view"])
+def test_a_moved_weight_is_cast_as_often_as_on_the_cpu(session, form):
+    def program(device):
+        leaf = torch.randn(8, 8)
+        if form == "copied view":
+            leaf = leaf.t().to(device, copy=True)
+        elif form == "fetched view":
+            leaf = leaf.to(device).t().cpu()
+        leaf.requires_grad_()
+        uses = [leaf.to(device) if form == "moved for each use" else leaf for _ in range(3)]
+        with torch.autocast("cpu"):
+            product = uses[0] @ uses[1] @ uses[2]
+        return torch.autograd.grad(product.float().square().sum(), leaf)
+
+    assert_matches(program, session)
+
+
+@differs("a function of one record cannot ask whether a value is extreme")
+def test_kornia_sees_extreme_values_in_a_function_of_one_record(make_cluster):
+    def edge(record):
+        return kornia.filters.laplacian(record["x"][None, None], 3)[0, 0, 1, 1]
+
+    scans = torch.full((10, 4, 4), 3e38)
+    scans[:, 1, 1] = 2.9e38
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    cluster.add_dataset("site-00", "extreme", {"x": scans})
+    cluster.grant("site-00", "extreme", release="aggregates")
+    with cluster.connect() as session:
+        total = session.sites["site-00"].private("extreme").sum(edge, range(10), noise=0).cpu()
+    torch.testing.assert_close(total, 10 * edge({"x": scans[0]}))
