@@ -22,6 +22,7 @@ from farpoint import errors
 from farpoint.client import pytorch
 from farpoint.client.site_streams import SiteStreams
 from farpoint.client.transport import futures, issue
+from farpoint.client.transport.courier import is_dry
 from farpoint.client.transport.storage import Place, Storage
 from farpoint.client.transport.stream import Stream
 from farpoint.wire import instructions as ins
@@ -119,6 +120,8 @@ def seed_all(value: int) -> None:
 
 def before_drawing(stream: Stream) -> None:
     """Call it before issuing anything that draws from a site's generator."""
+    if is_dry():
+        return
     if stream in _thread.left_behind:
         raise errors.OperationFailed(
             "`torch.set_rng_state` was given a state that could not undo the draws at "
