@@ -10,6 +10,7 @@ import torch
 import torch.nn.functional as F
 from torch import nn
 
+import farpoint as fp
 from farpoint.training import checkpoints, digests
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine, network
@@ -157,6 +158,17 @@ def test_a_file_of_format_1_whose_loss_had_state_resumes(session, wards, make_tr
     (resumed := make()).fit(14)
     expected = OneMachine(scheduler=cosine, loss=one_machine.Counting()).fit(14)
     assert resumed.losses[14] == pytest.approx(expected.losses[14], rel=1e-4)
+
+
+def test_state_of_format_1_that_its_steps_do_not_rebuild_is_named(
+    session, wards, make_trainer, tmp_path
+):
+    safetensors.torch.save_file(as_if_written_here("counting", session, wards), tmp_path / "run")
+    loss = one_machine.Counting()
+    trainer = make_trainer(scheduler=cosine, loss=loss, checkpoint=tmp_path / "run")
+    loss.calls = 1000
+    with pytest.raises(fp.SetupError, match="'calls' of loss to 21"):
+        trainer.fit(12)
 
 
 def test_saves_of_format_1_resume_and_are_replaced(session, wards, make_trainer):

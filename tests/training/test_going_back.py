@@ -138,6 +138,26 @@ def test_a_loss_with_state_equals_its_program_through_a_lost_site_and_a_resumpti
         assert_same(resumed, expected.fit(45))
 
 
+@pytest.mark.parametrize("where", ["researcher", "sites"])
+def test_a_newcomer_outlives_the_sites_whose_checkpoint_it_catches_up_with(sites, tmp_path, where):
+    name = tmp_path / "run" if where == "researcher" else tmp_path.name
+    given = {"checkpoint": name, "checkpoint_at": where, "on_site_loss": "continue"}
+    expected = OneMachine(scheduler=cosine, sites=["site-01", "site-02"]).fit(4)
+    expected.take_back("site-00")
+    for site in ("site-01", "site-02"):
+        expected.drop(site)
+    with sites.connect() as session:
+        trainer_on(session, sites=["site-01", "site-02"], **given).fit(4)
+        trainer = trainer_on(session, sites=["site-00", "site-01"], **given)
+        session.synchronize()
+        sites.kill("site-01")
+        trainer.fit(7)
+        assert trainer.sites == ["site-00"]
+        assert_same(trainer, expected.fit(7))
+        (again := trainer_on(session, sites=["site-00"], **given)).fit(9)
+        assert_same(again, expected.fit(9))
+
+
 def test_edits_between_fits_outlive_a_site_that_died_meanwhile(sites, either_size):
     def lower(optimizers):
         for each in optimizers:

@@ -117,6 +117,16 @@ def optimizer_with_an_attribute(make, crash):
     return (by_fits(make(optimizer=lambda model: Warm(model.parameters())), crash),)
 
 
+def schedule_of_an_outer_optimizer(make, crash):
+    def outer(parameters):
+        made = torch.optim.SGD(parameters, 0.7, momentum=0.5)
+        made.register_step_post_hook(lambda *_: schedule.step())
+        schedule = torch.optim.lr_scheduler.CosineAnnealingLR(made, 8)
+        return made
+
+    return (by_fits(make(outer_optimizer=outer, average_every=2), crash),)
+
+
 def average_in_a_hook(make, crash):
     def optimizer(model):
         made, average = one_machine.adamw(model), AveragedModel(model)
@@ -172,7 +182,7 @@ SCRIPTS = [
     *(epoch_loop, plateau_in_a_report, cache_that_draws, loss_that_reads, event_that_a_report_sets),
     *(optimizer_with_an_attribute, average_in_a_hook, state_keyed_by_parameter),
     *(hook_that_loss_installs, skipped_loss_that_writes_to_the_script_s_tensor),
-    recomputed_activations,
+    *(recomputed_activations, schedule_of_an_outer_optimizer),
 ]
 
 

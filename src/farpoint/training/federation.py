@@ -2,7 +2,7 @@
 
 import functools
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager
 from typing import Any
@@ -10,6 +10,7 @@ from typing import Any
 import torch
 import xxhash
 from torch import Tensor, nn
+from torch.optim import Optimizer
 
 import farpoint as fp
 from farpoint.training import packing, steps
@@ -70,7 +71,7 @@ class Federation:
             self.weights,
             settings.average_bits,
             settings.overlap_rounds,
-            settings.outer_optimizer,
+            settings.outer_optimizer and functools.partial(self._outer_for, iter(self.members)),
             of_gradients=settings.averages_gradients,
         )
         self.round_means.steps = self.step
@@ -117,7 +118,7 @@ class Federation:
 
     def pass_over(self) -> None:
         """Count a dry step whose Python cannot be run."""
-        self.step += 1
+        self.step = self.round_means.steps = self.step + 1
 
     def settings_digest(self) -> int:
         return xxhash.xxh3_64_intdigest(repr([member.groups() for member in self.members]).encode())
@@ -150,7 +151,7 @@ class Federation:
             if member.scheduler and self.step >= settings.delay:
                 member.scheduler.step()
         self.step += 1
-        if not settings.averages_gradients and not self._is_dry:
+        if not settings.averages_gradients and (settings.outer_optimizer or not self._is_dry):
             self.round_means.step()
 
     def _take_unfrozen(self, names: list[str]) -> None:
@@ -206,6 +207,21 @@ class Federation:
                 answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
         return not_finite(answers)
 
+    def _outer_for(self, members: Iterator[Member], parameters: Any) -> Optimizer:
+        """The next member's outer optimizer, which lasts as its own does, on these parameters."""
+        member, make = next(members), self._settings.outer_optimizer
+        assert make
+        if member.outer is None:
+            made = make(parameters)
+        else:
+            made, earlier = member.outer
+            successors = dict(zip(earlier, parameters, strict=True))
+            made.state.clear()
+            for group in made.param_groups:
+                group["params"][:] = [successors[each] for each in group["params"]]
+        member.outer = made, list(parameters)
+        return made
+
     def _drawing(self) -> AbstractContextManager[None]:
         """Local draws depend on the step alone, so a snapshot need not hold their state."""
         return self.generators.drawing(derived_seed(self._settings.seed, "local", self.step))
@@ -220,7 +236,7 @@ class Federation:
                 for name, part in parts
                 if name in _PARTS_OF_ROUNDS
             }
-            if member.site.name in start.parts and not self._is_dry:
+            if member.site.name in start.parts and "generator" in state and not self._is_dry:
                 self.generators.load(member.site, state["generator"])
             loaded.append(state)
         self._take_unfrozen(loaded[0].get("unfrozen", []))
@@ -233,12 +249,7 @@ class Federation:
 
 def parts_for(site: str, start: Snapshot, names: Sequence[str]) -> dict[str, Frozen]:
     """Its own, or else those of the first of these sites that the snapshot has."""
-    for name in (site, *names):
-        if name in start.parts:
-            return start.parts[name]
-    raise fp.SetupError(
-        f"step {start.step} was taken at {list(start.parts)}: include one of those sites"
-    )
+    return next(start.parts[x] for x in (site, *names, *start.parts) if x in start.parts)
 
 
 def not_finite(answers: list[tuple[str, Future[Tensor]]]) -> list[str]:

@@ -138,7 +138,10 @@ def view_of(start: Snapshot, timeline: Timeline) -> Federation:
         pairs = zip(model.parameters(), is_held, strict=True)
         return torch.optim.SGD([each for each, is_chosen in pairs if is_chosen])
 
-    recipe = dataclasses.replace(timeline.recipe, optimizer=holder, scheduler=None)
+    settings = dataclasses.replace(timeline.recipe.settings, outer_optimizer=None)
+    recipe = dataclasses.replace(
+        timeline.recipe, optimizer=holder, scheduler=None, settings=settings
+    )
     witness, names, members = fp.Witness(0, ""), sorted(timeline.datasets), []
     datasets = [timeline.datasets[name] for name in names]
     for site in (each.site for each in datasets):

@@ -30,6 +30,8 @@ class Member:
         held, named = set(map(id, self.learner.held)), model.named_parameters()
         self.frozen = {name: x for name, x in named if id(x) in held and not x.requires_grad}
         """Those that the optimizer holds, and that were frozen when the model was given."""
+        self.outer: tuple[torch.optim.Optimizer, list[Tensor]] | None = None
+        """The outer optimizer, and the parameters that it was last given."""
         self.scheduler = recipe.scheduler(self.learner.optimizer) if recipe.scheduler else None
         if isinstance(self.scheduler, ReduceLROnPlateau):
             raise ValueError("ReduceLROnPlateau would wait for a metric: use a schedule by steps")

@@ -9,10 +9,12 @@ import contextlib
 import dataclasses
 from collections.abc import Callable, Generator, Iterator
 
+import torch
+from torch import Tensor
+
 import farpoint as fp
 from farpoint.training import kept
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
-from farpoint.training.federation import parts_for
 from farpoint.training.journal import (
     Adjusted,
     Entry,
@@ -23,10 +25,12 @@ from farpoint.training.journal import (
     Stepped,
     Told,
 )
+from farpoint.training.reachable import PLAIN
 from farpoint.training.records import Records
 from farpoint.training.stand_ins import StandIn
 from farpoint.training.state import Frozen, Moment, Snapshot
 from farpoint.training.timeline import Timeline
+from farpoint.training.untouched import found_from
 
 READ_ONLY = "tensors that are only read"
 """The name of a checkpoint's note with their digests."""
@@ -46,11 +50,22 @@ class Resumption:
         self._is_verified, self._runs_blind = bool(start.journal), False
         self._position = 0
         self._snapshots: dict[int, Snapshot] = {}
-        parts_for("", start, list(timeline.datasets))
+        holders = sorted(start.parts.keys() & timeline.datasets.keys())
+        if not holders:
+            raise fp.SetupError(
+                f"step {start.step} was taken at {list(start.parts)}: include one of those sites"
+            )
         if start.journal:
             timeline.journal = Journal.decoded(start.journal)
         else:
             self._make_up_journal()
+        # Now, so that a newcomer can go on even if all the others are lost while it catches up.
+        newcomers = {
+            name: _copied(start.parts[holders[0]], records.site.device)
+            for name, records in timeline.datasets.items()
+            if name not in holders
+        }
+        self.start = dataclasses.replace(start, parts=start.parts | newcomers)
         self._entries = list(timeline.journal.entries)
         self._wanted = {each.back_to for each in self._entries if isinstance(each, Regrouped)}
         with self._dry():
@@ -86,6 +101,9 @@ class Resumption:
         if kept.differs(timeline.witness, timeline.known_tensors(), digests):
             with timeline.changing():
                 self._differs("the value of a tensor at a site that loss reads")
+        if self._runs_blind:
+            with timeline.changing():
+                self._check_numbers_of_format_1()
         if not self._is_verified:
             for name, member in timeline.members.items():
                 if parts := self.start.parts.get(name):
@@ -94,6 +112,24 @@ class Resumption:
         timeline.finite_step, self._position = self.start.step, len(self._entries)
         moment = Moment(len(timeline.journal.entries), -1, 0, has_settings=True)
         return dataclasses.replace(self.start, moment=moment)
+
+    def _check_numbers_of_format_1(self) -> None:
+        """Its steps have rebuilt their own state, but not what a report had set."""
+        timeline = self._timeline
+        models = {name: each.learner.model for name, each in timeline.members.items()}
+        found = found_from(
+            {"loss": timeline.recipe.loss, "scheduler": timeline.recipe.scheduler, **models}
+        )
+        now = {repr(each.value) for each in found if isinstance(each.value, PLAIN)}
+        parts = self.start.parts[next(iter(models))]
+        for part in parts.keys() & STATE_OF_FORMAT_1:
+            for path, key, value, _ in parts[part].thawed(torch.device("cpu")):
+                if isinstance(value, int | float | str) and repr(value) not in now:
+                    raise fp.SetupError(
+                        f"{self.title} is of an earlier release, and its run had set {key!r} of "
+                        f"{path} to {value!r}, which its steps do not repeat. Set that in the "
+                        "script, and give check_code=False"
+                    )
 
     def _make_up_journal(self) -> None:
         """For a checkpoint of an earlier release. Its steps are run only if they had state."""
@@ -221,3 +257,16 @@ class Resumption:
                 "script from its start, with the same reports and edits between fits. Use another "
                 "checkpoint to start afresh, or give check_code=False to go on all the same"
             )
+
+
+def _copied(parts: dict[str, Frozen], device: torch.device) -> dict[str, Frozen]:
+    """For a newcomer, which has a new generator. Values that are in this process stay here."""
+
+    def moved(segments: list[Tensor]) -> list[Tensor]:
+        return [each if each.is_cpu else each.to(device) for each in segments]
+
+    return {
+        name: Frozen(part.outline, moved(part.at_site), moved(part.local))
+        for name, part in parts.items()
+        if name != "generator" and not kept.are_among([name])
+    }

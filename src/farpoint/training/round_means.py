@@ -128,7 +128,6 @@ class ChangeMeans:
             replica.common.copy_(common["weights"])
             if replica.outer:
                 load_optimizer(replica.outer, _placed(common["outer optimizer"], device))
-                vars(replica.outer).update(common["outer optimizer"].get("numbers", {}))
             if self._overlap:
                 replica.start.copy_(own["start"])
             if own["sent"] is not None:
@@ -188,9 +187,7 @@ def _outer_state(optimizer: Optimizer) -> dict[str, Any]:
     """It names the entries that belong in the researcher's process, as a file forgets that."""
     state = optimizer.state_dict()
     entries = [pair for own in state["state"].values() for pair in own.items()]
-    local = sorted({k for k, v in entries if isinstance(v, Tensor) and v.is_cpu})
-    numbers = {k: v for k, v in vars(optimizer).items() if type(v) in (int, float)}
-    return state | {"local": local, "numbers": numbers}
+    return state | {"local": sorted({k for k, v in entries if isinstance(v, Tensor) and v.is_cpu})}
 
 
 def _placed(saved: Mapping[str, Any], device: torch.device) -> dict[str, Any]:

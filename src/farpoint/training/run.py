@@ -262,7 +262,7 @@ class Run:
             self._begin_saving(self.spending)
         elif self._keeps_one_copy and self.federation.is_between_rounds:
             self._catch_up()
-            timeline.confirm_now()
+            self._mark_edits()
         else:
             if timeline.restore_point.is_old and not self.spending and not self._keeps_one_copy:
                 self._renew_restore_point()

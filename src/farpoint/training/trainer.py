@@ -200,7 +200,9 @@ class Trainer(Generic[M]):
     @property
     def sites(self) -> list[str]:
         """Those that take part now."""
-        return sorted(self._sites) if self._unbegun else list(self._federation.names)
+        if self._unbegun:
+            return sorted(self._sites)
+        return list(self._federation.names if self.is_catching_up else self._run.timeline.names)
 
     @property
     def losses(self) -> dict[int, dict[str, float]]:
