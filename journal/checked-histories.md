@@ -10,7 +10,7 @@ to pass over reports that a Trainer repeats while it catches up. The others are 
 |---|---|---|---|---|
 | 48e1608 | Scene `stops`, 101 | 5,399 | 61 | Finding 1 |
 | 48e1608 | Scene `rot`, 102 | 4,672 | 232 | None |
-| 48e1608 | Scene `disks`, 103 | 6,705 | 82 | None |
+| 48e1608 | Scene `disks`, 103 | 6,705 | 80 | None |
 | 48e1608 | Scene `thin`, 104 | 550 | 56 | None |
 | 8848fe2 | Scene `losses`, 105 | 1,354 | 230 | None |
 | 8848fe2 | `mishaps`, 201 | 90,564 | 367 | None |
