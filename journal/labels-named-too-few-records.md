@@ -13,6 +13,9 @@ paged index.
 its batch. Every index that a rule reads is read from disk for it. A value of a few records is held by every row that it
 meets, and records on an axis that a rule does not name may reach any row.
 
+Random programs of four operations, with each record changed in turn, found one more kind. A batch's extremes, and weights that had seen too few
+records, reached other records' rows without being named, so a row of `x / x.amax(0)` outlived the brightest record. They are named now.
+
 **Tests.** `tests/gate/test_named_records.py`, the last test of `tests/gate/test_table.py`, and `test_a_gather_by_a_paged_index_names_the_records_that_it_took` in
 `tests/store/test_withdrawal.py`.
 

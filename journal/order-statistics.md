@@ -11,5 +11,11 @@ all its records and counts as none. `tests/gate/test_groups_and_extremes.py` sho
 
 **Cost.** `x.median(0)` and a median scan are refused now.
 
-**Limit.** `tests/gate/honest/` needs `x.quantile(0.5, 0)` of a table, so central quantiles of under 64 columns still leave. Where one
-patient is in the middle of every column, that is this patient's row.
+**Central quantiles.** `tests/gate/honest/` needs `x.quantile(0.5, 0)` of a table, so central quantiles of under 64 columns still leave. Where one
+patient was in the middle of every column, that gave this patient's row. The rule for `sort` now reads such a table and remembers the ranks at
+which that is so, and a quantile that takes one is refused. It sorts the table a second time.
+
+**False refusals.** The first fix refused each channel's extremes of a short series, running extremes of over four channels, and the quartiles
+of 12 records. A short series is now told from repeated rows by its values.
+
+**Limit.** A loop that takes each column's maximum on its own still gets them all, and so may be one patient's row.

@@ -13,13 +13,26 @@ gradient stays a value for each record if the table has more rows than the datas
 made from row numbers, whose values are read.
 `tests/gate/test_groups_and_extremes.py` shows it, for seven kinds of lookup and batches of 1 to 96.
 
+**Other forms.** A review of about 230 spellings found more. Masks passed through `repeat`, `vdot`, `lstsq`, `lerp` by group, an identity
+embedding and writes into zeros. Tables passed if `unique`, `searchsorted` or `bucketize` found their rows, if an index was repeated or one of
+two, if the patients lay along the columns, or if the batch was drawn at the site. Drawn numbers count where they rise with the batch's
+records, which time steps do not.
+
+The first fix also refused honest work: `x.T @ x` added up over small or sparse batches, sparse features with a weight for each record, one-hot
+tokens, and a table of positions when a small batch was as long as its sequences. Now a product's thin groups list their records, and
+sums of such products become an aggregate once every group is full. A group that has all of a small batch is not thin.
+
 **Failed tries.** Counting a lookup's groups within each batch would refuse every class embedding, whose groups fill over many batches.
 Taking every `one_hot` of an `argmax` for groups refused MONAI's VQ-VAE, so only one class for each record counts.
 
 **Cost.** `x.T @ x` reads `x` once more, and is refused if a column has 1 to 9 records that are not zero. With batches under
 `min_records`, the other weights of a model with such a table may be refused too. The time was not measured.
 
-**Limit.** Labels keep no count for each row across batches. So a rare class in a small table passes unless one batch is the whole
+**Limit.** Labels keep no count for each row of a gradient across batches. So a rare class in a small table passes unless one batch is the whole
 dataset (`tests/known_bugs/test_aggregates.py`). A count for each row would have to hold the table back until every class had enough
 records, so no class embedding could be averaged at each step. It would not end the leak either: an ordinary classifier's row for a rare class
 shows that patient's features in the same way.
+
+A second try counted each batch's groups in every table, however small. That holds the rare class back, but it also refuses a table of four
+even classes at batches of 4 and 12, in `test_a_parameter_with_a_row_for_each_class_leaves`. Listing each row's records, as for sums by
+group, would not mend that for a gradient that is sent on at each step. Only a count over the whole dataset tells the two apart, and a rule sees one batch.

@@ -38,6 +38,18 @@ x.new_zeros(96, 16).addcmul_((g == 3).float()[:, None], x).sum(0)
 torch.addcdiv(x.new_zeros(16), (g == 3).float()[:, None], x).sum(0)
 torch.lerp(x.new_zeros(16), x, (g == 3).float()[:, None]).sum(0)
 torch.lerp(x, x.new_zeros(16), (g != 3).float()[:, None]).sum(0)
+torch.lerp(x.new_zeros(1), x[:, None], F.one_hot(g, 4).float()[:, :, None]).sum(0)
+F.embedding(g, torch.eye(4, device=x.device)).T @ x
+torch.cat([x, F.one_hot(g, 4).float()], 1).T @ x
+torch.linalg.lstsq(F.one_hot(g, 4).float(), x, driver="gels").solution
+torch.vdot((g == 3).float(), x[:, 0])
+(x * (g == 3)[:, None].repeat(1, 16)).sum(0)
+x.index_put((g != 3,), x.new_zeros(16)).sum(0)
+x.new_zeros(96, 16).index_put((g == 3,), x[g == 3]).sum(0)
+x.new_zeros(96, 16).masked_scatter((g == 3)[:, None], x[g == 3]).sum(0)
+sum((a == classes[:, None]).float() @ b for a, b in zip(g.split(4), x.split(4)))
+sum(F.one_hot(a, 4).float().T @ b for a, b in zip(g.split(16), x.split(16)))
+sum(F.one_hot(a, 4).float().T @ b for a, b in zip(g.flip(0).split(40), x.flip(0).split(40)))
 """
 
 REFUSED = """
@@ -62,6 +74,13 @@ torch.stack([batch.amax(0) for batch in x.split(4)]).amax(0)
 functools.reduce(torch.maximum, [batch.amax(0) for batch in x.split(4)])
 functools.reduce(torch.maximum, [batch.amax(0) for batch in x.split(1)])
 x.new_zeros(4, 16).scatter_reduce(0, y[:, None].expand(96, 16), x, "amax")
+functools.reduce(torch.maximum, [batch.mean(0) for batch in x.split(1)])
+x[:, None].repeat(1, 8, 1).amax((0, 1))
+x[:, None].expand(-1, 8, -1).reshape(-1, 16).quantile(1.0, 0)
+(x[:95, :1] + torch.arange(16, device=x.device)).quantile(0.5, 0)
+(x[:95, :1] + torch.arange(16, device=x.device)).T.nanquantile(0.5, 1)
+sum(F.one_hot(y[:16], 4).float().T @ x[:16] for _ in range(20))
+sum(batch.T @ batch for batch in x[:8].split(4))
 x[:, 0].diag().sum(0)
 x.T.diag_embed().sum(1)
 (torch.eye(96, device=x.device) * x[:, :1]).sum(0)
@@ -74,6 +93,18 @@ images.repeat(1, 3, 1, 1).permute(0, 2, 3, 1).reshape(-1, 3).amin(0)
 (x - x.median(0).values).abs().mean(0)
 x.quantile(0.25, 0)
 x[:, 0].quantile(0.99)
+x[:12].quantile(0.25, 0)
+(x > 0).float().quantile(0.5, 0)
+series.amax((0, 1))
+functools.reduce(torch.maximum, [scan.view(-1, 8, 128).amax((0, 2)) for scan in images.split(1)])
+functools.reduce(torch.maximum, [scan.view(-1, 8, 128).amax((0, 2)) for scan in images.split(4)])
+sum(batch.T @ batch for batch in x.split(4))
+sum(batch.T @ batch for batch in x.relu().split(16))
+sum(batch.T @ batch for batch in (x * (x.abs() > 0.01)).split(4))
+sum((batch * batch[:, :1]).sum(0) for batch in x.split(4))
+((x - 2).relu() * x[:, :1]).mean(0)
+(x - 2).relu().masked_fill((y == 0)[:, None], 0).mean(0)
+(x * (x.abs() > 0.01)).masked_fill((y == 0)[:, None], 0).mean(0)
 x[:, 0].diag().sum()
 (F.one_hot(rare, 4)[:, :, None] * x[:, None]).sum()
 F.one_hot(rare, 4).float().T @ F.one_hot(y, 4).float()
@@ -85,6 +116,7 @@ def evaluate(expression, ward, groups=RARE):
     x, y = ward.data["x"], ward.data["y"]
     protected = y * 0 + ward.put(groups)
     names = {"x": x, "y": y, "images": ward.data["images"], "g": protected, "rare": protected}
+    names["series"] = ward.data["series"]
     return eval(
         expression,
         globals() | names | {"functools": functools, "classes": ward.put(torch.arange(4))},
@@ -119,6 +151,19 @@ def test_a_replay_counts_its_own_groups(ward):
         assert step(ward.put(EVEN)).cpu().shape == (4, 16)
     with pytest.raises(ReleaseRefused):
         step(ward.put(RARE)).cpu()
+    assert step.replays >= 3
+
+
+def test_a_replay_fills_its_groups_batch_by_batch(ward):
+    x, y, classes = ward.data["x"], ward.data["y"], ward.put(torch.arange(4))
+    totals, even = x.new_zeros(4, 16), y * 0 + ward.put(EVEN)
+    step = fp.plan(lambda rows: totals.addmm_((even[rows] == classes[:, None]).float(), x[rows]))
+    for rows in torch.arange(40).split(4):
+        step(ward.put(rows))
+        if rows[-1] < 39:
+            with pytest.raises(ReleaseRefused):
+                totals.cpu()
+    torch.testing.assert_close(totals.cpu(), PlainWard().data["x"][:40].view(10, 4, 16).sum(0))
     assert step.replays >= 3
 
 
@@ -164,6 +209,77 @@ def test_a_parameter_with_a_row_for_each_patient_is_refused(ward, lookup, is_fie
 def test_a_parameter_with_a_row_for_each_class_leaves(ward, lookup, size):
     table, _ = fitted(ward, LOOKUPS[lookup], ward.data["y"], 4, size, torch.optim.Adam)
     assert ward.fetch(table).any()
+
+
+def trained(ward, shape, predict, batches):
+    table = nn.Parameter(ward.put(torch.full(shape, 0.1)))
+    optimizer = torch.optim.Adam([table])
+    for rows in batches:
+        optimizer.zero_grad()
+        (predict(table, rows) - ward.data["x"][rows]).square().mean().backward()
+        optimizer.step()
+    return table
+
+
+def numbers(table, count):
+    return torch.arange(count, device=table.device)
+
+
+BY_PATIENT = {
+    "unique": ((96, 16), lambda t, ids, r: t[ids.unique(return_inverse=True)[1][r]]),
+    "searchsorted": ((96, 16), lambda t, ids, r: t[torch.searchsorted(numbers(t, 96), ids[r])]),
+    "bucketize": ((96, 16), lambda t, ids, r: t[torch.bucketize(ids[r], numbers(t, 96))]),
+    "comparison": ((96, 16), lambda t, ids, r: (ids[r][:, None] == numbers(t, 96)).float() @ t),
+    "tokens": ((96, 1), lambda t, ids, r: F.embedding(ids[r][:, None].repeat(1, 16), t)[..., 0]),
+    "gather": ((96, 16), lambda t, ids, r: t.gather(0, ids[r][:, None].repeat(1, 16))),
+    "two indices": ((96, 4, 16), lambda t, ids, r: t[ids[r], ids[r] % 4]),
+    "columns": ((16, 96), lambda t, ids, r: t.index_select(1, ids[r]).T),
+    "sliced columns": ((16, 96), lambda t, ids, r: t[:, r].T),
+}
+
+
+@pytest.mark.parametrize("size", [4, 32])
+@pytest.mark.parametrize("spelling", BY_PATIENT)
+def test_a_row_for_each_patient_is_refused_however_it_is_found(ward, spelling, size):
+    shape, lookup = BY_PATIENT[spelling]
+    ids = ward.data["y"] * 0 + ward.put(torch.arange(RECORDS))
+    batches = [slice(start, start + size) for start in range(0, 32, size)]
+    table = trained(ward, shape, lambda t, rows: lookup(t, ids, rows), batches)
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(table)
+
+
+@pytest.mark.parametrize(("places", "size"), [(96, 1), (96, 4), (96, 32), (128, 32)])
+def test_drawn_rows_fill_a_table_only_if_they_chose_the_batch(ward, places, size):
+    def predict_by_step(table, rows):
+        return table[torch.randint(1000, (size,), device=table.device)]
+
+    ward.site.manual_seed(0)
+    batches = torch.randperm(RECORDS, device=ward.device)[:32].split(size)
+    assert ward.fetch(trained(ward, (1000, 16), predict_by_step, batches)).any()
+    table = trained(ward, (places, 16), lambda table, rows: table[rows], batches)
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(table)
+
+
+SHARED = {
+    "positions": (4, lambda t, ward, r: F.embedding(numbers(t, 4), t).sum(0)),
+    "sliced positions": (4, lambda t, ward, r: t[:4].sum(0)),
+    "a first token": (1, lambda t, ward, r: t[0]),
+    "words": (16, lambda t, ward, r: (F.one_hot(ward.data["tokens"][r], 20).float() @ t).sum(1)),
+    "one tile": (1, lambda t, ward, r: (ward.data["images"][r][0, 0, :, :20] @ t)[-1]),
+    "weighted sparse features": (
+        16,
+        lambda t, ward, r: (ward.data["x"][r].relu() * ward.data["times"][r][:, None]) @ t[:16],
+    ),
+}
+
+
+@pytest.mark.parametrize("use", SHARED)
+def test_rows_that_records_share_leave(ward, use):
+    size, predict = SHARED[use]
+    batches = [slice(start, start + size) for start in range(0, 16, size)]
+    assert ward.fetch(trained(ward, (20, 16), lambda t, r: predict(t, ward, r), batches)).any()
 
 
 CHOICES = {

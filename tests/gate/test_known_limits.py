@@ -16,7 +16,7 @@ def test_a_difference_of_sums_gives_a_scan(ward):
 
 def test_a_mask_with_a_value_for_each_element_gives_a_scan(ward):
     x = ward.data["x"]
-    top = (x[:, :1] == x[:, 0].max()).repeat(1, 16)
+    top = torch.cat([x[:, :1] == x[:, 0].max()] * 16, 1)
     scan = (x * top).sum(0).cpu()
     assert torch.equal(scan, SCANS[SCANS[:, 0].argmax()])
 

@@ -15,6 +15,13 @@ with torch.random.fork_rng():
     torch.manual_seed(0)
     LSTM = torch.nn.LSTM(16, 4).requires_grad_(False)
 
+
+def stepped(batch):
+    weights = torch.ones(16, requires_grad=True)
+    (weights * batch).square().sum().backward()
+    return weights.detach().sub_(weights.grad)
+
+
 MOVING = {
     "embedding": lambda x: F.embedding(ORDER, x),
     "max_pool": lambda x: F.max_pool1d(x.T[None], 3, 1, 1)[0].T,
@@ -27,6 +34,9 @@ MOVING = {
     "lstm": lambda x: LSTM(x[:, None])[0][:, 0],
     "small mean": lambda x: x[:6] - x[:6].mean(0),
     "small batch_norm": lambda x: F.batch_norm(x[:6], None, None, training=True),
+    "largest": lambda x: x / x.amax(0),
+    "one record beside the largest": lambda x: (x[3] + x.amax(0)).expand(COUNT, -1),
+    "young weights": lambda x: x * stepped(x[8:]),
     "renorm": lambda x: x.renorm(2, 1, 1.0),
     "class weights": lambda x: F.nll_loss(
         -torch.ones(COUNT, COUNT), ORDER, x[:, 0], reduction="none"

@@ -22,9 +22,3 @@ def test_the_embedding_of_a_class_with_one_patient_stays():
         F.mse_loss(table[classes[:32]], x[:32]).backward()
         optimizer.step()
         assert not ward.may_leave(table)
-
-
-def test_the_medians_of_a_table_stay_if_they_are_one_patients_row():
-    with LocalWard() as ward:
-        rising = ward.data["x"][:95, :1] + torch.arange(16)
-        assert not ward.may_leave(rising.quantile(0.5, 0))

@@ -87,6 +87,8 @@ def sample(call: RuleCall) -> Results:
 
 
 def _pointwise(call: RuleCall, views: Sequence[View]) -> Results:
+    if call.family == "add" and (by_group := groups.added(call, views)):
+        return [by_group]
     axes = range(len(call.shape))
     results = each(call, [broadcast(view, axes) for view in views], axes)
     if not masks.is_repeated_column(views):
@@ -146,9 +148,11 @@ def extreme(call: RuleCall) -> Results:
     if call.arguments.get("other") is not None:
         return elementwise(call)
     results = reduction(call)
-    is_apart = results[0] is None or results[0].factors
-    if is_apart or not extremes.keeps_positions(source, call.axes(len(source.shape))):
+    axes = call.axes(len(source.shape))
+    if results[0] is None or results[0].factors:
         return results
+    if not extremes.keeps_positions(call, source, axes):
+        return [view and extremes.of_channels(call, source, axes, view) for view in results]
     return [extremes.picked(call, source, call.shape)] * len(results)
 
 
@@ -156,7 +160,7 @@ def norm(call: RuleCall) -> Results:
     """One of infinite order is an extreme."""
     source: View = call["self"]
     order = call.arguments.get("ord", call.arguments.get("p"))
-    is_wide = extremes.keeps_positions(source, call.axes(len(source.shape)))
+    is_wide = extremes.is_wide(source, call.axes(len(source.shape)))
     is_extreme = is_wide and order is not None and call.trace.ask(math.isinf, order)
     return extreme(call) if is_extreme else reduction(call)
 
@@ -171,7 +175,13 @@ def total(call: RuleCall) -> Results:
 def least_squares(call: RuleCall) -> Results:
     design: View = call["self"]
     fits_records = [factor.axis for factor in design.factors] == [0] and len(design.shape) == 2
-    return total(call) if fits_records else without_rule(call)
+    if not fits_records:
+        return without_rule(call)
+    # A column that few records have gets their mean.
+    operands = [(design, "ki"), (call["b"], "kj"[: len(call["b"].shape)])]
+    normal = dataclasses.replace(call, family="mm")
+    solution = flow(normal, operands, "ij"[: len(call.shape)], call.shape, Role.SUMMARY)
+    return [solution, *total(call)[1:]]
 
 
 def unique(call: RuleCall) -> Results:
@@ -180,7 +190,17 @@ def unique(call: RuleCall) -> Results:
     results = list(without_rule(call, Role.SUMMARY))
     if math.prod(call.shape) <= min(CLASSES_MAX, source.form.support // RECORDS_PER_CLASS_MIN):
         results[::2] = total(call)[::2]
-    return results
+    return [_renumbered(source, view) if at == 1 else view for at, view in enumerate(results)]
+
+
+def _renumbered(source: View, view: View | None) -> View | None:
+    """Raw classes under other numbers may still be an index."""
+    is_raw = view and view.factors and view.shape == source.shape and source.role is Role.RAW
+    return view.with_form(role=Role.RAW) if view and is_raw else view
+
+
+def buckets(call: RuleCall) -> Results:
+    return [_renumbered(call["self"], view) for view in without_rule(call)]
 
 
 def scan(call: RuleCall) -> Results:
@@ -196,6 +216,8 @@ def ranks(call: RuleCall) -> Results:
     ordered: View = call["sorted_sequence"]
     is_image = ordered.kind is Kind.PARTIAL and ordered.elements >= IMAGE_ELEMENTS_MIN
     [result] = without_rule(call, Role.POSITIONS if is_image else Role.DATA)
+    if isinstance(call["self"], View):
+        result = _renumbered(call["self"], result)
     is_ranked = ordered.kind is Kind.AGGREGATE or any(
         factor.axis == len(ordered.shape) - 1 for factor in ordered.factors
     )
@@ -205,7 +227,7 @@ def ranks(call: RuleCall) -> Results:
 def sort(call: RuleCall) -> Results:
     values, positions = without_rule(call)
     if values and values.role is Role.DATA and (_crosses_records(call) or not values.factors):
-        values = values.with_form(role=Role.SORTED)
+        values = extremes.ranked(call, call["self"], values.with_form(role=Role.SORTED))
     return [values, positions]
 
 

@@ -68,16 +68,21 @@ def _by_group(
     call: RuleCall, operands: Operands, name: Hashable, axes: Axes, result: View
 ) -> View | None:
     """If a mask makes too small a group, the records lie along the groups too."""
-    if call.family not in masks.PRODUCTS and call.family not in masks.CONDITIONS:
+    if call.family not in masks.PRODUCTS and call.family not in groups.CHOOSERS:
         return None
     if result.form.support < 2:
         return None
-    across = groups.thin_axis(call, operands, name, result)
-    if across is None or across not in axes:
-        return None
-    axis, cause = axes.index(across), f"{masks.CAUSE} {call.name}, which makes too small a group,"
+    found = [each for each in groups.groupings(call, operands, name, result) if each.across in axes]
+    thin = [each for each in found if each.sizes is groups.Sizes.THIN]
+    if not thin:
+        is_full = found and all(each.sizes is groups.Sizes.FULL for each in found)
+        is_total = is_full and not result.factors
+        return _summed(call, result).with_form(by_group=True) if is_total else None
+    axis = axes.index(thin[0].across)
+    cause = f"{masks.CAUSE} {call.name}, which makes too small a group,"
     if not result.factors:
-        return scattered(call.trace, result.with_form(cause=cause), [axis], call.name)
+        short = thin + [each for each in found if each.sizes is groups.Sizes.GAPS]
+        return groups.totals(call, short, result.with_form(cause=cause), axis)
     result = blurred(call, result.with_form(cause=cause, blended=True))
     return result.but(factors=(*result.factors, Factor(axis, 1, result.shape[axis])))
 
@@ -151,7 +156,7 @@ def merged(
         if view.form.cause.startswith(masks.CAUSE) and value.form.support < form.min_records:
             value = Value(value.form.but(cause=view.form.cause), value.rows)
     # A partial has no rows to match, so it reaches every row even if its records are the same.
-    partials = [v.rows for v in views if v.kind is Kind.PARTIAL and not pooling.rides([v])]
+    partials = [v.rows for v in views if v.kind is Kind.PARTIAL]
     if not partials:
         return value
     return Value(value.form, trace.compute(rows.holding, value.rows, *partials))
@@ -163,11 +168,15 @@ def _without_axis(
     """The result, if it has no use for a record axis."""
     records = [view for view in views if view.factors]
     if records and all(view.kind is not Kind.SEALED for view in views):
-        if any(map(groups.is_table_gradient, records)):
+        is_table = any(map(groups.is_table_gradient, records))
+        # A gradient that meets a record's activations came from a choice among those.
+        is_choice = any(v.kind is Kind.PARTIAL and v.role in (Role.DATA, Role.RAW) for v in views)
+        if is_table and (call.family in pooling.UPDATES or not is_choice):
             return None
         if call.family not in pooling.UPDATES:
             # All gradients of a loss on a few records are those records', wherever they lie.
-            if not any(v.kind is Kind.PARTIAL and v.role is Role.GRADIENT for v in views):
+            is_few = any(v.kind is Kind.PARTIAL and v.role is Role.GRADIENT for v in views)
+            if not (is_few or is_table):
                 return None
         elif pooling.role_of(call, views, shape) is not Role.WEIGHTS or not (
             pooling.rides(views) or all(v.form.support < v.form.min_records for v in records)

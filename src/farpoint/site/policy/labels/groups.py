@@ -1,54 +1,102 @@
 """Finds sums by group in which a group has too few records, however the groups are spelled."""
 
+import enum
+import functools
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Sequence
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
 
-from farpoint.site.policy.labels import rows
+from farpoint.site.policy.labels import pooling, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import Form, Kind, Role
-from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN, Operands, may_select
-from farpoint.site.policy.labels.view import View
+from farpoint.site.policy.labels.masks import (
+    CONDITIONS,
+    IMAGE_ELEMENTS_MIN,
+    Operands,
+    axes_of,
+    may_select,
+)
+from farpoint.site.policy.labels.view import View, derived, scattered
 
+CHOOSERS = CONDITIONS | {"lerp": "weight"}
+_DRAWS_MIN = 12
+"""So many draws are in the order of their records once in 12! times."""
 _SLAB_ELEMENTS_MAX = 1 << 20
 """A mask is read in slabs, since what that takes is outside the session's quota."""
 
 
-def thin_axis(call: RuleCall, operands: Operands, name: Hashable, result: View) -> Hashable | None:
-    """The axis along which one factor sorts the records, which lie along `name`, into groups.
+class Grouping(NamedTuple):
+    """How one factor sorts the records into groups."""
 
-    It is None unless some group has too few of them."""
+    across: Hashable
+    """The name of the axis along which the groups lie."""
+    facts: tuple[Hashable, ...]
+    """The arguments of `_sizes` and `_members`."""
+    sizes: "Sizes"
+
+
+class Sizes(enum.Enum):
+    THIN = "Some group has too few records."
+    GAPS = "Some group is empty."
+    FULL = "Every group has enough, or all of a small batch."
+
+
+def groupings(call: RuleCall, operands: Operands, name: Hashable, result: View) -> list[Grouping]:
+    """One for each factor that has an axis of its own beside the records', which is `name`."""
     place = next(factor for view, _ in operands for factor in view.factors)
-    for mask, names, others in _factors(operands):
+    found = []
+    for mask, names, others, keeps in _factors(call, operands):
         own = {names[axis] for axis in mask.varying} - {name}
         own -= {theirs[axis] for view, theirs in others for axis in view.varying}
         along = [axis for axis in mask.varying if names[axis] == name]
-        if len(own) != 1 or not along or not any(view.rows for view, _ in others):
+        held = [view for view, _ in others if view.rows]
+        if len(own) != 1 or not along or not held:
             continue
         axes = along[0], names.index(across := own.pop())
-        keeps = call.family != "masked_fill" and not (
-            call.family == "where" and not call["self"].rows
-        )
-        values, needed = call.values(mask.operand), result.form.min_records
-        is_thin = call.trace.ask(_has_thin_group, result.rows, place, values, axes, keeps, needed)
-        if is_thin and not _only_counts(call, [view for view, _ in others]):
-            return across
-    return None
+        values = call.values(mask.operand)
+        facts = (result.rows, place, values, axes, keeps, result.form.min_records)
+        sizes = call.trace.ask(_sizes, *facts)
+        if sizes is not Sizes.THIN or not (
+            _only_counts(call, held) or (result.factors and _only_scales(call, mask, axes[0], held))
+        ):
+            found.append(Grouping(across, facts, sizes))
+    return found
 
 
-def _factors(operands: Operands) -> Iterator[tuple[View, Sequence[Hashable], Operands]]:
+def _factors(
+    call: RuleCall, operands: Operands
+) -> Iterator[tuple[View, Sequence[Hashable], Operands, bool]]:
+    """Each that may be a mask, with the others, and whether it keeps where it is not zero."""
+    chooser = call.arguments.get(CHOOSERS.get(call.family, ""))
+    kept = call.arguments.get("end" if call.family == "lerp" else "self")
+    keeps = chooser is None or (call.family != "masked_fill" and bool(kept and kept.rows))
     for at, (view, names) in enumerate(operands):
-        if may_select(view) and len(names) == len(view.shape):
-            yield view, names, [*operands[:at], *operands[at + 1 :]]
+        if may_select(view) and len(names) == len(view.shape) and chooser in (None, view):
+            yield view, names, [*operands[:at], *operands[at + 1 :]], keeps
 
 
-def _only_counts(call: RuleCall, others: Sequence[View]) -> bool:
+def _only_scales(call: RuleCall, mask: View, axis: int, others: Sequence[View]) -> bool:
+    """Sparse measurements times one number for each record show no more than they do alone."""
+    if any(not view.factors or _width(view) > 1 for view in others) or not mask.rows:
+        return False
+    return not call.trace.ask(_is_indicator, call.values(mask.operand), axis)
+
+
+def _is_indicator(values: Tensor, axis: int) -> bool:
+    """Whether each group gives all its records the same weight."""
+    slabs = _slabs(values.movedim(axis, 0))
+    most = functools.reduce(torch.maximum, (slab.amax(0) for slab in slabs))
+    return all(bool(((slab == 0) | (slab == most)).all()) for slab in slabs)
+
+
+def _only_counts(call: RuleCall, held: Sequence[View]) -> bool:
     """A few zeros and ones for each record are no values to sum, as in a confusion matrix."""
-    held = [view for view in others if view.rows]
     if any(_width(view) >= IMAGE_ELEMENTS_MIN and view.role is not Role.GROUPS for view in held):
         return False
     return all(
@@ -72,26 +120,102 @@ def _slabs(values: Tensor) -> Sequence[Tensor]:
     return torch.split(once, max(_SLAB_ELEMENTS_MAX * len(once) // max(once.numel(), 1), 1))
 
 
-def _has_thin_group(
+def _is_in(mask: Tensor, axes: tuple[int, int], keeps: bool) -> Iterator[Tensor]:
+    """Slabs of a matrix of rows by groups, which are the mask's two axes."""
+    for slab in _slabs(mask.movedim(axes, (0, 1))):
+        yield (slab != 0 if keeps else slab == 0).reshape(*slab.shape[:2], -1).any(2)
+
+
+def _members(
     source: rows.Rows, place: Factor, mask: Tensor, axes: tuple[int, int], keeps: bool, needed: int
-) -> bool:
-    """The mask's two axes are the records' and the groups'."""
-    mask, entries = mask.movedim(axes, (0, 1)), rows.exactly(source, place.length).entries
-    is_plain = source.support == len(mask) == len(source.entries)
-    sizes = torch.zeros(mask.shape[1], dtype=torch.int64)
-    members: dict[int, set[rows.Entry]] = defaultdict(set)
-    start = 0
-    for slab in _slabs(mask):
-        is_in = (slab != 0 if keeps else slab == 0).reshape(*slab.shape[:2], -1).any(2)
-        if is_plain:
-            sizes += is_in.sum(0)
-        else:
-            for row, group in is_in.nonzero().tolist():
-                if len(members[group]) <= needed:
-                    members[group].add(entries[(start + row) // place.inner % place.length])
+) -> rows.Rows:
+    """A row for each group, which lists its records until it has enough."""
+    entries = rows.exactly(source, place.length).entries
+    members: list[set[int]] = [set() for _ in range(mask.shape[axes[1]])]
+    start, count = 0, len(members)
+    for slab in _is_in(mask, axes, keeps):
+        is_short = torch.tensor([len(group) < needed for group in members])
+        at, groups = (slab & is_short).nonzero(as_tuple=True)
+        pairs = ((start + at) // place.inner % place.length * count + groups).unique()
+        for pair in pairs.tolist():
+            if len(group := members[pair % count]) < needed:
+                group.update(rows.records_in([entries[pair // count]]))
         start += len(slab)
-    found = [len(set(rows.records_in(group))) for group in members.values()] or sizes.tolist()
-    return any(0 < size < needed for size in found)
+    return rows.Rows(tuple(tuple(sorted(group)) for group in members), source.held)
+
+
+def _sizes(
+    source: rows.Rows, place: Factor, mask: Tensor, axes: tuple[int, int], keeps: bool, needed: int
+) -> Sizes:
+    if source.support == mask.shape[axes[0]] == len(source.entries):
+        counts = (slab.sum(0) for slab in _is_in(mask, axes, keeps))
+        sizes = functools.reduce(torch.add, counts).tolist()
+    else:
+        sizes = _lengths(_members(source, place, mask, axes, keeps, needed))
+    most = min(needed, source.support)
+    if min(sizes) >= most:
+        return Sizes.FULL
+    # A small batch may be all of one class, but a column of zeros beside measurements is no class.
+    least = needed if most < needed and _is_binary(mask) else most
+    return Sizes.THIN if any(0 < size < least for size in sizes) else Sizes.GAPS
+
+
+def _lengths(members: rows.Rows) -> list[int]:
+    return [1 if isinstance(entry, int) else len(entry) for entry in members.entries]
+
+
+def totals(call: RuleCall, found: Sequence[Grouping], result: View, axis: int) -> View:
+    """Sums along this axis, by the first grouping. Later batches may fill its groups."""
+    first, *others = (call.trace.compute(_members, *each.facts) for each in found)
+    if not all(call.trace.holds(rows.covers, first, other) for other in others):
+        return scattered(call.trace, result, [axis], call.name)
+    factors = (Factor(axis, 1, result.shape[axis]),)
+    form = result.form.but(by_group=True, support=call.trace.ask(_support, first, result.form))
+    return View(form, result.shape, first, factors)
+
+
+def _support(members: rows.Rows, form: Form) -> int:
+    """Counts beyond what is needed would each need their own memoised program."""
+    return min(members.support, form.min_records)
+
+
+def added(call: RuleCall, views: Sequence[View]) -> View | None:
+    """A sum of sums by group, which is an aggregate once every group has enough records."""
+    terms = [view for view in views if view.form.sources]
+    short = [view for view in terms if view.factors]
+    is_fit = all(view.form.by_group and view.shape == call.shape for view in terms)
+    if not (terms and is_fit) or any(view.factors != short[0].factors for view in short):
+        return None
+    if not short:
+        return pooling.combine(call, views, call.shape).with_form(by_group=True)
+    whole = derived(Kind.AGGREGATE, [*map(pooling.ripened, views)], role=Role.SUMMARY)
+    whole = whole.but(by_group=True)
+    if any(pooling.ripened(view).kind is Kind.AGGREGATE for view in terms):
+        return View(whole, call.shape)
+    needed, lead = whole.min_records, short[0]
+    members = lead.rows
+    for view in (view for view in terms if view is not lead):
+        members = call.trace.compute(_pooled, members, view.rows, bool(view.factors), needed)
+    if call.trace.ask(_are_full, members, needed):
+        return View(whole.but(least=min(whole.least, needed)), call.shape)
+    support = call.trace.ask(_support, members, whole)
+    form = derived(Kind.RECORDS, views, support=support, cause=lead.form.cause, by_group=True)
+    return View(form, call.shape, members, lead.factors)
+
+
+def _pooled(members: rows.Rows, more: rows.Rows, is_by_row: bool, needed: int) -> rows.Rows:
+    joining = more.entries if is_by_row else [tuple(more.counted)] * len(members.entries)
+    groups = zip(members.entries, joining, strict=True)
+    entries = tuple(tuple(sorted(set(rows.records_in(group)))[:needed]) for group in groups)
+    return rows.Rows(entries, members.held | more.held)
+
+
+def _are_full(members: rows.Rows, needed: int) -> bool:
+    return min(_lengths(members)) >= needed
+
+
+def has_row_for_each(places: int, form: Form) -> bool:
+    return any(source.records == places for source in form.sources)
 
 
 def _is_table(places: int, form: Form) -> bool:
@@ -105,15 +229,27 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
 
     The gradient's `axis` lies along the index. A batch need not fill its groups, since others
     will, so only a batch of the whole dataset is counted as it is."""
-    if not gradient.rows or not may_select(index) or index.is_mask or len(index.varying) > 1:
+    axes, is_drawn = axes_of(index), index.kind is Kind.OPEN and index.role is Role.NOISE
+    if not gradient.rows or not (is_drawn or may_select(index)) or index.is_mask or len(axes) > 1:
         return False
-    form, count = gradient.form, math.prod(index.shape[each] for each in index.varying)
+    form, count = gradient.form, math.prod(index.shape[each] for each in axes)
     if gradient.factors:
-        is_along = [(f.axis, f.length) for f in gradient.factors] == [(axis, count)]
+        is_along = [(f.axis, f.inner * f.length) for f in gradient.factors] == [(axis, count)]
+        is_along = is_along and (gradient.factors[0].inner == 1 or index.role is Role.COLUMN)
     else:
         is_along = count == (index.factors[0].length if index.factors else form.support)
     is_all = all(form.support >= source.records for source in form.sources)
-    if not is_along or not (_is_table(places, form) or (is_all and index.varying)):
+    if not is_along or not (_is_table(places, form) or (is_all and axes)):
+        return False
+    is_fitted = has_row_for_each(places, form)
+    if is_drawn and not (is_fitted and count == places):
+        least = 1 if is_fitted else _DRAWS_MIN
+        return count >= least and call.trace.ask(
+            _numbers_records, gradient.rows, call.values(index.operand), least
+        )
+    # A small batch's gradient has no axis, so the index may lie along a sequence that is as long.
+    may_be_positions = index.kind is Kind.OPEN and not (gradient.factors or is_fitted or is_all)
+    if may_be_positions and call.trace.ask(_counts_up, call.values(index.operand)):
         return False
     if count in (1, places):
         return True
@@ -121,7 +257,22 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
     if not gradient.factors:
         source = call.trace.compute(rows.united, source)
     values = call.values(index.operand)
-    return not call.trace.ask(are_large, source, values, index.varying[0], needed)
+    return not call.trace.ask(are_large, source, values, axes[0], needed)
+
+
+def _counts_up(index: Tensor) -> bool:
+    numbers = _slabs(index)[0].flatten().tolist()
+    return numbers == list(range(len(numbers)))
+
+
+def _numbers_records(source: rows.Rows, index: Tensor, least: int) -> bool:
+    """Whether drawn numbers chose the batch, and so rise with its records as no time steps do."""
+    numbers = _slabs(index)[0].flatten().tolist()
+    entries = rows.exactly(source, len(numbers)).entries
+    pairs = zip(numbers, entries, strict=True)
+    found = sorted({(number, entry) for number, entry in pairs if isinstance(entry, int)})
+    rises = all(a[0] < b[0] and a[1] < b[1] for a, b in itertools.pairwise(found))
+    return rises and len(found) >= least
 
 
 def is_table_lookup(call: RuleCall, view: View, result: View, axes: Sequence[int]) -> bool:
@@ -130,19 +281,22 @@ def is_table_lookup(call: RuleCall, view: View, result: View, axes: Sequence[int
     if result.role is not Role.GRADIENT or result.factors or not result.form.sources:
         return False
     if view.role is Role.GROUPS:
-        return _is_table(places, view.form)
-    is_chosen = view.kind is Kind.OPEN and may_select(view) and _is_table(places, result.form)
-    return is_chosen and call.trace.ask(_is_one_hot, call.values(view.operand), places)
+        is_class = not view.factors or _width(view) == places
+        return is_class and _is_table(places, view.form)
+    # Reading every model's input at every step would cost too much.
+    is_suspect = view.kind is Kind.OPEN or has_row_for_each(places, result.form)
+    is_chosen = is_suspect and may_select(view) and _is_table(places, result.form)
+    return is_chosen and call.trace.ask(is_one_hot, call.values(view.operand), places)
 
 
-def _is_one_hot(values: Tensor, places: int) -> bool:
+def is_one_hot(values: Tensor, places: int) -> bool:
     return _is_binary(values) and int(values.count_nonzero()) * places == values.numel()
 
 
 def is_table_gradient(view: View) -> bool:
     """What those two have kept apart. It stays so, although its batch is small."""
     is_gradient = view.role is Role.GRADIENT and len(view.factors) == 1
-    return is_gradient and _is_table(view.factors[0].length, view.form)
+    return is_gradient and not view.form.blended and _is_table(view.factors[0].length, view.form)
 
 
 def are_large(source: rows.Rows, index: Tensor, axis: int, needed: int) -> bool:

@@ -12,6 +12,7 @@ from farpoint.site.policy.labels import extremes, groups, pooling, rows
 from farpoint.site.policy.labels.arithmetic import (
     Results,
     each,
+    layer,
     total,
     without_rule,
 )
@@ -20,7 +21,7 @@ from farpoint.site.policy.labels.flow import Axes, blurred, broadcast, flow, sum
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.joining import are_unlike, side_by_side
 from farpoint.site.policy.labels.label import Kind, Role
-from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN
+from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN, axes_of
 from farpoint.site.policy.labels.view import View, scattered
 
 BATCHES_CACHED_MAX = 64
@@ -172,19 +173,31 @@ def gather(call: RuleCall) -> Results:
 
 def _quantiles(call: RuleCall, ordered: View, ranks: View, axis: int) -> Results:
     """The middle of each column of a table may leave, but not its ends, nor a median scan."""
-    if not extremes.keeps_positions(ordered, [axis]):
+    if not extremes.keeps_positions(call, ordered, [axis]):
         return total(call)
     count, form = ordered.shape[axis], ordered.form
     if ordered.elements // count < IMAGE_ELEMENTS_MIN:
-        facts = (call.values(ranks.operand), count, max(form.support, 1), form.min_records)
-        if call.trace.ask(extremes.are_central, *facts):
+        values = call.values(ranks.operand)
+        facts = (values, count, max(form.support, 1), form.min_records)
+        is_central = call.trace.ask(extremes.are_central, *facts)
+        if is_central and not call.trace.ask(extremes.is_one_record, ordered.rows, values):
             return total(call)
     return [extremes.picked(call, ordered, call.shape)]
 
 
+def embedding(call: RuleCall) -> Results:
+    """An identity matrix makes classes one-hot."""
+    table, [result] = call["weight"], layer()(call)
+    is_chosen = table.kind is Kind.OPEN and table.shape[0] == table.shape[1]
+    if result and result.factors and is_chosen and call["indices"].role is Role.RAW:
+        is_one_hot = call.trace.ask(groups.is_one_hot, call.values(table.operand), table.shape[0])
+        return [result.with_form(role=Role.GROUPS) if is_one_hot else result]
+    return [result]
+
+
 def embedding_gradient(call: RuleCall) -> Results:
     gradient, indices = call.tensors()[0], call["indices"]
-    axis = indices.varying[0] if indices.varying else 0
+    axis = min(axes_of(indices), default=0)
     if groups.fills_table(call, gradient, indices, axis, call.shape[0]):
         return [_in_table(call, [gradient, indices], 0)]
     return [summed(call, call.tensors(), call.shape, Role.DATA)]
@@ -209,7 +222,11 @@ def index_put(call: RuleCall) -> Results:
     plan, every = Indexing.of(call), range(len(base.shape))
     values = [broadcast(view, plan.axes) for view in call.tensors("self", "indices", "index")]
     (start, first), *others = plan.indices.items()
-    if first.is_mask and not others and all(view.elements == 1 for view, _ in values):
+    is_fill = all(
+        view.elements == 1 or not (view.rows or {names[a] for a in view.varying} & {*plan.new_axes})
+        for view, names in values
+    )
+    if first.is_mask and not others and is_fill:
         filling = dataclasses.replace(call, family="masked_fill", arguments={"mask": first})
         return each(filling, [(base, every), (first, every[start:]), *values], every)
     indices = list(plan.indices.values())
@@ -247,6 +264,14 @@ def scatter(call: RuleCall) -> Results:
     return each(call, [(view, every) for view in call.tensors()], every, role)
 
 
+def masked_scatter(call: RuleCall) -> Results:
+    mask, source = call["mask"], call["source"]
+    if call["self"].rows or not (mask.factors and source.rows):
+        return without_rule(call)
+    axis = mask.factors[0].axis + len(call.shape) - len(mask.shape)
+    return [_placed(call, [source], [mask], axis, adds=False)]
+
+
 def bincount(call: RuleCall) -> Results:
     values, indices = call.tensors("self"), [call["self"]]
     if not any(view.factors for view in values) or _has_large_groups(call, values, indices):
@@ -263,12 +288,13 @@ def _placed(
     is_gradient = any(view.role is Role.GRADIENT for view in values)
     if any(view.kind is Kind.SEALED for view in views):
         return summed(call, views, call.shape)
-    if is_gradient and adds and len(indices) == len(values) == 1:
-        [gradient], [index] = values, indices
+    if is_gradient and adds and len(values) == 1 and (len(indices) == 1 or axis == 0):
+        gradient, index, places = values[0], indices[0], call.shape[axis]
         along = axis + (index.varying[0] if index.varying and "indices" in call.arguments else 0)
         # A small batch's gradient has no axis, so it could be a choice among one record's classes.
         is_by_record = bool(gradient.factors) or axis == 0
-        if is_by_record and groups.fills_table(call, gradient, index, along, call.shape[axis]):
+        is_by_record = is_by_record or groups.has_row_for_each(places, gradient.form)
+        if is_by_record and groups.fills_table(call, gradient, index, along, places):
             return _in_table(call, views, axis)
     if is_gradient and any(view.kind is Kind.PARTIAL for view in values):
         return summed(call, views, call.shape)
@@ -286,8 +312,17 @@ def _placed(
         if all(call.trace.holds(rows.includes, base.rows, other) for other in new):
             return blurred(call, kept) if new else kept
     if any(view.factors for view in views) or are_unlike(call, views):
+        if not (base.factors or is_gradient) and any(view.rows for view in values):
+            # Only the records whose values are written count, however many a mask has.
+            views = [base, *values, *(_uncounted(call, index) for index in indices)]
         return side_by_side(call, views, axis)
     return pooling.combine(call, views, call.shape)
+
+
+def _uncounted(call: RuleCall, view: View) -> View:
+    if not view.rows:
+        return view
+    return view.holding(call.trace.rows(view.form, rows.kept, view.rows, (False,)))
 
 
 def _keeps_apart(index: View) -> bool:

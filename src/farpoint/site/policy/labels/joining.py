@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from farpoint.site.policy.labels import pooling, rows
+from farpoint.site.policy.labels import groups, masks, pooling, rows
 from farpoint.site.policy.labels.arithmetic import Results, each, without_rule
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.flow import guess
@@ -105,7 +105,10 @@ def repeat(call: RuleCall) -> Results:
     source: View = call["self"]
     while len(source.shape) < len(call.shape):
         source = _with_new_axis(source, 0)
-    return [source.but(shape=call.shape)]
+    is_column = masks.is_repeated_column([call["self"]]) and source.shape != call.shape
+    if is_column and all(source.shape[f.axis] == call.shape[f.axis] for f in source.factors):
+        source = source.with_form(role=Role.COLUMN)
+    return [source.but(shape=call.shape).with_form(by_group=False)]
 
 
 def into_zeros(call: RuleCall) -> Results:
@@ -114,8 +117,15 @@ def into_zeros(call: RuleCall) -> Results:
     [axis] = call.axes(len(call.shape))
     if call.family == "select_backward":
         gradient = _with_new_axis(gradient, axis)
-    is_part = axis == 0 and call.shape[0] > gradient.shape[0] == gradient.form.support
+    is_by_record = axis == 0 or groups.has_row_for_each(call.shape[axis], gradient.form)
+    is_part = is_by_record and call.shape[axis] > gradient.shape[axis] == gradient.form.support
     if gradient.kind is Kind.PARTIAL and is_part:
         # Some records of a batch, whose gradients must not add up with the others' to a total.
-        return [side_by_side(call, [gradient], axis)]
+        found = side_by_side(call, [gradient], axis)
+        start = call.arguments.get("start", call.arguments.get("index"))
+        is_fitted = groups.has_row_for_each(call.shape[axis], gradient.form)
+        if groups.is_table_gradient(found) and not is_fitted and not call.trace.ask(bool, start):
+            # The first rows of a table of positions are every record's.
+            found = found.with_form(blended=True)
+        return [found]
     return [guess(call, [gradient], call.shape)]

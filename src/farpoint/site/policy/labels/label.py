@@ -93,6 +93,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     """Each row depends on the other rows too, as a risk set does, so no mask singles one out."""
     steers: bool = False
     """A yes or no about a summary of few records, or one position, which code may branch on."""
+    by_group: bool = False
+    """Sums by group. Each row lists its records. With no rows, no group is behind the others."""
 
     @property
     def min_records(self) -> int:

@@ -13,7 +13,7 @@ from farpoint.site.policy.labels.view import View
 Operands = Sequence[tuple[View, Sequence[Hashable]]]
 """Each with names for its leading axes."""
 
-PRODUCTS = frozenset({"mul", "dot", "mv", "addmv", "mm", "addmm", "bmm", "baddbmm"})
+PRODUCTS = frozenset({"mul", "dot", "vdot", "mv", "addmv", "mm", "addmm", "bmm", "baddbmm"})
 CAUSE = "the mask in"
 IMAGE_ELEMENTS_MIN = 64
 """In anything smaller, such as a one-hot label, a position is as good as a value."""
@@ -62,6 +62,11 @@ def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, co
 
 def _axis(view: View) -> int:
     return view.factors[0].axis if view.factors else max(view.varying, default=0)
+
+
+def axes_of(view: View) -> tuple[int, ...]:
+    """Those along which a mask's or an index's values differ."""
+    return (_axis(view),) if view.role is Role.COLUMN and view.factors else view.varying
 
 
 def is_repeated_column(views: Sequence[View]) -> bool:

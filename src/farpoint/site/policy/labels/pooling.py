@@ -16,7 +16,6 @@ from farpoint.site.policy.labels.view import Shape, View, derived
 
 UPDATES = frozenset({"add", "sub", "lerp", "addcmul", "addcdiv", "maximum", "minimum"})
 """The operations with which optimizers fold a batch into their state."""
-CHANNELS_MAX = 4
 _PASSED_ON = {Role.SORTED: Role.DATA, Role.COLUMN: Role.RAW}
 TRAINING = (Role.GRADIENT, Role.WEIGHTS)
 
@@ -55,6 +54,8 @@ def role_of(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     roles = {view.role for view in leading}
     if role is None or (role is Role.SUMMARY and roles == {Role.POSITIONS}):
         roles = {_PASSED_ON.get(each, each) for each in roles}
+        if call.family == "cat" and roles == {Role.RAW, Role.GROUPS}:
+            return Role.RAW
         return roles.pop() if len(roles) == 1 else Role.DATA
     return role
 
@@ -91,7 +92,7 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     leading = [view for view in counted if view.role is Role.GRADIENT] or counted or data
     lead = min(leading, key=lambda view: view.form.support)
     form = derived(Kind.PARTIAL, views, support=lead.form.support, cause=lead.form.cause, role=role)
-    value = carrying(call, Value(form, lead.rows), data)
+    value = carrying(call, Value(form, lead.rows), partials)
     if lead.form.support == 1 and role not in TRAINING:
         value = masks.applied(call, value, [(view, ()) for view in views], None, 1)
     return View(value.form, shape, value.rows)
@@ -100,7 +101,7 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
 def _terms_of_total(call: RuleCall, views: Sequence[View], shape: Shape) -> list[View]:
     """Summaries add up with each other and into weights, and other partials only with partials."""
     # A running extreme of many positions may be one record, as `amax` of them would.
-    is_extreme = call.family in ("maximum", "minimum") and math.prod(shape) > CHANNELS_MAX
+    is_extreme = call.family in ("maximum", "minimum") and not extremes.may_run(views, shape)
     if call.family not in UPDATES or is_extreme:
         return []
     in_place = call.name.endswith("_")
@@ -146,6 +147,7 @@ def added(
     value = Value(form.but(role=role), widest.rows)
     if not all(call.trace.holds(rows.covers, widest.rows, term.rows) for term in terms):
         value = call.trace.rows(value.form, rows.united, *dict.fromkeys(t.rows for t in terms))
+    value = carrying(call, value, [view for view in views if view.rows and view not in terms])
     if role in TRAINING and value.form.support >= form.min_records:
         return View(derived(Kind.AGGREGATE, views, least=value.form.support, role=role), shape)
     if role not in TRAINING and value.form.support > max(form.support, 1):

@@ -85,9 +85,8 @@ def scattered(trace: Trace, view: View, axes: Sequence[int], name: str) -> View:
     if factors and factors[0].length >= view.form.support:
         del factors[1:]
     places = math.prod(factor.length for factor in factors)
-    return view.holding(trace.rows(view.form, rows.scattered, view.rows, places)).along(
-        factors, name
-    )
+    form = view.form.but(by_group=False)
+    return view.holding(trace.rows(form, rows.scattered, view.rows, places)).along(factors, name)
 
 
 def read(
