@@ -268,6 +268,10 @@ SHARED = {
     "a first token": (1, lambda t, ward, r: t[0]),
     "words": (16, lambda t, ward, r: (F.one_hot(ward.data["tokens"][r], 20).float() @ t).sum(1)),
     "one tile": (1, lambda t, ward, r: (ward.data["images"][r][0, 0, :, :20] @ t)[-1]),
+    "weighted rare signs": (
+        16,
+        lambda t, ward, r: ((ward.data["x"][r] > 1) * ward.data["times"][r][:, None]) @ t[:16],
+    ),
     "weighted sparse features": (
         16,
         lambda t, ward, r: (ward.data["x"][r].relu() * ward.data["times"][r][:, None]) @ t[:16],

@@ -284,7 +284,7 @@ def distances(call: RuleCall) -> Results:
 
 def batch_norm(call: RuleCall) -> Results:
     """Records on the channel axis stay apart, which is how InstanceNorm uses this."""
-    source: View = call["input"]
+    source = groups.as_features(call["input"])
     axes, channel = range(len(source.shape)), (1,)
     operands = [(source, axes), *((view, channel) for view in call.tensors("input"))]
     is_training = call.arguments.get("training", not call.family.endswith("no_training"))

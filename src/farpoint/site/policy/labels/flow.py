@@ -28,6 +28,8 @@ def flow(
     call: RuleCall, operands: Operands, axes: Axes, shape: Shape, role: Role | None = None
 ) -> View:
     """The label of one result, whose leading axes have these names."""
+    if any(view.role is Role.GRADIENT for view, _ in operands):
+        operands = [(groups.as_features(view), names) for view, names in operands]
     views = [view for view, _ in operands]
     if (result := _without_axis(call, views, shape, role)) is not None:
         return result
@@ -50,17 +52,16 @@ def flow(
     elif len(places) == 1 and not form.blended and form.role is not Role.GRADIENT:
         [name] = places
         value = masks.applied(call, value, operands, name, lengths[0])
-        by_group = _by_group(
-            call, operands, name, axes, View(value.form, shape, value.rows, (*kept,))
-        )
-        if by_group is not None:
-            return by_group
+        plain = View(value.form, shape, value.rows, (*kept,))
+        if (grouped := _by_group(call, operands, name, axes, plain)) is not None:
+            return grouped
     elif kept and not form.blended and form.support >= math.prod(lengths):
         # A batch that was reshaped into groups: each group is summed on its own.
         group = math.prod(lengths) // math.prod(factor.length for factor in kept)
         if group >= form.min_records:
             return _summed(call, View(form.but(support=group), shape))
-    result = View(value.form, shape, value.rows, tuple(kept[:2]))
+    by_group = len(kept) == len(places) == 2 and any(map(groups.is_spread, views))
+    result = View(value.form.but(by_group=by_group), shape, value.rows, tuple(kept[:2]))
     return result if kept else _summed(call, result)
 
 
@@ -83,7 +84,7 @@ def _by_group(
     if not result.factors:
         short = thin + [each for each in found if each.sizes is groups.Sizes.GAPS]
         return groups.totals(call, short, result.with_form(cause=cause), axis)
-    result = blurred(call, result.with_form(cause=cause, blended=True))
+    result = blurred(call, result.with_form(cause=cause, blended=True, by_group=True))
     return result.but(factors=(*result.factors, Factor(axis, 1, result.shape[axis])))
 
 

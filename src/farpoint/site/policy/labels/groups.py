@@ -179,11 +179,22 @@ def _support(members: rows.Rows, form: Form) -> int:
     return min(members.support, form.min_records)
 
 
+def is_spread(view: View) -> bool:
+    """Whether it has its records along one axis, and then groups of which one is too small."""
+    return view.form.by_group and view.form.blended and len(view.factors) == 2
+
+
+def as_features(view: View) -> View:
+    """To a gradient such groups are sparse features, which a batch need not fill."""
+    return view.but(factors=view.factors[:1]) if is_spread(view) else view
+
+
 def added(call: RuleCall, views: Sequence[View]) -> View | None:
     """A sum of sums by group, which is an aggregate once every group has enough records."""
     terms = [view for view in views if view.form.sources]
     short = [view for view in terms if view.factors]
     is_fit = all(view.form.by_group and view.shape == call.shape for view in terms)
+    is_fit = is_fit and not any(view.form.blended for view in terms)
     if not (terms and is_fit) or any(view.factors != short[0].factors for view in short):
         return None
     if not short:

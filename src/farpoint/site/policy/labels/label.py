@@ -94,7 +94,9 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     steers: bool = False
     """A yes or no about a summary of few records, or one position, which code may branch on."""
     by_group: bool = False
-    """Sums by group. Each row lists its records. With no rows, no group is behind the others."""
+    """Sums by group. Each row lists its records. With no rows, no group is behind the others.
+
+    If the value is blended, it has yet to be summed, and its `peers` are the groups."""
 
     @property
     def min_records(self) -> int:

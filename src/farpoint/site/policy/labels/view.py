@@ -109,6 +109,8 @@ def read(
     if form.tiling.count == 1 or len(found) < len(places):
         return _guess(trace, view, form.tiling, size_bytes, offset_bytes, layout, name)
     factors = sorted({f for place in found for f in place.factors}, key=lambda f: -f.length)
+    if form.by_group and form.peers:
+        factors = list(dict.fromkeys(f for place in found for f in place.factors))
     lengths, total = [factor.length for factor in factors] or [1], form.tiling.count
     if form.peers:
         count = max(lengths) if form.blended else math.prod(lengths)
