@@ -24,6 +24,7 @@ sums of such products become an aggregate once every group is full. A group that
 
 **Failed tries.** Counting a lookup's groups within each batch would refuse every class embedding, whose groups fill over many batches.
 Taking every `one_hot` of an `argmax` for groups refused MONAI's VQ-VAE, so only one class for each record counts.
+Marking the gradient of a table's first rows as blended let the gradient of `losses[0]` leave, so it has a mark of its own.
 
 **Cost.** `x.T @ x` reads `x` once more, and is refused if a column has 1 to 9 records that are not zero. With batches under
 `min_records`, the other weights of a model with such a table may be refused too. The time was not measured.

@@ -267,6 +267,10 @@ SHARED = {
     "sliced positions": (4, lambda t, ward, r: t[:4].sum(0)),
     "a first token": (1, lambda t, ward, r: t[0]),
     "words": (16, lambda t, ward, r: (F.one_hot(ward.data["tokens"][r], 20).float() @ t).sum(1)),
+    "a layer as wide as the dataset": (
+        4,
+        lambda t, ward, r: (ward.data["x"][r] @ t[:16].repeat(1, 6))[:, :4].repeat(1, 4),
+    ),
     "one tile": (1, lambda t, ward, r: (ward.data["images"][r][0, 0, :, :20] @ t)[-1]),
     "weighted rare signs": (
         16,

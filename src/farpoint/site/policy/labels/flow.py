@@ -142,6 +142,7 @@ def merged(
         cause=call.name,
         role=Role.GRADIENT if role is Role.WEIGHTS else role,
         blended=any(view.form.blended for view in records),
+        leading=all(view.form.leading for view in records),
     )
     value = Value(form, first.rows)
     for view in others:
@@ -170,8 +171,9 @@ def _without_axis(
     records = [view for view in views if view.factors]
     if records and all(view.kind is not Kind.SEALED for view in views):
         is_table = any(map(groups.is_table_gradient, records))
-        # A gradient that meets a record's activations came from a choice among those.
-        is_choice = any(v.kind is Kind.PARTIAL and v.role in (Role.DATA, Role.RAW) for v in views)
+        # A gradient that meets a small batch's activations came from a choice among those.
+        data = [view for view in views if view.rows and view.role in (Role.DATA, Role.RAW)]
+        is_choice = any(view.form.support < view.form.min_records for view in data)
         if is_table and (call.family in pooling.UPDATES or not is_choice):
             return None
         if call.family not in pooling.UPDATES:

@@ -307,7 +307,7 @@ def is_one_hot(values: Tensor, places: int) -> bool:
 def is_table_gradient(view: View) -> bool:
     """What those two have kept apart. It stays so, although its batch is small."""
     is_gradient = view.role is Role.GRADIENT and len(view.factors) == 1
-    return is_gradient and not view.form.blended and _is_table(view.factors[0].length, view.form)
+    return is_gradient and not view.form.leading and _is_table(view.factors[0].length, view.form)
 
 
 def are_large(source: rows.Rows, index: Tensor, axis: int, needed: int) -> bool:

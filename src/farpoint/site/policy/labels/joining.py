@@ -126,6 +126,6 @@ def into_zeros(call: RuleCall) -> Results:
         is_fitted = groups.has_row_for_each(call.shape[axis], gradient.form)
         if groups.is_table_gradient(found) and not is_fitted and not call.trace.ask(bool, start):
             # The first rows of a table of positions are every record's.
-            found = found.with_form(blended=True)
+            found = found.with_form(leading=True)
         return [found]
     return [guess(call, [gradient], call.shape)]

@@ -97,6 +97,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     """Sums by group. Each row lists its records. With no rows, no group is behind the others.
 
     If the value is blended, it has yet to be summed, and its `peers` are the groups."""
+    leading: bool = False
+    """The gradient of a slice from the start, which is no sign of a row for each record."""
 
     @property
     def min_records(self) -> int:
