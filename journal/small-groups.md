@@ -35,5 +35,8 @@ records, so no class embedding could be averaged at each step. It would not end 
 shows that patient's features in the same way.
 
 A second try counted each batch's groups in every table, however small. That holds the rare class back, but it also refuses a table of four
-even classes at batches of 4 and 12, in `test_a_parameter_with_a_row_for_each_class_leaves`. Listing each row's records, as for sums by
+even classes at batches of 12, in `test_a_parameter_with_a_row_for_each_class_leaves`. Listing each row's records, as for sums by
 group, would not mend that for a gradient that is sent on at each step. Only a count over the whole dataset tells the two apart, and a rule sees one batch.
+
+Two more forms are in that file. A product of one record has no axis of records, so its groups are not read. Dummy columns among other
+features look like sparse features, which must train, and finding them would mean reading every model's input at every step.
