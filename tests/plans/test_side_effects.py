@@ -281,3 +281,55 @@ def test_a_collection_is_not_taken_for_the_functions_own_code(device):
         gc.set_threshold(*usual)
         gc.callbacks.remove(note)
     assert phases and step.skips, step.why_not_skipped
+
+
+@pytest.mark.parametrize("change", ["an operation", "a gradient"])
+def test_what_a_finalizer_does_during_a_call_is_not_replayed(device, change):
+    total, usual = torch.zeros(2, device=device), gc.get_threshold()
+    weight, gradient = torch.ones(2, device=device, requires_grad=True), total + 1
+
+    class Litter:
+        def __init__(self):
+            self.cycle = self
+
+        def __del__(self):
+            if change == "an operation":
+                total.add_(1)
+            else:
+                weight.grad = None
+
+    @fp.plan
+    def step():
+        return len([[each] for each in range(30_000)]) * total + weight.detach()
+
+    try:
+        gc.set_threshold(20_000)
+        for _ in range(WARM_CALLS):
+            weight.grad = gradient
+            gc.collect(0)
+            Litter()
+            step()
+            gc.collect(1)
+    finally:
+        gc.set_threshold(*usual)
+    gc.collect()
+    weight.grad = gradient
+    step()
+    assert total.tolist() == [WARM_CALLS * (change == "an operation")] * 2
+    assert weight.grad is gradient
+
+
+@pytest.mark.parametrize("is_enabled", [True, False])
+def test_plans_leave_the_collector_as_it_was(device, is_enabled):
+    """Python would drop a Ctrl-C that came during a collection, if a callback ran after it."""
+    x, seen = torch.ones(2, device=device), queue.Queue()
+    closed = fp.plan(lambda: x + 1)
+    barred = fp.plan(lambda: (x + 1, seen.put(0), seen.put(gc.isenabled())))
+    (gc.enable if is_enabled else gc.disable)()
+    try:
+        for _ in range(WARM_CALLS):
+            closed(), barred()
+            assert (seen.get(), seen.get(), gc.isenabled()) == (0, is_enabled, is_enabled)
+    finally:
+        gc.enable()
+    assert closed.skips and not [each for each in gc.callbacks if "farpoint" in each.__module__]

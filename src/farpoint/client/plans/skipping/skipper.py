@@ -1,6 +1,7 @@
 """The choice, at each call of a plan, between skipping its Python, observing it and running it."""
 
 import functools
+import gc
 import sys
 import weakref
 from collections.abc import Callable, Hashable
@@ -16,7 +17,7 @@ from farpoint.client.plans.skipping.exact import Fingerprints, NotClosed
 from farpoint.client.plans.skipping.gradients import Gradients
 from farpoint.client.plans.skipping.observation import Holdings, Observation, Sample, Tracing
 from farpoint.client.plans.skipping.snapshot import Snapshot
-from farpoint.client.plans.skipping.tracer import Code
+from farpoint.client.plans.skipping.tracer import Code, Tracer
 from farpoint.client.transport import issue
 from farpoint.client.transport.courier import Courier
 from farpoint.client.transport.storage import add_cache
@@ -32,6 +33,7 @@ _SIGHTINGS_MAX, _RECENT_CALLS = 1024, 8
 _SAVED, _SPARED, _CREDIT_MAX = 0.5, 0.05, 64.0
 """In observations: what a skip saves, and what a call that runs may lose."""
 _IDLE_S_MAX = 30.0
+_UNCOLLECTED_S_MAX = 10.0
 _FREE_FAILURES, _PAUSE_CALLS_MAX = 4, 1024
 
 
@@ -99,19 +101,32 @@ class Skipper:
         if not self._ran:
             if not self._observations.is_due():
                 return run(CallCapture(matchers), args, kwargs)
-            result = run(tracing := Tracing(matchers, self._ran), args, kwargs)
-            self._learn_code(tracing)
-            return result
+            return self._trace(Tracing(matchers, self._ran), None, run, args, kwargs)
         result, capture, key = self._try_to_skip(args, kwargs)
-        if capture is None:
-            return result
+        if isinstance(capture, Observation):
+            return self._trace(capture, key, run, args, kwargs)
+        return result if capture is None else run(capture, args, kwargs)
+
+    def _trace(self, tracing: Tracing, key: Hashable, run: Run, args: Any, kwargs: Any) -> Any:
+        """Collections wait, or what other garbage's finalizers do would pass for the call's own.
+
+        If one comes all the same, the tracer sees its code and objects.
+        """
+        tracer = tracing.tracer
+        _later(self._matchers.last_used[0], _allow_collections, tracer, _UNCOLLECTED_S_MAX)
         try:
-            result = run(capture, args, kwargs)
-            if isinstance(capture, Observation) and self._learn_code(capture):
-                self._learn_case(capture, key, result, args, kwargs)
+            tracer.holds_collections = gc.isenabled()
+            gc.disable()
+            result = run(tracing, args, kwargs)
+            if self._learn_code(tracing) and isinstance(tracing, Observation):
+                self._learn_case(tracing, key, result, args, kwargs)
             return result
         finally:
-            for hold in capture.holds:
+            # No call of Python's comes before this, so Ctrl-C cannot.
+            if tracer.holds_collections:
+                tracer.holds_collections = False
+                gc.enable()
+            for hold in tracing.holds:
                 hold.log = None  # Its parts lead back to it.
 
     def _try_to_skip(self, args: Any, kwargs: Any) -> tuple[Any, CallCapture | None, Hashable]:
@@ -262,9 +277,19 @@ class Skipper:
         self._observations.fail()
 
 
-def _later(courier: Courier, check: Callable[[weakref.ref[T], Courier], None], target: T) -> None:
+def _later(
+    courier: Courier,
+    check: Callable[[weakref.ref[T], Courier], None],
+    target: T,
+    delay_s: float = HOLD_S,
+) -> None:
     action = functools.partial(check, weakref.ref(target), courier)
-    courier.loop.post(functools.partial(courier.loop.later, HOLD_S, action))
+    courier.loop.post(functools.partial(courier.loop.later, delay_s, action))
+
+
+def _allow_collections(target: weakref.ref[Tracer], courier: Courier) -> None:
+    if tracer := target():
+        tracer.allow_collections()
 
 
 def _watch(target: weakref.ref[Holdings], courier: Courier) -> None:

@@ -2,7 +2,6 @@
 
 import gc
 import sys
-import threading
 from collections.abc import Callable
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
@@ -39,6 +38,8 @@ class Tracer:
         self.is_surprised = self.has_warned = False
         self.step_watchers: tuple[Callable[[FrameType], None], Callable[[], None]] | None = None
         """Told when the step of one of PyTorch's optimizers begins and ends."""
+        self.holds_collections = False
+        """Whether Python's automatic collections are off for its sake."""
         self._is_stepping = False
         self._steps: set[int] = set()
         self._known, self._on_surprise = known, on_surprise
@@ -48,7 +49,6 @@ class Tracer:
         """So that no other code takes an `id` in these tables."""
 
     def run(self, function: Callable[..., Any], args: Any, kwargs: Any) -> Any:
-        _bracket_collections()
         # Raised in the hook, a signal's exception could keep a `with` block from calling its exit.
         with engine.holding_interrupts(_is_in_the_hook) as held:
             hook = self._hook(held)
@@ -68,7 +68,13 @@ class Tracer:
     def refuse(self, objection: str) -> None:
         self.objection = self.objection or objection
         sys.settrace(None)
+        self.allow_collections()
         self._on_surprise()
+
+    def allow_collections(self) -> None:
+        if self.holds_collections:
+            gc.enable()
+            self.holds_collections = False
 
     def _hook(self, held: list[int]) -> Callable[[FrameType, str, Any], Any]:
         authors, steps, entries = self._authors, self._steps, self._entries
@@ -164,29 +170,6 @@ class Tracer:
         if not (is_allowed or self._is_the_clients_own(frame)):
             self.has_warned = "warnings" in str(frame.f_globals.get("__name__"))
             self.refuse(f"it calls {line_of(frame.f_code)}")
-
-
-_paused: dict[int, Any] = {}
-"""By thread: the hook that a collection has set aside."""
-
-
-def _bracket_collections() -> None:
-    """Callbacks and finalizers that a collection happens to run are no part of the call."""
-    if gc.callbacks[:1] + gc.callbacks[-1:] != [_pause, _resume]:
-        others = [each for each in gc.callbacks if each not in (_pause, _resume)]
-        gc.callbacks[:] = [_pause, *others, _resume]
-
-
-def _pause(phase: str, info: object) -> None:
-    hook = sys.gettrace()
-    if phase == "start" and getattr(hook, "__module__", None) == __name__:
-        _paused[threading.get_ident()] = hook
-        sys.settrace(None)
-
-
-def _resume(phase: str, info: object) -> None:
-    if phase == "stop" and (hook := _paused.pop(threading.get_ident(), None)):
-        sys.settrace(hook)
 
 
 def _do_nothing() -> None:
