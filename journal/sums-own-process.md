@@ -43,5 +43,10 @@ Memory is the proportional set size of the sites' processes. The new figures inc
 | With two, after some sums | 7,686 MiB | 8,386 MiB |
 | A private sum of 256 rows at all 40 | 0.12 s, 1.0 s of processor time | 0.76 s, 10.3 s of processor time |
 
-A captured tensor is copied for each sum and counts twice against the quota, so a slice of a 300 MB tensor no longer fits in 512 MiB.
-A sum computes outside the executors' queue for cores. Its session is charged for that time when it finishes.
+**Three faults of this design, since mended.** No release had them.
+
+| Fault | Fix | Test |
+|---|---|---|
+| All of a captured storage was copied and charged, so a slice of a 300 MB tensor did not fit in 512 MiB | Only the spans that the function's views cover are copied, at the same alignment. A strided view still costs its span | `tests/private/test_excerpts.py` |
+| A sum computed outside the queue for cores | Its executor keeps the core of the turn that began it, as for a long kernel | `test_it_keeps_its_executors_place_on_a_core` |
+| A failed or cancelled sum was not charged | It is charged by the clock, since its processor time would tell of records | `test_a_cancelled_one_is_charged_its_time` |

@@ -1,6 +1,7 @@
 """A sum runs in processes of its own, which alone hold records, and which end with its session."""
 
 import contextlib
+import os
 import re
 import signal
 import socket
@@ -13,6 +14,8 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.site.cores.table import RUNNING, CoreTable
+from farpoint.site.door import admin
 from farpoint.site.executor import sum_overseer
 from farpoint.site.executor.sum_messages import Done, Link, Ready
 from farpoint.site.policy.privacy import overruns
@@ -201,3 +204,23 @@ def test_the_workers_death_shows_only_after_the_padding_and_counts_though_nobody
     assert not running.pending.done() and not clinic.overruns(running.name)
     running.session.close()
     assert soon(lambda: clinic.overruns(running.name)) == [overruns.DIED]
+
+
+def test_it_keeps_its_executors_place_on_a_core(clinic, running):
+    door = Path(f"/proc/{clinic.cluster.pids(SITE)[0]}/fd")
+    path = next(each for each in door.iterdir() if "memfd:cores" in os.path.realpath(each))
+    with open(path, "r+b") as file:
+        cores = CoreTable.mapped(file.fileno())
+    began = time.monotonic()
+    soon(lambda: max(cores.computed_at) > began + 1, 10)
+    assert RUNNING in cores.states()
+
+
+def test_a_cancelled_one_is_charged_its_time(clinic, running):
+    def charged_s():
+        return admin.query(clinic.cluster.config(SITE)).researchers["researcher"].cpu_s
+
+    before_s = charged_s()
+    time.sleep(4)
+    running.session.close()
+    soon(lambda: charged_s() >= before_s + 4, 10)

@@ -89,7 +89,7 @@ class Executor:
             return 0
         if self._ready():
             return self._queue.patience_s
-        self._queue.rest()
+        self._rest()
         return math.inf
 
     def run_turn(self) -> bool:
@@ -97,7 +97,7 @@ class Executor:
         if self.is_waiting_for_room:
             self._host.room.serve()
         if not (session := self._ready()):
-            self._queue.rest()
+            self._rest()
             return False
         if not (self._is_stopping or self._queue.may_run()):
             return False
@@ -127,10 +127,19 @@ class Executor:
                 cpu_s = self._charge(session)
         if self.is_waiting_for_room:
             self._host.room.serve()
-        self._queue.tick(is_computing=cpu_s >= _COMPUTING_S_MIN)
+        self._queue.tick(is_computing=cpu_s >= _COMPUTING_S_MIN or self._is_summing)
         if now - self._pulsed_at >= orders.PULSE_S - TICK_S / 2:
             self._pulsed_at = now
             self._pulse()
+
+    @property
+    def _is_summing(self) -> bool:
+        return self.session is not None and self.session.requests.sums.is_computing
+
+    def _rest(self) -> None:
+        """A sum begins in a turn, and keeps that turn's core as a long kernel does."""
+        if not self._is_summing:
+            self._queue.rest()
 
     def _offload(self, work: Callable[[], Any]) -> Future[Any]:
         future = self._host.offload(work)
@@ -193,6 +202,7 @@ class Executor:
     def _end(self, session: Session, failure: Failure | None) -> None:
         session.end()
         if self.session:
+            self._charge(session)
             self._pulse()
             self.session = None
             self._host.report(orders.Ended(session.stream, failure))

@@ -14,10 +14,10 @@ from typing import Any, Protocol, TypeVar
 import msgspec
 import numpy as np
 import torch
-from torch import Tensor
 
 from farpoint import errors
 from farpoint.site.executor.definitions import Defined, Refused, Runnable
+from farpoint.site.executor.excerpts import excerpts_of, redirected
 from farpoint.site.executor.generator import Generator
 from farpoint.site.executor.heap import NOTHING, Cell, Heap
 from farpoint.site.executor.host import Host
@@ -25,14 +25,13 @@ from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.executor.record_function import RecordFunction
 from farpoint.site.executor.revocations import Revocations
 from farpoint.site.executor.sum_messages import KernelError, Order
-from farpoint.site.executor.sum_process import SumProcess
+from farpoint.site.executor.sum_process import Captured, SumProcess
 from farpoint.site.executor.waiting import Waiting, at_once
 from farpoint.site.policy.labels import OPEN, Label
 from farpoint.site.policy.privacy import noise, overruns
 from farpoint.site.policy.privacy.admission import Admission, SumGate
 from farpoint.site.policy.privacy.clipping import ClippedSum
 from farpoint.site.policy.privacy.records import Records
-from farpoint.site.store.reader import StoredView
 from farpoint.wire import instructions as ins
 from farpoint.wire import passes, tensors
 from farpoint.wire.layout import Layout
@@ -58,7 +57,7 @@ class _Job:
     order: Order
     admission: Admission
     rows: passes.Rows
-    captured: list[Tensor | StoredView]
+    captured: list[Captured]
 
 
 class Sums:
@@ -89,6 +88,10 @@ class Sums:
     def _generator(self) -> Generator:
         """The probes', so that the session's own does not move."""
         return Generator(None)
+
+    @property
+    def is_computing(self) -> bool:
+        return self._running is not None and self._running[0].is_computing
 
     def open(self, key: int, records: Records) -> None:
         """The handle is an empty object, so that it is freed and counted like any other."""
@@ -155,6 +158,8 @@ class Sums:
         threads = 1 if admission.is_private else self._threads
         used = _runnables(request, definitions)
         function = self._interpreter.unlocked(_checked, request, used, inputs, threads)
+        excerpts = excerpts_of(function)
+        copies = [each.layout for each in excerpts.values()]
         workspace_bytes = yield from self._probe_workspaces(request, used)
         output = Layout.contiguous(function.output.dtype, function.output.shape)
         record_bytes = sum(layout.span_bytes for layout in fields)
@@ -163,7 +168,7 @@ class Sums:
         size_bytes += ClippedSum.size_bytes(output.elements)
         size_bytes += min(rows_a_turn, len(rows)) * record_bytes + len(rows) * _ROW_BYTES
         size_bytes += 2 * output.span_bytes + noise.working_bytes(output.elements)
-        size_bytes += sum(layout.span_bytes for layout in inputs[len(fields) :])
+        size_bytes += sum(layout.span_bytes for layout in copies)
         self._heap.make_room(size_bytes)
         self._heap.blank(self._heap.cells, request.result, size_bytes)
         seeds = torch.zeros(len(rows), dtype=torch.int64)
@@ -172,9 +177,9 @@ class Sums:
             seeds = torch.randint(SEED_END, (len(rows),))
         encode, source = msgspec.msgpack.encode, records.source
         order = Order(
-            request=request,
+            request=redirected(request, function, excerpts),
             signatures={number: encode(each.kernel.signature) for number, each in used.items()},
-            inputs=inputs,
+            inputs=fields + copies,
             seeds=seeds.numpy().tobytes(),
             rows_a_turn=rows_a_turn,
             output=output,
@@ -186,7 +191,7 @@ class Sums:
             version=source.version,
             revision=records.revision,
         )
-        return _Job(order, admission, rows, values)
+        return _Job(order, admission, rows, list(zip(values, excerpts.values(), strict=True)))
 
     def _probe_workspaces(self, request: ins.Sum, used: Mapping[int, Runnable]) -> Waiting[int]:
         """The most that a kernel works in. It is found on zeros, so no record can change it."""
@@ -221,6 +226,7 @@ class Sums:
 
     def _finish(self, job: _Job, process: SumProcess) -> Waiting[None]:
         on_death = functools.partial(self._gate.count_death, job.admission, process.lock)
+        process.start_clock(job.order.threads)
         result = yield from self._await(lambda: process.finish(job.order.output, on_death))
         if audit := self._gate.auditing(job.admission, result.nbytes):
             yield from self._on_disk(audit)
