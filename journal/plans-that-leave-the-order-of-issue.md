@@ -16,3 +16,6 @@ A review of the quota fixes found five more programs that fit op by op and raise
 The cost is speed near the quota. The spare quota lags by a round trip, and a snapshot can still keep a small tensor for 0.7 s while
 the program asks for nearly all the rest. `tests/known_bugs/test_plans.py` shows that. Guards compare by identity, so they cannot hold weakly
 without a reference for each value, and making a site wait for late frees would slow every refusal.
+
+Checking the snapshots whenever new storages had taken a quarter of the spare quota mended that test. It was not kept, since repeated calls
+make their storages in native code, and were still refused.

@@ -19,3 +19,5 @@ outweighs the old ones.
 
 **Left as it is.** One caller's word still counts towards how thin the site says its link is. That chooses routes and compression,
 and holds nobody back. Two callers who lie together can still lower the rate.
+Holding back only those who had themselves met a long queue in the last minute stopped that, but honest links became unfair: three tests
+of `tests/simulation/test_fair_links.py` failed. `tests/known_bugs/test_links.py` shows what is left.

@@ -21,3 +21,7 @@ case now has a quarter as many, and every case also checks the executor's growth
 
 **Costs.** What oneDNN or NNPACK take with `malloc`
 is charged from the second call on, and MKL's other buffers never are. A transform that would just fit may be refused.
+
+**Left open.** On one thread, none of 19 large convolutions, products and factorisations passed a quota of 128 MiB by more than the 32 MiB of
+free workspace. But oneDNN keeps the code of its last 1,024 kernels, so 1,500 small convolutions of different shapes grow an executor by 103 MiB
+whatever its quota (`tests/known_bugs/test_links.py`). With 64 kept it still grew by 52 MiB, and a model with more kernels would compile them at every step.
