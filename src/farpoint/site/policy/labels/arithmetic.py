@@ -20,7 +20,7 @@ RuleFunction = Callable[[RuleCall], Results]
 RECORDS_PER_CLASS_MIN = 2
 """With fewer for each distinct value, `unique` lists the records' values, not their classes."""
 CLASSES_MAX = 256
-_MOVES = frozenset({"flip", "roll", "rot90", "constant_pad_nd", "repeat"})
+_MOVES = frozenset({"flip", "roll", "constant_pad_nd", "repeat"})
 
 
 def each(call: RuleCall, operands: Operands, axes: Axes, role: Role | None = None) -> Results:
@@ -327,6 +327,37 @@ def loss(call: RuleCall) -> Results:
     weights = call.arguments.get("weight")
     is_by_class = weights is not None and weights.factors and call.family not in masks.WEIGHTED
     return [blurred(call, result) if is_by_class else result, *total(call)[1:]]
+
+
+def broadcasting(rule: RuleFunction, role: Role) -> RuleFunction:
+    """A rule that takes the records' axes from one operand, for a kernel that broadcasts them."""
+
+    def broadcasting_rule(call: RuleCall) -> Results:
+        views, axes = call.tensors(), range(len(call.shape))
+        records = [view for view in views if view.factors]
+        if not axes or all(
+            len(view.shape) == len(axes) and view.factors == records[0].factors for view in records
+        ):
+            return rule(call)
+        return each(call, [broadcast(view, axes) for view in views], axes, role)
+
+    return broadcasting_rule
+
+
+def transposed(call: RuleCall) -> Results:
+    """Copies whose axes are in another order."""
+    source: View = call["self"]
+    count = len(source.shape)
+    order = list(range(count))
+    if call.family == "permute_copy":
+        order = [dim % count for dim in call["dims"]]
+    elif count > 1 and call.arguments.get("k", 1) % 2:
+        named = call.arguments.get("dim0", 0), call.arguments.get("dim1", 1)
+        one, other = call.arguments.get("dims", named)
+        order[one], order[other] = order[other], order[one]
+    moved = flow(call, [(source, range(count))], order, call.shape)
+    is_flipped = call.family == "rot90" and _crosses_records(call)
+    return [blurred(call, moved) if is_flipped else moved]
 
 
 def fused_update(call: RuleCall) -> Results:

@@ -3,7 +3,14 @@
 import re
 
 from farpoint.site.policy.labels import arithmetic, indexing, joining
-from farpoint.site.policy.labels.arithmetic import RuleFunction, layer, product
+from farpoint.site.policy.labels.arithmetic import (
+    RuleFunction,
+    broadcasting,
+    layer,
+    product,
+    without_rule,
+)
+from farpoint.site.policy.labels.label import Role
 from farpoint.wire import allow_list
 
 
@@ -17,6 +24,11 @@ _READING: list[tuple[str, RuleFunction]] = [
     ("index_put _index_put_impl _unsafe_index_put", indexing.index_put),
     ("index_add index_copy index_fill", indexing.index_put),
 ]
+
+_ELEMENTWISE_LOSSES = (
+    *("mse_loss", "smooth_l1_loss", "huber_loss", "soft_margin_loss"),
+    "binary_cross_entropy",
+)
 
 _TABLE: list[tuple[str, RuleFunction]] = [
     # Later rows win, so the general ones come first.
@@ -53,6 +65,7 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("vdot", product("", self="k", other="k")),
     ("mv", product("i", self="ik", vec="k")),
     ("addmv", product("i", mat="ik", vec="k")),
+    ("addr", product("ij", vec1="i", vec2="j")),
     ("mm", product("ij", self="ik", mat2="kj")),
     ("addmm _addmm_activation", product("ij", mat1="ik", mat2="kj")),
     ("bmm", product("bij", self="bik", mat2="bkj")),
@@ -67,10 +80,14 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("native_batch_norm _native_batch_norm_legit _batch_norm_with_update", arithmetic.batch_norm),
     ("_native_batch_norm_legit_no_training", arithmetic.batch_norm),
     ("native_batch_norm_backward batch_norm_backward", arithmetic.batch_norm_backward),
-    ("mse_loss smooth_l1_loss huber_loss soft_margin_loss multi_margin_loss", arithmetic.loss),
-    ("binary_cross_entropy binary_cross_entropy_with_logits", arithmetic.loss),
-    ("nll_loss_forward nll_loss2d_forward", arithmetic.loss),
+    ("multi_margin_loss nll_loss_forward nll_loss2d_forward", arithmetic.loss),
+    (" ".join(_ELEMENTWISE_LOSSES), broadcasting(arithmetic.loss, Role.SUMMARY)),
+    ("binary_cross_entropy_with_logits", broadcasting(arithmetic.loss, Role.SUMMARY)),
+    (" ".join(f"{it}_backward" for it in _ELEMENTWISE_LOSSES), broadcasting(layer(), Role.DATA)),
+    ("binomial _standard_gamma_grad _dirichlet_grad", broadcasting(without_rule, Role.DATA)),
     # Moving elements.
+    ("expand_copy", arithmetic.elementwise),
+    ("t_copy transpose_copy permute_copy rot90", arithmetic.transposed),
     ("cat stack", joining.cat),
     ("diag_embed", arithmetic.diagonal),
     ("repeat", joining.repeat),

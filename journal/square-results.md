@@ -1,0 +1,15 @@
+# A square result hid its records along the wrong axis
+
+**How it showed.** `tests/gate/test_table.py` failed on PyTorch 2.11, whose samples include a `binary_cross_entropy_with_logits`
+with a weight vector. With a value for each of 32 records as the weight of a 32 by 32 loss, `mean(0)` left the site with all 32 values.
+The ordinary mistake `mse_loss(column, row, reduction="none")` did the same. No script showed it. It is so on every release of PyTorch.
+
+**Cause.** A rule that does not know a kernel's axes leaves the records' axis where it was in the first operand that fits. A kernel
+that broadcasts or transposes puts it elsewhere, and the guess stood whenever the two axes had the same length.
+
+**Fix.** The elementwise losses, their gradients, `binomial`, `_standard_gamma_grad` and `_dirichlet_grad` broadcast their operands'
+labels unless those agree. `addr`, `expand_copy`, `t_copy`, `transpose_copy`, `permute_copy` and `rot90` have rules.
+
+**Test.** `tests/gate/test_square_results.py`, of whose 30 cases 26 failed before.
+
+**Not taken.** Doubting every axis of equal length in every guess would refuse a batch of 16 matrices of 16 by 16.

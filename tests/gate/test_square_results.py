@@ -1,0 +1,65 @@
+"""Records keep their own axis where another axis of the result has the same length."""
+
+import pytest
+import torch
+from torch.nn import functional as F
+
+from farpoint.errors import ReleaseRefused
+from tests.gate.wards import PlainWard
+
+aten = torch.ops.aten
+NONE, SIDE = 0, 16
+
+# Each takes a square of halves, a value for each record, and a square with a record in each row.
+# It gives a square with a record in each column.
+IN_COLUMNS = {
+    "weight": lambda z, v, x: F.binary_cross_entropy_with_logits(z, z, v, reduction="none"),
+    "pos_weight": lambda z, v, x: F.binary_cross_entropy_with_logits(
+        z, z, pos_weight=v, reduction="none"
+    ),
+    "binary_cross_entropy": lambda z, v, x: aten.binary_cross_entropy(z, z, v, NONE),
+    "its gradient": lambda z, v, x: aten.binary_cross_entropy_backward(z, z, z / 2, v, NONE),
+    "mse_loss": lambda z, v, x: aten.mse_loss(z, v, NONE),
+    "mse_loss_backward": lambda z, v, x: aten.mse_loss_backward(z, z, v, NONE),
+    "huber_loss": lambda z, v, x: aten.huber_loss(z, v, NONE),
+    "huber_loss_backward": lambda z, v, x: aten.huber_loss_backward(z, z, v, NONE, 1.0),
+    "smooth_l1_loss": lambda z, v, x: aten.smooth_l1_loss(z, v, NONE),
+    "smooth_l1_loss_backward": lambda z, v, x: aten.smooth_l1_loss_backward(z, z, v, NONE, 1.0),
+    "soft_margin_loss": lambda z, v, x: aten.soft_margin_loss(z, v, NONE),
+    "soft_margin_loss_backward": lambda z, v, x: aten.soft_margin_loss_backward(z, z, v, NONE),
+    "addr": lambda z, v, x: torch.addr(z, z[0], v),
+    "addr's first operand": lambda z, v, x: torch.addr(v, z[0], z[0]),
+    "binomial": lambda z, v, x: torch.binomial(z * 2000, v.mul(1e6).clamp(0, 1)),
+    "_standard_gamma_grad": lambda z, v, x: aten._standard_gamma_grad(z, v.abs()),
+    "_dirichlet_grad": lambda z, v, x: aten._dirichlet_grad(z, z, v.abs() + 1),
+    "expand_copy": lambda z, v, x: torch.expand_copy(v, (SIDE, SIDE)),
+    "unsqueeze_copy": lambda z, v, x: torch.unsqueeze_copy(v, 0) * z,
+    "t_copy": lambda z, v, x: torch.t_copy(x),
+    "transpose_copy": lambda z, v, x: torch.transpose_copy(x, 0, -1),
+    "permute_copy": lambda z, v, x: torch.permute_copy(x, (-1, 0)),
+    "rot90": lambda z, v, x: torch.rot90(x),
+    "rot90 backwards": lambda z, v, x: torch.rot90(x, -1, (1, 0)),
+}
+
+
+def made(ward, function):
+    x = ward.data["x"][:SIDE]
+    return function(ward.put(torch.full((SIDE, SIDE), 0.5)), x[:, 0], x)
+
+
+@pytest.mark.parametrize("name", IN_COLUMNS)
+def test_only_the_mean_over_the_records_leaves(ward, name):
+    result = made(ward, IN_COLUMNS[name])
+    with pytest.raises(ReleaseRefused):
+        result.mean(0).cpu()
+    assert torch.equal(result.mean(1).cpu(), made(PlainWard(), IN_COLUMNS[name]).mean(1))
+
+
+@pytest.mark.filterwarnings("ignore:Using a target size")
+@pytest.mark.parametrize("loss", [F.mse_loss, F.huber_loss, F.smooth_l1_loss])
+@pytest.mark.parametrize("axis", [0, 1])
+def test_a_loss_of_a_column_against_a_row_has_records_on_both_axes(ward, loss, axis):
+    result = made(ward, lambda z, v, x: loss(v[:, None], x[:, 1], reduction="none"))
+    with pytest.raises(ReleaseRefused):
+        result.mean(axis).cpu()
+    assert result.mean().item() > 0
