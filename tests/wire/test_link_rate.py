@@ -42,3 +42,14 @@ def test_the_link_is_kept_full_with_a_short_queue_whatever_it_first_seemed(first
     line.run(15, jitter_s=jitter_s)
     part, queue_s = line.run(40, jitter_s=jitter_s)
     assert part > 0.93 and queue_s < 0.006
+
+
+@pytest.mark.parametrize(("others_queue_s", "is_own"), [(0.0, False), (0.4, True)])
+def test_a_queue_that_only_one_of_two_peers_meets_is_that_peers(others_queue_s, is_own):
+    rate = LinkRate()
+    for tick in range(1, 1000):
+        rate.observe(0.4, 1000, tick / 100, "thin")
+        if tick % 100 == 50:
+            rate.observe(others_queue_s, 100_000, tick / 100, "other")
+    assert rate.capacity_bytes_s
+    assert rate.own_capacity_bytes_s == (rate.capacity_bytes_s if is_own else None)

@@ -108,6 +108,32 @@ class _Probe:
             self._periods = -_PROBE_REST_PERIODS * is_confirmed
 
 
+class _Experience:
+    """The bytes of each party that have lately met a long queue, and those that have not."""
+
+    def __init__(self) -> None:
+        self._delayed: dict[str, float] = {}
+        self._prompt: dict[str, float] = {}
+
+    def add(self, readings: list[_Reading], elapsed_s: float) -> None:
+        kept = math.exp(-elapsed_s / _PROOF_S)
+        self._delayed, self._prompt = (
+            {party: size * kept for party, size in sizes.items() if size >= 1}
+            for sizes in (self._delayed, self._prompt)
+        )
+        for queue_s, size_bytes, party in readings:
+            sizes = self._delayed if queue_s >= _LONG_QUEUE_S else self._prompt
+            sizes[party] = sizes.get(party, 0) + size_bytes
+
+    def singles_out_one_party(self) -> bool:
+        """Whether one often meets a queue that the others, with about as many bytes, do not."""
+        party = max(self._delayed, key=self._delayed.__getitem__, default="")
+        delayed, prompt = self._delayed.get(party, 0), self._prompt.get(party, 0)
+        others_delayed = sum(self._delayed.values()) - delayed
+        others_prompt = sum(self._prompt.values()) - prompt
+        return prompt < 2 * delayed < 4 * others_prompt and 3 * others_delayed < others_prompt
+
+
 class LinkRate:
     def __init__(self) -> None:
         self.bytes_s = math.inf
@@ -127,13 +153,18 @@ class LinkRate:
         self._agreed_bytes_s, self._agreed_at = math.inf, -math.inf
         """The most that the link has carried since two callers last met a long queue, and when."""
         self._period_start = self._needed_at = self._stands_down_until = -math.inf
-        self._probe = _Probe()
+        self._probe, self._experience = _Probe(), _Experience()
         self._long: _LongQueue | None = None
         self._settled_bytes_s, self._settled_samples = 0.0, 0
         """The capacity by the long queues that are over."""
         self._proven_bytes_s = 0.0
         """The most that it has lately carried with no long queue."""
         self._rise = _RISE
+
+    @property
+    def own_capacity_bytes_s(self) -> float | None:
+        """The capacity, unless it seems to be that of one party's link."""
+        return None if self._experience.singles_out_one_party() else self.capacity_bytes_s
 
     def binds(self, party: str | None) -> bool:
         """Whether the rate holds for the bytes of this researcher's client, or of this site."""
@@ -159,6 +190,7 @@ class LinkRate:
             return
         self.load_bytes_s += (bytes_s - self.load_bytes_s) * min(elapsed_s / _LOAD_S, 1)
         self._note_what_is_proven(elapsed_s)
+        self._experience.add(self._readings, elapsed_s)
         self._agreed_bytes_s = max(self._agreed_bytes_s, self.load_bytes_s)
         if self.has_held_back:
             self._needed_at = now

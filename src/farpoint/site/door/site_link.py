@@ -232,7 +232,7 @@ class SiteLink:
 
 def _thinness(direction: LinkShares) -> float:
     """One is taken off, so that errors of measurement leave all fast links alike."""
-    ratio = _GIGABIT_BYTES_S / (direction.rate.capacity_bytes_s or math.inf)
+    ratio = _GIGABIT_BYTES_S / (direction.rate.own_capacity_bytes_s or math.inf)
     return min(max(ratio - 1, 1), _THINNESS_MAX)
 
 
