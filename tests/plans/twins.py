@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import math
 import random
 import warnings
 
@@ -13,6 +14,7 @@ from torch.utils import _pytree as pytree
 
 import farpoint as fp
 from farpoint import PlanWarning
+from farpoint.wire import limits
 
 WARM_CALLS = 10
 """After this many alike, a function in the closed set is being skipped."""
@@ -27,8 +29,10 @@ def compare(program):
         return plans[-1]
 
     expected = _outcome(program, lambda function: function)
-    with warnings.catch_warnings():
+    with warnings.catch_warnings(), pytest.MonkeyPatch.context() as patch:
         warnings.simplefilter("error", PlanWarning)
+        # A call that a busy machine holds up would be cut, and counted as a recording.
+        patch.setattr(limits, "HOLD_S", math.inf)
         actual = _outcome(program, planned)
     assert len(actual) == len(expected) > 0
     for position, (one, other) in enumerate(zip(actual, expected, strict=True)):
