@@ -6,10 +6,14 @@ reads are answered from the record. What it makes or writes is hollow until it i
 
 Only the sections that the function marks are watched, since a mean's route changes from run to run.
 A plan may skip a call only after one with the same guards has been watched, and counts as that one.
+
+An aside, such as a report, may also do work of its own. Only what it does with the tensors that
+calls have made or written is watched, and only that is dry when it is run again.
 """
 
 import contextlib
 import dataclasses
+import functools
 import threading
 import weakref
 from array import array
@@ -32,7 +36,7 @@ from farpoint.client.transport import issue
 from farpoint.client.transport.courier import dry_threads
 from farpoint.client.transport.storage import Place, Storage, empty_caches
 from farpoint.client.transport.stream import Note, Waiter
-from farpoint.wire import frames, tensors
+from farpoint.wire import frames, operations, tensors
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
 from farpoint.wire.replies import Answer, Failure
@@ -41,6 +45,7 @@ T = TypeVar("T")
 
 _HARMLESS = (ins.Open, ins.OpenPrivate, ins.Catalogue, ins.Mark)
 """Requests that a dry call makes in earnest."""
+_REPEATABLE = (ins.Call, ins.Measure, ins.Fetch, ins.Send, ins.Receive)
 _KEYS_MAX = 1024
 
 
@@ -59,6 +64,8 @@ class Account(msgspec.Struct, array_like=True, gc=False):
     readings: list[Reading | None] = []
     is_whole: bool = False
     """Otherwise an exception ended it."""
+    writes: bool = False
+    """Whether it wrote to a tensor of an earlier call."""
 
 
 class CutShort(BaseException):
@@ -68,7 +75,10 @@ class CutShort(BaseException):
 class Kept:
     """A storage that a watched call has used, and that has outlived it."""
 
-    __slots__ = ("_home", "_storage", "call", "is_hollow", "is_made", "is_written", "name", "role")
+    __slots__ = (
+        *("_home", "_storage", "call", "name", "role"),
+        *("is_hollow", "is_made", "is_of_aside", "is_written"),
+    )
 
     def __init__(self, storage: Storage, call: int, section: int, label: str, number: int) -> None:
         self._storage, self._home = weakref.ref(storage), storage.place
@@ -77,6 +87,8 @@ class Kept:
         self.role = label, number, storage.size_bytes
         """That is the same for what a section makes at each call, and at each site."""
         self.is_made = self.is_written = self.is_hollow = False
+        self.is_of_aside = False
+        """Whether only asides have made or written it."""
 
     @property
     def device(self) -> torch.device:
@@ -109,7 +121,7 @@ class _Section(issue.Relay):
 
 class _Call:
     def __init__(self, witness: "Witness", past: Account | None) -> None:
-        self.witness, self.past = witness, past
+        self.witness, self.past, self.is_dry = witness, past, witness.is_dry
         self.account, self.hash = Account(), xxhash.xxh3_64()
         self.labels: list[str] = []
         self.seen: dict[int, Kept] = {}
@@ -138,7 +150,7 @@ class _Call:
         place, item, note, storages = issued
         if isinstance(item, ins.SaveGenerator | ins.LoadGenerator):
             # The client adds these wherever the thread holds a generator's state.
-            if not (self.witness.is_dry and isinstance(item, ins.SaveGenerator)):
+            if not (self.is_dry and isinstance(item, ins.SaveGenerator)):
                 return issued
             # That state may be loaded long after the dry call.
             place.courier.submit(((place.stream, item, note),))
@@ -149,9 +161,7 @@ class _Call:
             if storage.id not in numbers:
                 numbers[storage.id] = number = len(numbers)
                 if storage.id not in self.seen:
-                    self.seen[storage.id] = self.witness._kept.get(storage) or Kept(
-                        storage, self.witness.calls, len(self.labels), section.label, number
-                    )
+                    self.seen[storage.id] = self._met(storage, section.label, number)
         terms: Any = type(item).__name__
         if isinstance(call := item.call if isinstance(item, ins.Measure) else item, ins.Call):
             terms = note.definitions[0].signature, call.offsets, call.scalars
@@ -160,8 +170,7 @@ class _Call:
             else:
                 self._note_made(*call.results)
             for at in name_and_writes(note.definitions[0])[1]:
-                written = self.seen[call.operands[at]]
-                written.is_written, written.is_hollow = True, self.witness.is_dry
+                self._note_written(self.seen[call.operands[at]])
         elif isinstance(item, ins.Upload | ins.Receive):
             terms = item.layout, getattr(item, "data", None)
             self._note_made(item.result)
@@ -172,7 +181,7 @@ class _Call:
         if section.is_digested:
             self.hash.update(frames.encode(terms))
             self.hash.update(array("q", [numbers[each.id] for each in storages]))
-        if not self.witness.is_dry:
+        if not self.is_dry:
             is_read = isinstance(item, ins.Fetch | ins.Measure)
             return (place, item, self._recording(note), storages) if is_read else issued
         if isinstance(item, _HARMLESS):
@@ -181,9 +190,16 @@ class _Call:
             self._answer(item, note.waiter)
         return None if note.waiter or isinstance(item, ins.Seed) else issued
 
+    def _met(self, storage: Storage, label: str, number: int) -> Kept:
+        known = self.witness._kept.get(storage)
+        return known or Kept(storage, self.witness.calls, len(self.labels), label, number)
+
     def _note_made(self, *ids: int) -> None:
         for each in ids:
-            self.seen[each].is_made, self.seen[each].is_hollow = True, self.witness.is_dry
+            self.seen[each].is_made, self.seen[each].is_hollow = True, self.is_dry
+
+    def _note_written(self, kept: Kept) -> None:
+        kept.is_written, kept.is_hollow, kept.is_of_aside = True, self.is_dry, False
 
     def _count(self) -> None:
         if self.past and not self.past.is_whole and self.account.events >= self.past.events:
@@ -218,10 +234,78 @@ class _Call:
         waiter.finish(Answer(0, reading.failure, [memoryview(reading.data)], reading.layouts))
 
 
+class Aside(_Call):
+    """Python between two calls. While it is dry, it may leave out all that is watched."""
+
+    def __init__(
+        self,
+        witness: "Witness",
+        serial: int,
+        past: Account | None,
+        known: Callable[[], list[Tensor]],
+    ) -> None:
+        """`known` gives tensors that are told apart by their places, whatever made them."""
+        super().__init__(witness, past)
+        self.is_dry, self.account.is_whole = past is not None, True
+        self._serial = serial
+        self._places = functools.cache(
+            lambda: {location_of(each)[0]: str(at) for at, each in enumerate(known())}
+        )
+
+    @property
+    def differs(self) -> bool:
+        """Whether what it has issued so far is neither nothing nor all that it issued before."""
+        digest = self.hash.intdigest()
+        return bool(self.past and self.account.events and digest != self.past.digest)
+
+    def is_watched(self, storage: Storage) -> bool:
+        kept = self.witness._kept.get(storage)
+        return kept is not None and (kept.is_made or kept.is_written)
+
+    def see(self, section: _Section, issued: issue.Issued) -> issue.Issued | None:
+        _, item, note, storages = issued
+        if self.is_dry and (not isinstance(item, _REPEATABLE) or _draws(item, note)):
+            raise CutShort
+        sent = super().see(section, issued)
+        for storage in storages:
+            if (kept := self.seen[storage.id]).is_made or kept.is_written:
+                self.witness._kept.setdefault(storage, kept)
+        return None if self.is_dry else sent
+
+    def _met(self, storage: Storage, label: str, number: int) -> Kept:
+        if kept := self.witness._kept.get(storage):
+            self.hash.update(self._places().get(storage, kept.name).encode())
+        else:
+            kept = Kept(storage, self.witness.calls, -self._serial, label, number)
+        kept.is_of_aside |= not (kept.is_made or kept.is_written)
+        return kept
+
+    def _note_written(self, kept: Kept) -> None:
+        kept.is_written, kept.is_hollow = True, self.is_dry
+        self.account.writes |= not kept.name.startswith(f"{self.witness.calls}.{-self._serial}.")
+
+
+class _AsideSection(_Section):
+    call: Aside
+
+    def take(self, *issued: issue.Issued) -> None:
+        if any(self.call.is_watched(storage) for each in issued for storage in each[3]):
+            super().take(*issued)
+        else:
+            issue.Relay.take(self, *issued)
+
+
+def _draws(item: ins.Instruction, note: Note) -> bool:
+    """Leaving it out would leave the script's generator behind."""
+    is_call = isinstance(item, ins.Call)
+    return is_call and operations.lookup(name_and_writes(note.definitions[0])[0]).random
+
+
 class Witness:
     """The Trainer's view of the researcher's Python. One thread uses it at a time."""
 
     Account: TypeAlias = Account
+    Aside: TypeAlias = Aside
     CutShort: TypeAlias = CutShort
     Kept: TypeAlias = Kept
 
@@ -273,15 +357,41 @@ class Witness:
             self.is_dry = True
             dry_threads.add(thread)
             issue.set_capture(thread, _Void())
-            for kept in self._hidden:
-                if kept.is_hollow and (storage := kept._storage()):
-                    storage.place = kept._home
+            self._unhide()
             yield
         finally:
             issue.set_capture(thread, outer)
             dry_threads.discard(thread)
             self.is_dry = False
             self._hide()
+
+    @contextlib.contextmanager
+    def watching(self, aside: Aside) -> Iterator[None]:
+        thread, outer = threading.get_ident(), issue.current_capture()
+        try:
+            issue.set_capture(thread, _AsideSection(aside, "aside", True))
+            self._unhide(aside)
+            yield
+        finally:
+            issue.set_capture(thread, outer)
+            aside.account.digest = aside.hash.intdigest()
+            self._hide(aside)
+
+    @staticmethod
+    @contextlib.contextmanager
+    def pausing() -> Iterator[None]:
+        """Inside, the aside that this thread is in, if any, is not watched."""
+        thread, section = threading.get_ident(), issue.current_capture()
+        if not isinstance(section, _AsideSection):
+            yield
+            return
+        try:
+            issue.set_capture(thread, section.outer)
+            section.call.witness._hide(section.call)
+            yield
+        finally:
+            issue.set_capture(thread, section)
+            section.call.witness._unhide(section.call)
 
     def hollow_out(self, tensor: Tensor) -> None:
         """In a dry block: its value is that of an earlier moment."""
@@ -339,7 +449,16 @@ class Witness:
             if (storage := kept._storage()) and object_id not in call.unmade:
                 self._kept.setdefault(storage, kept)
 
-    def _hide(self) -> None:
+    def _unhide(self, aside: Aside | None = None) -> None:
+        if aside and not (aside.is_dry and aside.past and aside.past.events):
+            return
+        for kept in self._hidden:
+            if kept.is_hollow and (storage := kept._storage()):
+                storage.place = kept._home
+
+    def _hide(self, aside: Aside | None = None) -> None:
+        if aside and not (aside.past and aside.past.events):
+            return
         self._hidden = [each for each in list(self._kept.values()) if each.is_hollow]
         for kept in self._hidden:
             if storage := kept._storage():

@@ -30,6 +30,8 @@ class Stepped(_Entry, tag=0):
     """A digest of the optimizers' groups before it."""
     losses: list[float] | None = None
     is_reported: bool = False
+    of_report: fp.Witness.Account | None = None
+    """What its report did with the run's tensors, if anything."""
 
 
 class Regrouped(_Entry, tag=1):
@@ -47,6 +49,7 @@ class Told(_Entry, tag=2):
     is_loss: bool
     fields: list[Any]
     is_reported: bool = False
+    of_report: fp.Witness.Account | None = None
 
 
 class Adjusted(_Entry, tag=3):

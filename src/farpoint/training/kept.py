@@ -26,7 +26,7 @@ class Copies:
     """Of those that later steps may write to or replace. They stay at their sites."""
 
     def __init__(self, witness: fp.Witness, known: list[Tensor]) -> None:
-        living = [each for each in witness.kept(known) if not each.is_missing]
+        living = [each for each in _of_steps(witness, known) if not each.is_missing]
         newest = {(each.device, each.role): each for each in living if each.is_made}
         self._witness, self._calls = witness, witness.calls
         self._copies: list[tuple[Kept, Tensor]] = []
@@ -43,7 +43,7 @@ class Copies:
                 dropped[kept.device, kept.role] = copy
             elif kept.is_written:
                 pairs.append((kept, copy))
-        for kept in self._witness.kept(known) if dropped else ():
+        for kept in _of_steps(self._witness, known) if dropped else ():
             if kept.is_made and kept.call > self._calls and (kept.device, kept.role) in dropped:
                 pairs.append((kept, dropped[kept.device, kept.role]))
         for kept, copy in pairs:
@@ -100,11 +100,16 @@ def copy_over(
     witness: fp.Witness, known: list[Tensor], source: torch.device, target: torch.device
 ) -> None:
     """What the run had at a site that was lost gets the value of its like at another."""
-    own = [each for each in witness.kept(known) if each.is_made or each.is_written]
+    own = [each for each in _of_steps(witness, known) if each.is_made or each.is_written]
     gone = {each.role: each for each in own if each.device == target and each.is_missing}
     alike = {each.role: each for each in own if each.device == source and each.role in gone}
     for kept, whole in _leaving(alike.values()):
         _fill(witness, gone[kept.role], whole.to(target))
+
+
+def _of_steps(witness: fp.Witness, known: list[Tensor]) -> list[Kept]:
+    """What only a report made or wrote goes on with the rest of its Python."""
+    return [each for each in witness.kept(known) if not each.is_of_aside]
 
 
 def _fill(witness: fp.Witness, kept: Kept, value: Tensor) -> None:

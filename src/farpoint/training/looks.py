@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import itertools
 import linecache
 import os
 import sys
@@ -49,11 +50,16 @@ class Looks:
         return next((x for x in reversed(done) if again and self._answers(x, asked)), None)
 
     def keep(self, look: Look) -> None:
-        if look not in self._all[-8:]:
-            size_bytes = len(look.result or b"")
-            look.result = look.result if size_bytes <= self.room_bytes else None
-            self.room_bytes -= len(look.result or b"")
-            self._all.append(look)
+        size_bytes = len(look.result or b"")
+        look.result = look.result if size_bytes <= self.room_bytes else None
+        self.room_bytes -= len(look.result or b"")
+        self._all.append(look)
+
+    def keep_model(self, look: Look) -> None:
+        """A step's model takes room once, however often it is asked for."""
+        of_step = itertools.takewhile(lambda each: each.step == look.step, reversed(self._all))
+        if look not in of_step:
+            self.keep(look)
 
     def _answers(self, saved: Look, asked: Look) -> bool:
         shared = saved.code.keys() & asked.code.keys() if self._is_strict else ()

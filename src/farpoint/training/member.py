@@ -137,10 +137,12 @@ def _copy_for(device: torch.device, like: Member | None, template: nn.Module) ->
         return copy_on(template, device)
     source = like.learner.model
     loose = [each for each in loose_tensors(source) if each.device == like.site.device]
-    fp.section("attributes", False)
+    fp.section("probes", False)
     # One that may not leave stays where it is, and raises if it is used. The probes are reads.
+    allowed = leaving(loose, like.site.device)
+    fp.section("attributes", False)
     copies = {id(each): each for each in loose}
-    copies |= {id(each): each.detach().to(device) for each in leaving(loose, like.site.device)}
+    copies |= {id(each): each.detach().to(device) for each in allowed}
     fp.section("model", False)
     model = renaming(device, copy_on(source, device, copies), like.site.device)
     for parameter, given in zip(model.parameters(), template.parameters(), strict=False):

@@ -16,7 +16,8 @@ from farpoint.training.kept_local import named_tensors
 K = TypeVar("K")
 M = TypeVar("M", bound=nn.Module)
 
-_BOOKKEEPING = ("_location", "_is_param")
+_LOCATION = "_location"
+_BOOKKEEPING = (_LOCATION, "_is_param")
 """The attributes that make a tensor a pointer, and a pointer a parameter."""
 _NEVER_COPIED = (
     type,
@@ -54,7 +55,9 @@ def copy_on(module: M, device: torch.device, given: Mapping[int, Any] | None = N
     `given` has, by their ids, what stands for some of the module's tensors or layers.
     """
     # Left by the last forward pass, as `weight_norm` does. `deepcopy` refuses their graphs.
-    copies = {id(each): each.detach() for each in _tensors_in(module) if each.grad_fn}
+    loose = loose_tensors(module)
+    copies = {id(each): each.detach() for each in loose if each.grad_fn}
+    copies |= {id(each): each for each in loose if _is_missing(each)}
     copied = []
     for name, tensor in named_tensors(module):
         if id(tensor) not in (given or ()):
@@ -76,8 +79,27 @@ def loose_tensors(module: nn.Module) -> list[Tensor]:
 
 def leaving(tensors: Iterable[Tensor], home: torch.device) -> list[Tensor]:
     """Those that may leave. Others, such as a batch's features, stay and raise if they are used."""
-    probes = [(each, fp.fetch(each.flatten()[:1])) for each in tensors if each.device == home]
-    return [each for each, probe in probes if not isinstance(probe.exception(), fp.ReleaseRefused)]
+    own = [each for each in tensors if each.device == home]
+    if not own:
+        return []
+    # Resuming leaves such a tensor without a value. A dry call learns that only by reading it.
+    missing = fp.fetch(torch.tensor([_is_missing(each) for each in own]).to(home))
+    probes = [fp.fetch(_corner_of(each)) for each in own]
+    return [
+        each
+        for each, probe, is_missing in zip(own, probes, missing.result(), strict=True)
+        if not isinstance(probe.exception(), fp.ReleaseRefused) and not is_missing
+    ]
+
+
+def _corner_of(tensor: Tensor) -> Tensor:
+    if _is_missing(tensor):
+        return torch.zeros(min(tensor.numel(), 1), dtype=tensor.dtype, device=tensor.device)
+    return tensor.flatten()[:1]
+
+
+def _is_missing(tensor: Tensor) -> bool:
+    return _LOCATION in vars(tensor) and fp.Witness.is_missing(tensor)
 
 
 def renaming(device: torch.device, model: nn.Module, old: torch.device) -> nn.Module:

@@ -27,6 +27,7 @@ from farpoint.training.journal import (
 )
 from farpoint.training.reachable import PLAIN
 from farpoint.training.records import Records
+from farpoint.training.reporting import Stopped
 from farpoint.training.stand_ins import StandIn
 from farpoint.training.state import Frozen, Moment, Snapshot
 from farpoint.training.timeline import Timeline
@@ -82,18 +83,50 @@ class Resumption:
 
     def events_until(
         self, steps: int, show: Callable[[Event], None]
-    ) -> Generator[Event, None, None]:
-        """Goes as far as a `fit` to that step went, and gives the events that were reported."""
+    ) -> Generator[tuple[Event, Stepped | Told, int], None, None]:
+        """Goes as far as a `fit` to that step went.
+
+        It gives the events that were reported, each with its entry and the journal's length then.
+        """
         self.has_begun = True
         while self._goes_on(steps):
             try:
                 if event := self._until_reported(steps, show):
-                    yield event
+                    entry = self._entries[self._position - 1]
+                    assert isinstance(entry, Stepped | Told)
+                    yield event, entry, self._position
             finally:
                 if self._position in self._wanted and not self._timeline.is_torn:
                     # As it was taken then, after the report.
                     with self._dry():
                         self._snapshots[self._position] = self._timeline.snapshot()
+
+    @contextlib.contextmanager
+    def repeating(self, aside: fp.Witness.Aside, step: int) -> Iterator[None]:
+        """Around a report. If it has ended catching up, the rest of it is new."""
+        has_answers = True
+        try:
+            yield
+        except Stopped as stopped:
+            if has_answers := not isinstance(stopped.reason, fp.Witness.CutShort):
+                raise
+        finally:
+            if not has_answers or (aside.is_dry and aside.differs and self._is_strict):
+                self._refuse_report(step)
+
+    def end_inside(self, aside: fp.Witness.Aside, step: int) -> None:
+        """The checkpoint has all the report's writes, so none may be still to come."""
+        if aside.differs or (aside.past and aside.past.writes and not aside.account.events):
+            self._refuse_report(step)
+        aside.is_dry = False
+
+    def _refuse_report(self, step: int) -> None:
+        with self._timeline.changing():
+            raise fp.SetupError(
+                f"{self.title} cannot repeat what the report of step {step} does with the run's "
+                "tensors at the sites: it did otherwise before, or it draws random numbers for "
+                "them or saves them. Leave all of that out while `trainer.is_catching_up`"
+            )
 
     def last_snapshot(self) -> Snapshot:
         """The checkpoint, to go on from now. Raises if the script gave other tensors to read."""

@@ -22,7 +22,7 @@ from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.federation import Federation
 from farpoint.training.federation import not_finite as sites_not_finite
 from farpoint.training.issued import Pace, fetch_losses
-from farpoint.training.journal import FitBegan, Told
+from farpoint.training.journal import FitBegan, Stepped, Told
 from farpoint.training.learner import Recipe
 from farpoint.training.privacy import Spending
 from farpoint.training.private_steps import check_budgets
@@ -72,6 +72,8 @@ class Run:
         self._pace, self._reporter = Pace(), Reporter()
         self._show: Watch = lambda _: None
         self._is_fitting = False
+        self._aside: fp.Witness.Aside | None = None
+        """That of the report which is running."""
         self._untold: deque[SiteLost | SiteReturned] = deque()
         self._settings: dict[int, dict[str, Frozen]] = {}
         """As each report since the restore point left them."""
@@ -130,6 +132,8 @@ class Run:
                 "that function as `report`"
             )
         if self.resumption:
+            if self._aside:
+                self.resumption.end_inside(self._aside, self.step)
             self._wake()
         self._check_whole()
         return self.federation
@@ -157,9 +161,9 @@ class Run:
     def _work_until(self, steps: int, *, is_new_fit: bool) -> None:
         if resumption := self.resumption:
             with contextlib.closing(resumption.events_until(steps, self._show_again)) as events:
-                for event in events:
+                for event, entry, serial in events:
                     if self._reporter.report:
-                        self._reporter.tell(event)
+                        self._tell_again(resumption, event, entry, serial)
             if not resumption.is_over:
                 return
             if self.resumption:
@@ -341,7 +345,7 @@ class Run:
             # A step that Ctrl-C left unreported in an earlier fit is behind training by now.
             if self._reporter.report and issued.step == self.step:
                 issued.entry.is_reported = True
-                self._tell(event)
+                self._tell(event, issued.entry)
                 self._settings[issued.step] = timeline.settings()
 
     def _begin_saving(self, spending: Spending | None) -> None:
@@ -471,11 +475,12 @@ class Run:
         while self._untold:
             event, report = self._untold[0], self._reporter.report
             fields = list(dataclasses.astuple(event))
-            self.timeline.note(Told(isinstance(event, SiteLost), fields, report is not None))
+            entry = Told(isinstance(event, SiteLost), fields, report is not None)
+            self.timeline.note(entry)
             try:
                 self._show(event)
                 if report:
-                    self._tell(event)
+                    self._tell(event, entry)
             except Stopped:
                 self._untold.popleft()
                 raise
@@ -483,9 +488,30 @@ class Run:
         if self._reporter.report:
             self._mark_edits()
 
-    def _tell(self, event: Event) -> None:
+    def _tell(self, event: Event, entry: Stepped | Told) -> None:
         self.federation.generators.put_away()
-        self._reporter.tell(event)
+        if not self._saving:
+            return self._reporter.tell(event)
+        serial = len(self.timeline.journal.entries)
+        self._tell_aside(event, entry, self.timeline.aside(serial, None))
+
+    def _tell_again(
+        self, resumption: Resumption, event: Event, entry: Stepped | Told, serial: int
+    ) -> None:
+        past = entry.of_report or fp.Witness.Account(is_whole=True)
+        aside = self.timeline.aside(serial, past)
+        with resumption.repeating(aside, event.step):
+            self._tell_aside(event, entry, aside)
+
+    def _tell_aside(self, event: Event, entry: Stepped | Told, aside: fp.Witness.Aside) -> None:
+        try:
+            self._aside = aside
+            with self.timeline.witness.watching(aside):
+                self._reporter.tell(event)
+        finally:
+            self._aside = None
+            if aside.account.events and not aside.is_dry:
+                entry.of_report = aside.account
 
     def _check_whole(self) -> None:
         timeline = self.timeline

@@ -95,6 +95,9 @@ class Timeline:
     def known_tensors(self) -> list[Tensor]:
         return [each for member in self.members.values() for each in member.tensors()]
 
+    def aside(self, serial: int, past: fp.Witness.Account | None) -> fp.Witness.Aside:
+        return fp.Witness.Aside(self.witness, serial, past, self.known_tensors)
+
     def issue(self) -> Issued:
         self.check_whole()
         self.federation.check_optimizers()

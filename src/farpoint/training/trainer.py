@@ -1,11 +1,12 @@
 """The ready-made loop, as the researcher sees it."""
 
 import contextlib
+import functools
 import json
 import os
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from typing import Any, Generic, Literal, TypeVar, cast
+from typing import Any, Generic, Literal, ParamSpec, TypeVar, cast
 
 import msgspec
 import torch
@@ -61,9 +62,22 @@ from farpoint.training.state import Snapshot
 from farpoint.training.untouched import found_from, iterator_among, untouched
 
 M = TypeVar("M", bound=nn.Module)
+P = ParamSpec("P")
+R = TypeVar("R")
 
 _CPU = torch.device("cpu")
 _METRIC_BOUND, _LOSS_BOUND = 1.0, 10.0
+
+
+def _unwatched(method: Callable[P, R]) -> Callable[P, R]:
+    """What a Trainer does for a report is no work of that report's."""
+
+    @functools.wraps(method)
+    def call(*args: P.args, **kwargs: P.kwargs) -> R:
+        with fp.Witness.pausing():
+            return method(*args, **kwargs)
+
+    return call
 
 
 class Trainer(Generic[M]):
@@ -223,6 +237,7 @@ class Trainer(Generic[M]):
         """With privacy: what the run will spend, in how many steps, and what it has spent."""
         return self._run.spending
 
+    @_unwatched
     def fit(
         self,
         steps: int | None = None,
@@ -270,6 +285,7 @@ class Trainer(Generic[M]):
             self._link_watch.restart()
             self._run.fit(steps, report, note)
 
+    @_unwatched
     def evaluate(
         self,
         metric: Metric | None = None,
@@ -315,6 +331,7 @@ class Trainer(Generic[M]):
                 self._run.save()
         return answers
 
+    @_unwatched
     def model(self, site: "fp.Site | str | None" = None) -> M:
         """The sites' common model, on the CPU and in evaluation mode.
 
@@ -335,7 +352,7 @@ class Trainer(Generic[M]):
             )
             if self._saving and not self.is_catching_up:
                 look.result = looks.encoded_model(model, self._looks.room_bytes)
-                self._looks.keep(look)
+                self._looks.keep_model(look)
         return cast(M, model)
 
     @property

@@ -4,6 +4,7 @@ It is for one short stretch in one process, in which no object is replaced. Neit
 going back relies on it.
 """
 
+import argparse
 import contextlib
 import copy
 import functools
@@ -12,6 +13,7 @@ import operator
 import random
 import threading
 import types
+import weakref
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -36,7 +38,9 @@ _OF_THE_WORLD = (
     *(io.IOBase, threading.Thread, threading.Condition),
     *(type(threading.Lock()), type(threading.RLock())),
 )
-"""An object that holds one of these, such as a progress bar or a queue, is left alone."""
+"""A library's object that holds one of these, such as a progress bar or a queue, is left alone."""
+_DEPTH_OF_THE_WORLD = 3
+_OF_THE_RESEARCHER = (types.SimpleNamespace, argparse.Namespace, torch.nn.Module)
 _ABSENT = object()
 
 Undo = Callable[[], object]
@@ -64,7 +68,8 @@ def iterator_among(found: list[Found]) -> str | None:
         each.path
         for each in found
         if isinstance(each.value, Iterator)
-        and not (isinstance(each.value, io.IOBase) or is_own(type(each.value)))
+        and not (isinstance(each.value, (io.IOBase, *weakref.ProxyTypes)))
+        and not is_own(type(each.value))
     )
     return next(paths, None)
 
@@ -85,10 +90,14 @@ def _short(key: Any) -> str:
     return repr(key) if isinstance(key, PLAIN) else "..."
 
 
-def _is_worldly(value: Any) -> bool:
-    is_plain_object = type(value).__dictoffset__ and not isinstance(value, type | types.ModuleType)
-    attributes = list(vars(value).values()) if is_plain_object else []
-    return any(isinstance(each, _OF_THE_WORLD) for each in (value, *attributes))
+def _is_worldly(value: Any, depth: int = _DEPTH_OF_THE_WORLD) -> bool:
+    if isinstance(value, _OF_THE_WORLD):
+        return True
+    kind = type(value)
+    is_other = isinstance(value, (type, *_OF_THE_RESEARCHER)) or is_opaque(value) or is_own(kind)
+    if not depth or not kind.__dictoffset__ or is_other:
+        return False
+    return any(_is_worldly(each, depth - 1) for each in list(vars(value).values()))
 
 
 def _has_attributes(value: Any) -> bool:
