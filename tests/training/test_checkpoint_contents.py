@@ -10,15 +10,14 @@ import torch
 import torch.nn.functional as F
 from torch import nn
 
-import farpoint as fp
 from farpoint.training import checkpoints, digests
-from tests.training import one_machine
+from tests.training import one_machine, stateful
 from tests.training.one_machine import OneMachine, assert_same, cosine, network
 from tests.training.test_checkpoints import assert_goes_on, kept
 
 __all__ = ["kept"]
 FORMAT_1 = Path(__file__).parent / "format_1"
-"""Written by the last release of that format after 7 steps: three files, and each site's part."""
+"""Written by the last release of that format after 7 steps: four files, and each site's part."""
 
 
 class Taught(nn.Module):
@@ -160,15 +159,18 @@ def test_a_file_of_format_1_whose_loss_had_state_resumes(session, wards, make_tr
     assert resumed.losses[14] == pytest.approx(expected.losses[14], rel=1e-4)
 
 
-def test_state_of_format_1_that_its_steps_do_not_rebuild_is_named(
+def test_so_does_one_whose_steps_alone_do_not_rebuild_that_state(
     session, wards, make_trainer, tmp_path
 ):
-    safetensors.torch.save_file(as_if_written_here("counting", session, wards), tmp_path / "run")
-    loss = one_machine.Counting()
-    trainer = make_trainer(scheduler=cosine, loss=loss, checkpoint=tmp_path / "run")
-    loss.calls = 1000
-    with pytest.raises(fp.SetupError, match="'calls' of loss to 21"):
-        trainer.fit(12)
+    def run(steps, **more):
+        loss, report = stateful.loss_and_report(session.sites["site-00"].device)
+        trainer = make_trainer(stateful.Aging(), loss=loss, sites=["site-00"], **more)
+        trainer.fit(steps, report)
+        return trainer.losses[steps]
+
+    safetensors.torch.save_file(as_if_written_here("stateful", session, wards), tmp_path / "run")
+    for steps in (9, 11):
+        assert run(steps, checkpoint=tmp_path / "run") == pytest.approx(run(steps), rel=1e-4)
 
 
 def test_saves_of_format_1_resume_and_are_replaced(session, wards, make_trainer):

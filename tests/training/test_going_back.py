@@ -2,12 +2,13 @@
 
 import itertools
 import os
+from concurrent.futures import Future
 
 import pytest
 import torch
 
 import farpoint as fp
-from farpoint.training import timeline
+from farpoint.training import snapshots, timeline
 from tests.training import one_machine
 from tests.training.one_machine import Counting, OneMachine, assert_same, cosine
 from tests.training.test_site_loss import as_if_large, either_size, fragile, sites, trainer_on
@@ -176,6 +177,56 @@ def test_edits_between_fits_outlive_a_site_that_died_meanwhile(sites, either_siz
         assert_same(trainer, expected.fit(9))
 
 
+def test_so_do_those_of_an_outer_optimizer(sites):
+    def outer_into(made):
+        return lambda weights: made.append(torch.optim.SGD(weights, 0.7, 0.5)) or made[-1]
+
+    def lower(optimizers):
+        for each in optimizers:
+            each.param_groups[0]["lr"] /= 10
+
+    optimizers, theirs = [], []
+    with sites.connect() as session:
+        given = {"average_every": 2, "scheduler": None, "on_site_loss": "continue"}
+        (trainer := trainer_on(session, outer_optimizer=outer_into(optimizers), **given)).fit(4)
+        lower(optimizers)
+        sites.kill("site-01")
+        trainer.fit(8)
+        expected = OneMachine(average_every=2, outer_optimizer=outer_into(theirs)).fit(4)
+        expected.drop("site-01")
+        lower(theirs)
+        assert_same(trainer, expected.fit(8))
+
+
+@pytest.mark.parametrize("killed_in", [2, 4])
+def test_a_replaced_tensor_goes_back_although_steps_issue_other_operations(sites, killed_in):
+    def averaging(site_of, before=lambda: None):
+        def loss(model, batch):
+            before()
+            value, site = one_machine.loss(model, batch), site_of(model, batch)
+            for _ in range(len(calls)):
+                value = value * 1
+            calls.append(None)
+            means[site] = 0.5 * means.get(site, 1) + value.detach()
+            return value / means[site]
+
+        calls, means = [], {}
+        return loss
+
+    def kill():
+        if next(numbers) == 3 * killed_in - 1:
+            sites.kill("site-01")
+
+    numbers = itertools.count(1)
+    with sites.connect() as session:
+        loss = averaging(lambda _, batch: batch["scans"].device, kill)
+        (trainer := trainer_on(session, loss=loss, on_site_loss="continue")).fit(8)
+        (lost,) = trainer.events
+        expected = OneMachine(scheduler=cosine, loss=averaging(lambda model, _: model))
+        expected.fit(lost.step).drop(lost.site)
+        assert_same(trainer, expected.fit(8))
+
+
 def test_a_report_that_a_lost_site_cuts_short_is_called_again(sites):
     def report(event):
         if isinstance(event, fp.StepDone):
@@ -188,6 +239,30 @@ def test_a_report_that_a_lost_site_cuts_short_is_called_again(sites):
     with sites.connect() as session:
         (trainer := trainer_on(session, on_site_loss="continue")).fit(6, report)
     assert finished == [1, 2, 3, 4, 5, 6]
+
+
+@pytest.mark.parametrize("look", ["evaluate", "read"])
+def test_and_on_resuming_it_is_cut_short_at_the_same_place(sites, tmp_path, look):
+    def script(session, steps, **more):
+        def report(event):
+            if isinstance(event, fp.StepDone):
+                if event.step == 4 and sites.pids("site-01"):
+                    sites.kill("site-01")
+                if look == "evaluate":
+                    trainer.evaluate()
+                elif "site-01" in trainer.sites:
+                    optimizers[-2].param_groups[0]["params"][0].sum().item()
+                finished.append(event.step)
+
+        optimizers, finished = [], []
+        given = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", **more}
+        trainer = trainer_on(session, optimizer=keeping(optimizers), **given)
+        trainer.fit(steps, report)
+        return finished
+
+    with sites.connect() as session:
+        assert script(session, 6) == [1, 2, 3, 4, 5, 6]
+        assert script(session, 7, sites=["site-00", "site-02"]) == [1, 2, 3, 4, 5, 6, 7]
 
 
 def test_a_returned_site_gets_what_the_run_kept_and_an_error_names_the_rest(sites):
@@ -211,6 +286,21 @@ def test_a_returned_site_gets_what_the_run_kept_and_an_error_names_the_rest(site
         sites.restart("site-01")
         with pytest.raises(fp.ObjectLost, match=r"loss\.scales"):
             take_back(trainer)
+
+
+def test_a_run_without_room_for_a_copy_does_not_go_back_past_its_fit(
+    cluster, make_trainer, monkeypatch
+):
+    def refused(snapshot):
+        (proof := Future()).set_exception(fp.QuotaExceeded("the site is full"))
+        return snapshots.Unconfirmed(snapshot, [proof])
+
+    one_machine.add_wards(cluster, name := "trainer-without-room")
+    (trainer := make_trainer(dataset=name)).fit(3)
+    monkeypatch.setattr(snapshots.Unconfirmed, "of", refused)
+    cluster.withdraw("site-01", name, [4])
+    with pytest.raises(fp.ObjectLost, match="no room for a copy"):
+        trainer.fit(1000)
 
 
 def test_a_second_fault_in_the_recovery_from_a_withdrawal_is_outlived(

@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import io
 import random
 import types
 
@@ -9,6 +10,7 @@ import monai
 import numpy as np
 import pytest
 import torch
+import tqdm
 from torch import nn
 
 import farpoint as fp
@@ -235,6 +237,22 @@ def test_so_does_a_model_with_state(make_trainer, tmp_path, where):
     assert interrupted(make, checkpoint=name, checkpoint_at=where) == unbroken.losses
 
 
+def test_evaluate_sets_back_a_loss_that_holds_a_file_and_leaves_its_bar(make_trainer):
+    class Logging(one_machine.Counting):
+        def __init__(self):
+            super().__init__()
+            self.log, self.bar = io.StringIO(), tqdm.tqdm(file=io.StringIO())
+
+        def __call__(self, model, batch):
+            self.bar.update()
+            print(self.calls, file=self.log)
+            return super().__call__(model, batch)
+
+    (trainer := make_trainer(loss=(loss := Logging()))).fit(2)
+    trainer.evaluate()
+    assert loss.calls == 6 < loss.bar.n
+
+
 def test_so_do_hooks(make_trainer, tmp_path):
     def make(**more):
         def damp(layer, inputs, output):
@@ -428,12 +446,17 @@ def test_reading_what_could_not_be_saved_is_an_error(make_trainer, tmp_path):
             last[scans.device] = scans * 1
             return (previous * scans).mean()
 
-        last = {}
+        lasts.append(last := {})
         return make_trainer(loss=scaled(factor), checkpoint=tmp_path / "run", **more)
 
+    lasts = []
     make().fit(2)
     with pytest.raises(fp.SetupError, match="may not leave its site"):
         make().fit(4)
+    (resumed := make()).fit(2)
+    lasts[-1].clear()
+    resumed.fit(4)
+    assert list(resumed.losses) == [1, 2, 3, 4]
 
 
 @pytest.mark.parametrize("source", [range(1, 99), torch.utils.data.DataLoader(range(1, 99))])

@@ -332,6 +332,15 @@ def test_a_run_whose_sums_would_cost_more_than_its_epsilon_is_refused(make_train
         make_trainer(privacy=fp.Privacy(epsilon=0.1, passes=200, clip=1), batch_size=2)
 
 
+def test_so_is_a_pass_for_which_interruptions_have_left_too_little():
+    privacy = fp.Privacy(epsilon=0.5, passes=4, clip=1)
+    spending = privacy_module.Spending.planned(privacy, accounting.DELTA, 2000)
+    with pytest.raises(fp.ReleaseRefused, match="the least that a site charges"):
+        for _ in range(100):
+            spending = spending.with_pass(0)
+            assert spending.noise**-2 >= 2000 * passes.SUM_COST_MIN
+
+
 def test_a_private_script_that_is_run_again_pays_nothing_twice(
     session, dataset, make_trainer, tmp_path
 ):

@@ -178,7 +178,84 @@ def recomputed_activations(make, crash):
     return (by_fits(make(loss=recomputing, micro_batch_size=8), crash),)
 
 
+def total_that_a_report_reads(make, crash):
+    def counted(model, batch):
+        value = loss(model, batch)
+        totals[value.device] = totals.get(value.device, 0) + value.detach()
+        return value
+
+    def report(event):
+        if event.step % 4 == 0:
+            log.append(([each.item() for each in totals.values()], trainer.evaluate()))
+            totals.clear()
+        crash(event.step)
+
+    totals, log = {}, []
+    (trainer := make(loss=counted)).fit(12, report)
+    return trainer, log
+
+
+def weights_that_a_report_uses(make, crash):
+    def report(event):
+        for number, optimizer in enumerate(optimizers[-3:]):
+            weight = (first := optimizer.param_groups[0]["params"][0]).detach().clamp_(-0.2, 0.2)
+            written.setdefault(number, torch.zeros(weight.shape, device=weight.device))
+            written[number].lerp_(weight, 0.1)
+            replaced[number] = 0.5 * replaced.get(number, 0) + weight
+            log.append(optimizer.state[first]["exp_avg"].norm().item())
+        log.append(torch.ones(2, device=weight.device).sum().item())
+        crash(event.step)
+
+    optimizers, written, replaced, log = [], {}, {}, []
+    (trainer := make(optimizer=keeping(optimizers))).fit(12, report)
+    return trainer, log, [each.tolist() for each in (*written.values(), *replaced.values())]
+
+
+def report_that_knows_it_is_repeated(make, crash):
+    def report(event):
+        if not trainer.is_catching_up:
+            optimizers[-1].param_groups[0]["params"][0].detach().mul_(0.9).sum().item()
+        crash(event.step)
+
+    optimizers = []
+    (trainer := make(optimizer=keeping(optimizers))).fit(12, report)
+    return (trainer,)
+
+
+class Remembering(nn.Sequential):
+    def forward(self, scans):
+        self.scores = super().forward(scans)
+        return self.scores
+
+
+def looks_at(trainer, crash, look):
+    seen = []
+    for steps in (6, 9, 12):
+        trainer.fit(steps)
+        crash(steps)
+        seen.append(look())
+    return trainer, seen
+
+
+def model_that_keeps_its_last_scores(make, crash):
+    trainer = make(Remembering(network()))
+    return looks_at(trainer, crash, lambda: (trainer.evaluate(), plain(trainer.model())))
+
+
+def equal_looks_before_another(make, crash):
+    def look():
+        before = trainer.evaluate(), trainer.evaluate()
+        factors[0] /= 2
+        return before, trainer.evaluate()
+
+    factors = [1.0]
+    trainer = make(loss=lambda model, batch: loss(model, batch) * factors[0])
+    return looks_at(trainer, crash, look)
+
+
 SCRIPTS = [
+    *(total_that_a_report_reads, weights_that_a_report_uses, report_that_knows_it_is_repeated),
+    *(model_that_keeps_its_last_scores, equal_looks_before_another),
     *(epoch_loop, plateau_in_a_report, cache_that_draws, loss_that_reads, event_that_a_report_sets),
     *(optimizer_with_an_attribute, average_in_a_hook, state_keyed_by_parameter),
     *(hook_that_loss_installs, skipped_loss_that_writes_to_the_script_s_tensor),
@@ -242,6 +319,17 @@ def test_unseeded_initial_weights_resume_with_a_word(make_trainer, tmp_path, cap
     assert "began with other values" in caplog.text
 
 
+def test_a_sweep_over_pytorch_s_seed_is_refused(make_trainer, tmp_path):
+    def make(seed):
+        torch.manual_seed(seed)
+        return make_trainer(nn.Linear(12, 2), checkpoint=tmp_path / "run")
+
+    make(1).fit(2)
+    assert make(1).step == 2
+    with pytest.raises(fp.SetupError, match="the model's weight"):
+        make(2)
+
+
 def test_other_class_weights_in_an_unseeded_model_are_refused(make_trainer, tmp_path):
     def make(weight):
         model = nn.Linear(12, 2)
@@ -291,6 +379,26 @@ def test_so_is_another_value_of_a_tensor_at_a_site(session, make_trainer, tmp_pa
         script(2.0)
 
 
+@pytest.mark.parametrize(
+    ("first", "again"),
+    [
+        (lambda x: x.clamp_(-0.2, 0.2), lambda x: x.clamp_(-0.3, 0.3)),
+        (lambda x: x.sum().item(), lambda x: x.sum().item() + x.max().item()),
+        (torch.Tensor.normal_, torch.Tensor.normal_),
+    ],
+    ids=["another write", "another read", "a draw"],
+)
+def test_a_report_that_cannot_be_repeated_is_refused(make_trainer, tmp_path, first, again):
+    def script(use):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / "run")
+        trainer.fit(3, lambda _: use(optimizers[-1].param_groups[0]["params"][0].detach()))
+
+    script(first)
+    with pytest.raises(fp.SetupError, match="the report of step 1"):
+        script(again)
+
+
 def test_another_metric_does_not_get_the_saved_answer(make_trainer, tmp_path):
     def script(power):
         trainer = make_trainer(checkpoint=tmp_path / "run")
@@ -303,7 +411,7 @@ def test_another_metric_does_not_get_the_saved_answer(make_trainer, tmp_path):
         script(2)
 
 
-def test_a_model_that_found_no_room_is_refused(make_trainer, tmp_path, monkeypatch):
+def test_a_model_that_found_no_room_is_refused(make_trainer, tmp_path, monkeypatch, caplog):
     def script():
         trainer = make_trainer(checkpoint=tmp_path / "run")
         for steps in (2, 4):
@@ -312,6 +420,7 @@ def test_a_model_that_found_no_room_is_refused(make_trainer, tmp_path, monkeypat
 
     monkeypatch.setattr(looks, "ROOM_BYTES_IN_A_FILE", 100)
     script()
+    assert caplog.text.count("no room for the model of step") == 1
     with pytest.raises(fp.SetupError, match="no room"):
         script()
 
@@ -358,8 +467,13 @@ def test_a_new_look_at_the_checkpoint_s_step_ends_catching_up(make_trainer, tmp_
 
 def test_a_script_that_goes_on_after_a_nan_does_so_again(make_trainer, tmp_path):
     def script(steps, name):
-        optimizers = []
-        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        def counted(model, batch):
+            calls.append(None)
+            return loss(model, batch)
+
+        optimizers, calls = [], []
+        given = {"loss": counted, "optimizer": keeping(optimizers)}
+        trainer = make_trainer(checkpoint=tmp_path / name, **given)
         trainer.fit(2)
         for rate in (torch.nan, 0.02):
             for each in optimizers:
@@ -368,7 +482,7 @@ def test_a_script_that_goes_on_after_a_nan_does_so_again(make_trainer, tmp_path)
                 trainer.fit(steps)
             except fp.OperationFailed as error:
                 errors.append(str(error))
-        return plain(trainer.model())
+        return plain(trainer.model()), len(calls) - len(trainer.losses) * 3
 
     errors = []
     script(6, "run")

@@ -18,7 +18,7 @@ import threading
 import weakref
 from array import array
 from collections import deque
-from collections.abc import Callable, Hashable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any, TypeAlias, TypeVar
 
 import msgspec
@@ -65,7 +65,9 @@ class Account(msgspec.Struct, array_like=True, gc=False):
     is_whole: bool = False
     """Otherwise an exception ended it."""
     writes: bool = False
-    """Whether it wrote to a tensor of an earlier call."""
+    """Whether an aside wrote to a tensor from before it."""
+    pauses: int = 0
+    """Those that an aside has come back from."""
 
 
 class CutShort(BaseException):
@@ -247,6 +249,7 @@ class Aside(_Call):
         """`known` gives tensors that are told apart by their places, whatever made them."""
         super().__init__(witness, past)
         self.is_dry, self.account.is_whole = past is not None, True
+        self.has_record = past is not None and (past.events > 0 or not past.is_whole)
         self._serial = serial
         self._places = functools.cache(
             lambda: {location_of(each)[0]: str(at) for at, each in enumerate(known())}
@@ -257,6 +260,11 @@ class Aside(_Call):
         """Whether what it has issued so far is neither nothing nor all that it issued before."""
         digest = self.hash.intdigest()
         return bool(self.past and self.account.events and digest != self.past.digest)
+
+    def check_pause(self) -> None:
+        past = self.past
+        if self.is_dry and past and not past.is_whole and self.account.pauses >= past.pauses:
+            raise CutShort
 
     def is_watched(self, storage: Storage) -> bool:
         kept = self.witness._kept.get(storage)
@@ -287,6 +295,10 @@ class Aside(_Call):
 
 class _AsideSection(_Section):
     call: Aside
+
+    def withholds(self, storages: Sequence[Storage]) -> bool:
+        aside = self.call
+        return aside.is_dry and aside.has_record and any(map(aside.is_watched, storages))
 
     def take(self, *issued: issue.Issued) -> None:
         if any(self.call.is_watched(storage) for each in issued for storage in each[3]):
@@ -385,13 +397,16 @@ class Witness:
         if not isinstance(section, _AsideSection):
             yield
             return
+        aside = section.call
+        aside.check_pause()
         try:
             issue.set_capture(thread, section.outer)
-            section.call.witness._hide(section.call)
+            aside.witness._hide(aside)
             yield
+            aside.account.pauses += 1
         finally:
             issue.set_capture(thread, section)
-            section.call.witness._unhide(section.call)
+            aside.witness._unhide(aside)
 
     def hollow_out(self, tensor: Tensor) -> None:
         """In a dry block: its value is that of an earlier moment."""
@@ -450,14 +465,14 @@ class Witness:
                 self._kept.setdefault(storage, kept)
 
     def _unhide(self, aside: Aside | None = None) -> None:
-        if aside and not (aside.is_dry and aside.past and aside.past.events):
+        if aside and not (aside.is_dry and aside.has_record):
             return
         for kept in self._hidden:
             if kept.is_hollow and (storage := kept._storage()):
                 storage.place = kept._home
 
     def _hide(self, aside: Aside | None = None) -> None:
-        if aside and not (aside.past and aside.past.events):
+        if aside and not aside.has_record:
             return
         self._hidden = [each for each in list(self._kept.values()) if each.is_hollow]
         for kept in self._hidden:

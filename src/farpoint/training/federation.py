@@ -2,7 +2,7 @@
 
 import functools
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager
 from typing import Any
@@ -196,16 +196,19 @@ class Federation:
             answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
         return answers
 
-    def sites_with_bad_gradients(self) -> list[str]:
-        """Those whose next gradient is not finite. The federation is of no use afterwards."""
-        answers = []
-        with self._drawing():
+    def gradients(self, past: fp.Witness.Account | None) -> dict[str, list[Tensor]]:
+        """Each site's next, with its statistics. The federation is of no use afterwards."""
+
+        def differentiate() -> dict[str, list[Tensor]]:
+            found = {}
             for member, batches in zip(self.members, self._batches, strict=True):
                 _, gradients = member.learner.differentiate(batches.at(self.step))
                 tensors = [each for each in gradients if each is not None]
-                tensors += _statistics(member.learner.model)
-                answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
-        return not_finite(answers)
+                found[member.site.name] = tensors + _statistics(member.learner.model)
+            return found
+
+        with self._drawing():
+            return self._witness.call(differentiate, past=past)
 
     def _outer_for(self, members: Iterator[Member], parameters: Any) -> Optimizer:
         """The next member's outer optimizer, which lasts as its own does, on these parameters."""
@@ -254,6 +257,10 @@ def parts_for(site: str, start: Snapshot, names: Sequence[str]) -> dict[str, Fro
 
 def not_finite(answers: list[tuple[str, Future[Tensor]]]) -> list[str]:
     return sorted({site for site, answer in answers if not answer.result()})
+
+
+def sites_not_finite_in(tensors: Mapping[str, list[Tensor]]) -> list[str]:
+    return not_finite([(site, x) for site, own in tensors.items() for x in _finiteness(own)])
 
 
 def _finiteness(tensors: list[Tensor]) -> list[Future[Tensor]]:

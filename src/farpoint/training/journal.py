@@ -31,7 +31,7 @@ class Stepped(_Entry, tag=0):
     losses: list[float] | None = None
     is_reported: bool = False
     of_report: fp.Witness.Account | None = None
-    """What its report did with the run's tensors, if anything."""
+    """Only if its report used the run's tensors, or a loss cut it short."""
 
 
 class Regrouped(_Entry, tag=1):
@@ -68,7 +68,20 @@ class Failed(_Entry, tag=5):
     message: str
 
 
-Entry = Stepped | Regrouped | Told | Adjusted | FitBegan | Failed
+class Restored(_Entry, tag=6):
+    """The run went on from a checkpoint of format 1, with what that kept of Python's state."""
+
+    shared: bytes
+    of_models: dict[str, bytes]
+
+
+class Probed(_Entry, tag=7):
+    """Each site's loss was called once more, to find the gradients that hold a NaN."""
+
+    account: fp.Witness.Account
+
+
+Entry = Stepped | Regrouped | Told | Adjusted | FitBegan | Failed | Restored | Probed
 
 
 class Look(msgspec.Struct, array_like=True):

@@ -40,12 +40,19 @@ class Copies:
         dropped, pairs = {}, []
         for kept, copy in self._copies:
             if kept.whole() is None:
-                dropped[kept.device, kept.role] = copy
+                dropped[kept] = copy
             elif kept.is_written:
                 pairs.append((kept, copy))
-        for kept in _of_steps(self._witness, known) if dropped else ():
-            if kept.is_made and kept.call > self._calls and (kept.device, kept.role) in dropped:
-                pairs.append((kept, dropped[kept.device, kept.role]))
+        made = _of_steps(self._witness, known) if dropped else []
+        later = [each for each in made if each.is_made and each.call > self._calls]
+        for device in {each.device for each in dropped}:
+            olds, news = ([x for x in own if x.device == device] for own in (dropped, later))
+            alike, unclear = _matched(olds, news)
+            pairs += [(new, dropped[old]) for old, new in alike]
+            if unclear:
+                with self._witness.dry():
+                    for each in unclear:
+                        each.is_hollow = True
         for kept, copy in pairs:
             with contextlib.suppress(*LOSSES):
                 _fill(self._witness, kept, copy.clone())
@@ -70,6 +77,10 @@ def for_checkpoint(
         for site, own in values.items()
     }
     return parts, {name: each.value() for name, each in digests.items()}
+
+
+def has_made(witness: fp.Witness, known: list[Tensor]) -> bool:
+    return any(each.is_made or each.is_written for each in _of_steps(witness, known))
 
 
 def are_among(parts: Iterable[str]) -> bool:
@@ -102,9 +113,31 @@ def copy_over(
     """What the run had at a site that was lost gets the value of its like at another."""
     own = [each for each in _of_steps(witness, known) if each.is_made or each.is_written]
     gone = {each.role: each for each in own if each.device == target and each.is_missing}
-    alike = {each.role: each for each in own if each.device == source and each.role in gone}
-    for kept, whole in _leaving(alike.values()):
-        _fill(witness, gone[kept.role], whole.to(target))
+    present = {each.role: each for each in own if each.device == source}
+    successors = dict(_matched(list(present.values()), list(gone.values()))[0])
+    for kept, whole in _leaving(successors):
+        _fill(witness, successors[kept], whole.to(target))
+
+
+def _matched(olds: list[Kept], news: list[Kept]) -> tuple[list[tuple[Kept, Kept]], list[Kept]]:
+    """Pairs that stand for the same, and the new ones that could stand for several.
+
+    Roles differ where steps issue other operations, as with random flips. Order then decides.
+    """
+    by_role, roles = {each.role: each for each in olds}, {each.role for each in news}
+    pairs, unclear = [(by_role[new.role], new) for new in news if new.role in by_role], []
+    olds = [each for each in olds if each.role not in roles]
+    news = [each for each in news if each.role not in by_role]
+    for kind in {each.role[::2] for each in olds}:
+        some, others = (
+            sorted((x for x in own if x.role[::2] == kind), key=lambda x: (x.call, x.role))
+            for own in (olds, news)
+        )
+        if len(some) == len(others):
+            pairs += zip(some, others, strict=True)
+        else:
+            unclear += others
+    return pairs, unclear
 
 
 def _of_steps(witness: fp.Witness, known: list[Tensor]) -> list[Kept]:

@@ -22,7 +22,8 @@ from farpoint.training.kept_local import named_tensors
 from farpoint.training.member import Member
 from farpoint.training.reachable import is_plain
 from farpoint.training.replication import copy_on, loose_tensors, renaming
-from farpoint.training.state import Frozen, Snapshot
+from farpoint.training.roster import log
+from farpoint.training.state import Snapshot, decoded, encoded
 from farpoint.training.timeline import Timeline
 
 ROOM_BYTES_IN_A_FILE, ROOM_BYTES_AT_SITES = 256 << 20, 16 << 20
@@ -32,7 +33,7 @@ _CPU = torch.device("cpu")
 class Looks:
     def __init__(self, looks: list[Look], room_bytes: int, *, is_strict: bool) -> None:
         """It adds to the journal's own list."""
-        self._all, self._is_strict = looks, is_strict
+        self._all, self._is_strict, self._has_warned = looks, is_strict, False
         self.room_bytes = room_bytes - sum(len(each.result or b"") for each in looks)
         self._unasked: dict[int, list[Look]] = {}
         self._asked: dict[int, list[Look]] = {}
@@ -58,8 +59,16 @@ class Looks:
     def keep_model(self, look: Look) -> None:
         """A step's model takes room once, however often it is asked for."""
         of_step = itertools.takewhile(lambda each: each.step == look.step, reversed(self._all))
-        if look not in of_step:
-            self.keep(look)
+        if look in of_step:
+            return
+        if not look.result and not self._has_warned:
+            self._has_warned = True
+            log.warning(
+                "the checkpoint has no room for the model of step %d, so a script that is run "
+                "again cannot ask for it: call model() only if not `trainer.is_catching_up`",
+                look.step,
+            )
+        self.keep(look)
 
     def _answers(self, saved: Look, asked: Look) -> bool:
         shared = saved.code.keys() & asked.code.keys() if self._is_strict else ()
@@ -94,25 +103,14 @@ def encoded_model(model: nn.Module, room_bytes: int) -> bytes | None:
     tensors = [each for _, each in named_tensors(model)]
     if sum(each.nbytes for each in tensors) > room_bytes or not all(x.is_cpu for x in tensors):
         return None
-    frozen = Frozen.of(tensors)
-    segments = [
-        (str(x.dtype), x.view(torch.uint8).numpy().tobytes()) for x in frozen.local if len(x)
-    ]
-    empty = [(str(each.dtype), b"") for each in frozen.local if not len(each)]
-    return msgspec.msgpack.encode([frozen.outline, segments + empty])
+    return encoded(tensors)
 
 
 def decoded_model(data: bytes, member: Member) -> nn.Module:
     """A copy of the member's model, as Python has it now, with those values."""
-    outline, segments = msgspec.msgpack.decode(data)
-    local = []
-    for name, content in segments:
-        dtype = getattr(torch, name.removeprefix("torch."))
-        empty = torch.empty(0, dtype=dtype)
-        local.append(torch.frombuffer(bytearray(content), dtype=dtype) if content else empty)
     model = member.learner.model
     given = {id(each): each for each in loose_tensors(model) if not each.is_cpu}
-    pairs = zip(named_tensors(model), Frozen(outline, [], local).thawed(_CPU), strict=True)
+    pairs = zip(named_tensors(model), decoded(data), strict=True)
     for (_, own), value in pairs:
         is_parameter = isinstance(own, nn.Parameter)
         given[id(own)] = nn.Parameter(value, own.requires_grad) if is_parameter else value

@@ -55,9 +55,7 @@ def _traced(
             f"Python. The model is that of step {timeline.step}, and {_UNSAVED}"
         )
     _take_again_until(timeline, step - 1, settings)
-    with timeline.changing():
-        timeline.steps_issued += 1
-        sites = timeline.federation.sites_with_bad_gradients()
+    sites = timeline.sites_with_bad_gradients()
     for each in _take_again_until(timeline, step - 1, settings):
         timeline.losses[each.step] = each.loss_values()
         each.entry.losses = list(each.loss_values().values())

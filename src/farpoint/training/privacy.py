@@ -100,6 +100,7 @@ class Spending:
             )
         if passes / noise**2 > left:
             noise = math.sqrt(passes / left) * (1 + 1e-9)
+        self._check_least(noise**-2 / self.steps_per_pass)
         return dataclasses.replace(self, noise=noise, training_cost=self.training_cost + noise**-2)
 
     def with_evaluation(self, step: int | None) -> "Spending":
@@ -114,7 +115,16 @@ class Spending:
                 f"this run has made the {self.evaluations} evaluations that its epsilon covers. "
                 "For more in another run, give fp.Privacy(evaluations=...)"
             )
+        self._check_least(self.evaluation_noise**-2)
         return dataclasses.replace(self, evaluations=self.evaluations + 1)
+
+    def _check_least(self, sum_cost: float) -> None:
+        """Passes that were paid for twice, or an earlier release's plan, may leave too little."""
+        if sum_cost < SUM_COST_MIN:
+            raise fp.ReleaseRefused(
+                f"what is left of epsilon={self.privacy.epsilon:g} does not cover the least that "
+                "a site charges for each sum. `model()` gives the model so far"
+            )
 
 
 def _training_share(privacy: Privacy) -> float:

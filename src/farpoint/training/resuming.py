@@ -8,12 +8,13 @@ checkpoint's tensors fill the hollow ones.
 import contextlib
 import dataclasses
 from collections.abc import Callable, Generator, Iterator
+from typing import Any
 
 import torch
 from torch import Tensor
 
 import farpoint as fp
-from farpoint.training import kept
+from farpoint.training import format_1_state, kept
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.journal import (
     Adjusted,
@@ -21,22 +22,21 @@ from farpoint.training.journal import (
     Failed,
     FitBegan,
     Journal,
+    Probed,
     Regrouped,
+    Restored,
     Stepped,
     Told,
 )
-from farpoint.training.reachable import PLAIN
 from farpoint.training.records import Records
 from farpoint.training.reporting import Stopped
+from farpoint.training.roster import LOSSES
 from farpoint.training.stand_ins import StandIn
-from farpoint.training.state import Frozen, Moment, Snapshot
+from farpoint.training.state import Frozen, Moment, Snapshot, decoded, encoded
 from farpoint.training.timeline import Timeline
-from farpoint.training.untouched import found_from
 
 READ_ONLY = "tensors that are only read"
 """The name of a checkpoint's note with their digests."""
-STATE_OF_FORMAT_1 = ("state of loss", "state of model")
-"""The parts in which that format kept what it had found of Python's state."""
 _UNKNOWN = fp.Witness.Account(is_whole=True)
 
 
@@ -50,6 +50,9 @@ class Resumption:
         self._session, self._timeline, self._is_strict = session, timeline, strict
         self._is_verified, self._runs_blind = bool(start.journal), False
         self._position = 0
+        self._to_restore: Restored | None = None
+        self._given: dict[str | None, dict[str, Any]] = {}
+        """For format 1: the objects from before the first step, the shared and each model's."""
         self._snapshots: dict[int, Snapshot] = {}
         holders = sorted(start.parts.keys() & timeline.datasets.keys())
         if not holders:
@@ -88,6 +91,8 @@ class Resumption:
 
         It gives the events that were reported, each with its entry and the journal's length then.
         """
+        if not self.has_begun and (self._to_restore or Restored in map(type, self._entries)):
+            self._given = self._objects()
         self.has_begun = True
         while self._goes_on(steps):
             try:
@@ -103,13 +108,17 @@ class Resumption:
 
     @contextlib.contextmanager
     def repeating(self, aside: fp.Witness.Aside, step: int) -> Iterator[None]:
-        """Around a report. If it has ended catching up, the rest of it is new."""
-        has_answers = True
+        """Around a report. One that a loss had cut short ends at the same place."""
+        was_cut_short, has_answers = aside.past and not aside.past.is_whole, True
         try:
             yield
-        except Stopped as stopped:
-            if has_answers := not isinstance(stopped.reason, fp.Witness.CutShort):
+        except LOSSES:
+            if not (was_cut_short and aside.is_dry):
                 raise
+        except Stopped as stopped:
+            if not isinstance(stopped.reason, fp.Witness.CutShort):
+                raise
+            has_answers = bool(was_cut_short)
         finally:
             if not has_answers or (aside.is_dry and aside.differs and self._is_strict):
                 self._refuse_report(step)
@@ -134,9 +143,12 @@ class Resumption:
         if kept.differs(timeline.witness, timeline.known_tensors(), digests):
             with timeline.changing():
                 self._differs("the value of a tensor at a site that loss reads")
-        if self._runs_blind:
+        if self._to_restore:
             with timeline.changing():
-                self._check_numbers_of_format_1()
+                lacking = self._restore(self._to_restore)
+                if lacking and not self._runs_blind:
+                    self._refuse_without(lacking[0])
+            timeline.note(self._to_restore)
         if not self._is_verified:
             for name, member in timeline.members.items():
                 if parts := self.start.parts.get(name):
@@ -146,29 +158,45 @@ class Resumption:
         moment = Moment(len(timeline.journal.entries), -1, 0, has_settings=True)
         return dataclasses.replace(self.start, moment=moment)
 
-    def _check_numbers_of_format_1(self) -> None:
-        """Its steps have rebuilt their own state, but not what a report had set."""
-        timeline = self._timeline
-        models = {name: each.learner.model for name, each in timeline.members.items()}
-        found = found_from(
-            {"loss": timeline.recipe.loss, "scheduler": timeline.recipe.scheduler, **models}
-        )
-        now = {repr(each.value) for each in found if isinstance(each.value, PLAIN)}
-        parts = self.start.parts[next(iter(models))]
-        for part in parts.keys() & STATE_OF_FORMAT_1:
-            for path, key, value, _ in parts[part].thawed(torch.device("cpu")):
-                if isinstance(value, int | float | str) and repr(value) not in now:
-                    raise fp.SetupError(
-                        f"{self.title} is of an earlier release, and its run had set {key!r} of "
-                        f"{path} to {value!r}, which its steps do not repeat. Set that in the "
-                        "script, and give check_code=False"
-                    )
+    def _objects(self) -> dict[str | None, dict[str, Any]]:
+        recipe, members = self._timeline.recipe, self._timeline.members
+        devices = {name: each.site.device for name, each in members.items()}
+        roots: dict[str | None, Any] = {k: {"model": x.learner.model} for k, x in members.items()}
+        roots[None] = {"loss": recipe.loss, "scheduler": recipe.scheduler, "model": recipe.model}
+        return {name: format_1_state.objects_from(own, devices) for name, own in roots.items()}
+
+    def _restore(self, entry: Restored) -> list[str]:
+        """Gives what the checkpoint lacks. Its steps have rebuilt that, if they could be run."""
+        witness, now = self._timeline.witness, self._objects()
+        devices = {name: each.site.device for name, each in self._timeline.members.items()}
+
+        def restore() -> list[str]:
+            lacking = []
+            for name, data in [(None, entry.shared), *entry.of_models.items()]:
+                if name in now:
+                    objects = now[name] | self._given.get(name, {})
+                    lacking += format_1_state.restore(decoded(data), objects, devices, witness)
+            return lacking
+
+        return witness.call(restore, past=None)
+
+    def _refuse_without(self, name: str) -> None:
+        if self._is_strict:
+            raise fp.SetupError(
+                f"{self.title} is of an earlier release, and could not hold {name}, which its run "
+                "had changed. If your code only stores that, give check_code=False"
+            )
 
     def _make_up_journal(self) -> None:
         """For a checkpoint of an earlier release. Its steps are run only if they had state."""
         timeline, parts = self._timeline, self.start.parts
-        has_state = any(name in own for own in parts.values() for name in STATE_OF_FORMAT_1)
-        self._runs_blind = has_state and self._is_strict
+        shared = _state_in(next(iter(parts.values())), format_1_state.SHARED)
+        of_models = {name: _state_in(own, format_1_state.OF_MODEL) for name, own in parts.items()}
+        if shared or any(of_models.values()):
+            self._runs_blind = True
+            self._to_restore = Restored(
+                encoded(shared), {name: encoded(own) for name, own in of_models.items()}
+            )
         timeline.go_on_from(None, parts.keys() & timeline.datasets.keys())
         (first,) = timeline.journal.entries
         assert isinstance(first, Regrouped)
@@ -216,6 +244,12 @@ class Resumption:
             self._regroup(entry)
         elif isinstance(entry, Told):
             event = (SiteLost if entry.is_loss else SiteReturned)(*entry.fields)
+        elif isinstance(entry, Probed):
+            timeline.steps_issued += 1
+            with contextlib.suppress(fp.Witness.CutShort):
+                timeline.federation.gradients(entry.account)
+        elif isinstance(entry, Restored):
+            self._restore(entry)
         elif isinstance(entry, Adjusted):
             for name in entry.outlines.keys() & timeline.members.keys():
                 timeline.members[name].adjust(Frozen(entry.outlines[name], [], []))
@@ -233,6 +267,8 @@ class Resumption:
         entry.settings = settings
         if entry.account or self._runs_blind:
             self._run_python(entry, step)
+        else:
+            timeline.witness.calls += 1
         if not entry.account:
             federation.pass_over()
         if entry.losses is None:
@@ -246,8 +282,9 @@ class Resumption:
             self._timeline.federation.advance(past)
         except fp.Witness.CutShort:
             if past.is_whole:
-                self._differs(f"the values that loss reads in step {step}, or does not hold them")
-                entry.account = None
+                if entry.account:
+                    self._differs(f"the values that loss reads in step {step}, or lacks them")
+                entry.account, self._runs_blind = None, False
                 return
         except Exception:
             if past.is_whole:
@@ -287,9 +324,14 @@ class Resumption:
         if self._is_strict:
             raise fp.SetupError(
                 f"{self.title} is of a run that differs in {what}. To resume it, run the same "
-                "script from its start, with the same reports and edits between fits. Use another "
-                "checkpoint to start afresh, or give check_code=False to go on all the same"
+                "script from its start, with the same reports and edits between fits: a loop must "
+                "not begin at `trainer.step`. Use another checkpoint to start afresh, or give "
+                "check_code=False to go on all the same"
             )
+
+
+def _state_in(parts: dict[str, Frozen], name: str) -> list[Any]:
+    return parts[name].thawed(torch.device("cpu")) if name in parts else []
 
 
 def _copied(parts: dict[str, Frozen], device: torch.device) -> dict[str, Frozen]:

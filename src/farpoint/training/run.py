@@ -264,7 +264,7 @@ class Run:
         if saving and (self.step % saving.every == 0 or saving.is_owed):
             self._catch_up()
             self._begin_saving(self.spending)
-        elif self._keeps_one_copy and self.federation.is_between_rounds:
+        elif self._must_secure or (self._keeps_one_copy and self.federation.is_between_rounds):
             self._catch_up()
             self._mark_edits()
         else:
@@ -276,6 +276,15 @@ class Run:
             self._report_losses(STEPS_AHEAD_MAX)
         timeline.restore_point.settle(waits=False)
         self._take_back_returned()
+
+    @property
+    def _must_secure(self) -> bool:
+        """Tensors that the first round has made have no earlier value to go back to."""
+        if self.step != self._recipe.settings.average_every or self.spending:
+            return False
+        timeline = self.timeline
+        losses = [loss for each in timeline.unreported for loss in each.losses.values()]
+        return kept.has_made(timeline.witness, timeline.known_tensors() + losses)
 
     def _renew_restore_point(self) -> None:
         timeline = self.timeline
@@ -508,9 +517,12 @@ class Run:
             self._aside = aside
             with self.timeline.witness.watching(aside):
                 self._reporter.tell(event)
+        except LOSSES:
+            aside.account.is_whole = False
+            raise
         finally:
             self._aside = None
-            if aside.account.events and not aside.is_dry:
+            if not aside.is_dry and (aside.account.events or not aside.account.is_whole):
                 entry.of_report = aside.account
 
     def _check_whole(self) -> None:

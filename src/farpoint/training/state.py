@@ -1,10 +1,12 @@
 """Training state, frozen: a description in JSON's types, and the tensors' values packed."""
 
+import json
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NoReturn, Self
 
+import msgspec
 import numpy as np
 import torch
 from torch import Tensor
@@ -42,6 +44,26 @@ class Frozen:
             "local": iter(packing.unpack([each.cpu() for each in self.local], forms["local"])),
         }
         return _filled(self.outline, tensors)
+
+
+def encoded(value: Any) -> bytes:
+    """Of nested values whose tensors are all in this process."""
+    packed = Frozen.of(value)
+    segments = [
+        (str(x.dtype), x.view(torch.uint8).numpy().tobytes() if len(x) else b"")
+        for x in packed.local
+    ]
+    return msgspec.msgpack.encode([json.dumps(packed.outline), segments])
+
+
+def decoded(data: bytes) -> Any:
+    outline, segments = msgspec.msgpack.decode(data)
+    local = []
+    for name, content in segments:
+        dtype = getattr(torch, name.removeprefix("torch."))
+        empty = torch.empty(0, dtype=dtype)
+        local.append(torch.frombuffer(bytearray(content), dtype=dtype) if content else empty)
+    return Frozen(json.loads(outline), [], local).thawed(torch.device("cpu"))
 
 
 @dataclass

@@ -24,6 +24,9 @@ Terms = dict[str, Any]
 _PINS = "pins"
 CODE, CONDITION = "code", "what where computes"
 _INITIAL, GENERATORS = "initial values", "initial states of generators"
+_SEED = "seed of the initial values"
+_CHOSEN_SEED_MAX = 1 << 32
+"""The seed that PyTorch draws for a process is larger, except once in millions of times."""
 _BY_COUNT = ("records", "batch sizes")
 _EARLIER_SETTINGS: Terms = {
     "privacy": None,
@@ -57,7 +60,12 @@ def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> T
     for name, term in by_site.items():
         terms[name] = saved.get(name, {}) | {site: term(each) for site, each in datasets.items()}
     terms[_INITIAL] = saved.get(_INITIAL) or {name: of_tensor(each) for name, each in tensors}
+    terms[_SEED] = saved.get(_SEED, None if saved else _chosen_seed())
     return terms
+
+
+def _chosen_seed() -> int | None:
+    return torch.initial_seed() if torch.initial_seed() < _CHOSEN_SEED_MAX else None
 
 
 def pins_in(saved: Terms, selections: Mapping[str, Selection]) -> dict[str, Pin]:
@@ -74,7 +82,7 @@ def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], sour
     """A checkpoint of an earlier release lacks some terms, and gains them when it is replaced."""
     saved = _EARLIER_SETTINGS | saved
     smaller = {site for site, each in datasets.items() if each.has_withdrawals}
-    for name in [name for name in terms if name in saved and name not in (_PINS, _INITIAL)]:
+    for name in [name for name in terms if name in saved and name not in (_PINS, _INITIAL, _SEED)]:
         old, new = saved[name], terms[name]
         if isinstance(old, dict) and isinstance(new, dict):
             keys = (old.keys() & new.keys()) - (smaller if name in _BY_COUNT else set())
@@ -110,6 +118,9 @@ def check_same_start(start: Snapshot, model: nn.Module, source: str) -> None:
         last = next(iter(start.parts.values()))["buffers"].thawed(torch.device("cpu"))
         pairs = zip(buffers, last, strict=False)
         refused = [name for name, each in pairs if name in other and of_tensor(each) == saved[name]]
+    seeds = {start.notes["terms"].get(_SEED), _chosen_seed()}
+    if len(seeds) == 2 and None not in seeds:
+        refused = refused or other
     if refused:
         raise fp.SetupError(
             f"{source} is of a run that differs in the model's {refused[0]}. Use another "

@@ -17,9 +17,9 @@ from torch import Tensor
 
 import farpoint as fp
 from farpoint.training import kept
-from farpoint.training.federation import Federation, parts_for
+from farpoint.training.federation import Federation, parts_for, sites_not_finite_in
 from farpoint.training.issued import Issued
-from farpoint.training.journal import Adjusted, Entry, Journal, Regrouped, Stepped
+from farpoint.training.journal import Adjusted, Entry, Journal, Probed, Regrouped, Stepped
 from farpoint.training.learner import LOSS, Recipe
 from farpoint.training.member import Member
 from farpoint.training.records import Records
@@ -33,9 +33,9 @@ READ_BYTES_MAX = 256 << 20
 _NEW_TRAINER = "make a new Trainer, which goes on from the last checkpoint"
 _CUT_SHORT = fp.OperationFailed, f"a step was cut short, so the sites may disagree: {_NEW_TRAINER}"
 _HOLLOW = (
-    "this tensor has no value, since a step before the checkpoint made or changed it. Leave it "
-    "alone while `trainer.is_catching_up`. Afterwards it has one, unless it may not leave its "
-    "site, that site was lost, or the checkpoint is of an earlier release"
+    "this tensor has no value, since a step before the checkpoint made or changed it, or one that "
+    "was dropped. Leave it alone while `trainer.is_catching_up`. Afterwards it has one, unless it "
+    "may not leave its site, that site was lost, or the checkpoint is of an earlier release"
 )
 
 
@@ -115,6 +115,16 @@ class Timeline:
         by_site = dict(zip(self.federation.names, losses, strict=True))
         return Issued(self.step, by_site, entry=entry)
 
+    def sites_with_bad_gradients(self) -> list[str]:
+        """Those whose next gradient is not finite. The run must go back afterwards."""
+        with self.changing():
+            self.steps_issued += 1
+            try:
+                gradients = self.federation.gradients(None)
+            finally:
+                self.note(Probed(self.witness.account))
+            return sites_not_finite_in(gradients)
+
     def settings(self) -> dict[str, Frozen]:
         return {name: member.settings() for name, member in self.members.items()}
 
@@ -150,6 +160,9 @@ class Timeline:
         if self._outlives_sites:
             self.restore_point = RestorePoint(self._confirm_now())
         else:
+            # The old one goes first, even if the sites then have no room for the new.
+            self.restore_point.settle(waits=True)
+            self.restore_point = RestorePoint()
             self.restore_point.move_to(self.restore_point.successor(self.snapshot()))
 
     def restart(self) -> None:
@@ -182,6 +195,17 @@ class Timeline:
 
     def regroup(self, start: Snapshot | None, datasets: list[Records], entry: Regrouped) -> None:
         """In a dry block the entry says what happened, and otherwise it is filled in."""
+        stays = start and start.moment and start.moment.steps_issued == self.steps_issued
+        outers = [each.outer[0] for each in self.members.values() if each.outer and stays]
+        # With no step to drop, the script's edits hold. An outer optimizer is loaded all the same.
+        groups = [(group, dict(group)) for each in outers for group in each.param_groups]
+        try:
+            self._regroup(start, datasets, entry)
+        finally:
+            for group, values in groups:
+                group.update(values | {"params": group["params"]})
+
+    def _regroup(self, start: Snapshot | None, datasets: list[Records], entry: Regrouped) -> None:
         names = [each.site.name for each in datasets]
         if hasattr(self, "federation"):
             self.federation.generators.put_away()

@@ -19,6 +19,7 @@ from farpoint.training import (
     arguments,
     checkpoints,
     consensus,
+    format_1_state,
     independence,
     kept,
     lineage,
@@ -42,7 +43,6 @@ from farpoint.training.reachable import Found
 from farpoint.training.records import Pin, Records, Selection
 from farpoint.training.replication import copy_on
 from farpoint.training.reporting import Stopped
-from farpoint.training.resuming import STATE_OF_FORMAT_1
 from farpoint.training.run import MODEL_CHANGED, Run
 from farpoint.training.saving import Saving
 from farpoint.training.settings import (
@@ -399,7 +399,7 @@ class Trainer(Generic[M]):
     def _to_look_at(self, *, in_full: bool) -> Federation:
         """Before the first `fit`, a checkpoint's tensors serve, unless Python's state matters."""
         if start := self._unbegun:
-            of_format_1 = any(STATE_OF_FORMAT_1[1] in own for own in start.parts.values())
+            of_format_1 = any(format_1_state.OF_MODEL in own for own in start.parts.values())
             if not (in_full or start.notes.get(MODEL_CHANGED, of_format_1)):
                 return looks.view_of(start, self._run.timeline)
             self._run.fit(start.step, None, lambda _: None)

@@ -35,6 +35,10 @@ class Capture(dict[Courier, Hold]):
     def uploaded(self, tensor: torch.Tensor, storage: Storage) -> None:
         """The uploads that created `storage` carried this tensor's value."""
 
+    def withholds(self, storages: Sequence[Storage]) -> bool:
+        """Whether an instruction that names these is never sent, and so needs no living site."""
+        return False
+
 
 captures: dict[int, Capture] = {}
 """By the id of the thread."""
@@ -122,8 +126,10 @@ def issue(
     place: Place, instruction: ins.Instruction, note: Note, storages: Sequence[Storage]
 ) -> None:
     courier, stream, _ = place
-    courier.reserve(stream, note)
-    if captures and (capture := current_capture()) is not None:
+    capture = current_capture() if captures else None
+    if not (stream.failure and capture is not None and capture.withholds(storages)):
+        courier.reserve(stream, note)
+    if capture is not None:
         capture.take((place, instruction, note, storages))
     else:
         courier.submit(((stream, instruction, note),))
