@@ -93,3 +93,29 @@ def test_kornia_sees_extreme_values_in_a_function_of_one_record(make_cluster):
     with cluster.connect() as session:
         total = session.sites["site-00"].private("extreme").sum(edge, range(10), noise=0).cpu()
     torch.testing.assert_close(total, 10 * edge({"x": scans[0]}))
+
+
+@differs("whether it was written at the first site between the two moves is not known")
+@pytest.mark.parametrize("is_fetched", [False, True])
+def test_modules_that_leave_a_site_one_by_one_go_on_sharing_a_buffer(session, is_fetched):
+    def program(device):
+        stays_here = is_fetched or device.type == "cpu"
+        last = "cpu" if stays_here else session.sites["site-01"].device
+        one, other = nn.BatchNorm1d(4), nn.BatchNorm1d(4)
+        other.running_mean = one.running_mean
+        for target in (device, last):
+            one.to(target)
+            other.to(target)
+        one(torch.randn(3, 4).to(last))
+        return other.running_mean
+
+    assert_matches(program, session)
+
+
+@differs("a transform's wrapper is no pointer, so its device reads as the site's")
+def test_kornia_takes_its_branch_for_the_cpu_under_a_transform(session):
+    def program(device):
+        images = torch.rand(2, 1, 1, 12, 12).to(device)
+        return torch.func.vmap(lambda image: kornia.filters.laplacian(image, 3))(images)
+
+    assert_matches(program, session)

@@ -158,6 +158,29 @@ def test_a_site_that_an_older_thread_also_drives_is_left_alone(session):
     assert draw(theirs) == seeded(7, 6)[4:]
 
 
+def test_the_draws_of_a_thread_that_another_started_are_left_alone(session):
+    theirs = session.sites["site-01"]
+    theirs.manual_seed(7)
+    with ThreadPoolExecutor(1) as taker:
+        state = taker.submit(torch.get_rng_state).result()
+        with ThreadPoolExecutor(1) as sibling:
+            sibling.submit(draw, theirs).result()
+        taker.submit(torch.set_rng_state, state).result()
+    assert draw(theirs) == seeded(7, 4)[2:]
+
+
+def test_the_draws_of_a_thread_s_own_threads_are_undone_too(session):
+    def in_a_thread(function, *arguments):
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(function, *arguments).result()
+
+    site = session.sites["site-01"]
+    site.manual_seed(7)
+    with torch.random.fork_rng():
+        in_a_thread(in_a_thread, draw, site)
+    assert draw(site) == seeded(7)
+
+
 def test_a_reopened_site_s_generator_stays_unusable(session):
     site = session.sites["site-00"]
     with torch.random.fork_rng():

@@ -247,3 +247,20 @@ def test_a_move_under_the_profiler_names_the_cause(device):
         layer = nn.Linear(2, 2)
         with pytest.raises(fp.OperationFailed, match="before you profile"):
             layer.to(device)
+
+
+def test_models_that_were_assigned_one_state_train_apart(device):
+    def trained(model, device):
+        optimizer = torch.optim.SGD(model.to(device).parameters(), 0.1)
+        model(torch.arange(12.0, device=device).view(3, 4)).square().sum().backward()
+        optimizer.step()
+        return model
+
+    start, models = nn.BatchNorm1d(4).state_dict(), []
+    for _ in range(3):
+        model = nn.BatchNorm1d(4, device="meta")
+        model.load_state_dict(start, assign=True)
+        models.append(trained(model, device))
+    expected = trained(nn.BatchNorm1d(4), "cpu").state_dict()
+    for model in models:
+        torch.testing.assert_close(model.cpu().state_dict(), expected, rtol=0, atol=0)

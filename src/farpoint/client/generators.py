@@ -5,7 +5,7 @@ draw. So a state starts with none of theirs. Just before a thread changes a site
 site saves it for each state that this thread has taken and still holds. Restoring a state
 therefore touches no other site, and undoes no draws at the sites that other threads drive.
 
-Threads that both began and ended in between drive no site any more, so their draws are undone too.
+The draws of threads that it has started since, and that have ended, count as its own.
 """
 
 import contextlib
@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from typing import Any, SupportsIndex, TypeVar
 
 import torch
+import wrapt
 
 from farpoint import errors
 from farpoint.client import pytorch
@@ -51,9 +52,10 @@ class _Snapshot:
     diversion: int | None
     """That of the record function which took it. Such a function has generators of its own."""
     sites: dict[SiteStreams, Saved] = field(default_factory=dict)
-    elders: list[threading.Thread] = field(default_factory=threading.enumerate)
+    family: weakref.WeakSet[threading.Thread] = field(default_factory=weakref.WeakSet)
+    """The thread that took it, and those that any of them has started since."""
     borrowed: dict[SiteStreams, Saved] = field(default_factory=dict)
-    """As they were before a thread that began later changed them."""
+    """As they were before another thread of the family changed them."""
     borrowers: dict[SiteStreams, set[threading.Thread]] = field(default_factory=dict)
     """The other threads that have changed each."""
     seeding: _Seeding | None = None
@@ -63,7 +65,7 @@ class _Snapshot:
         states = dict(self.sites)
         for site, saved in self.borrowed.copy().items():
             threads = self.borrowers[site] - {threading.current_thread()}
-            if not any(each.is_alive() or each in self.elders for each in threads):
+            if all(each in self.family and not each.is_alive() for each in threads):
                 states[site] = saved
         return states
 
@@ -148,6 +150,15 @@ def load(state: Storage) -> None:
 def follow_the_cpu() -> None:
     pytorch.redefine(torch.get_rng_state, _get_rng_state)
     pytorch.redefine(torch.set_rng_state, _set_rng_state)
+    wrapt.wrap_function_wrapper(threading.Thread, "start", _start_thread)
+
+
+def _start_thread(start: Any, thread: threading.Thread, args: Any, kwargs: Any) -> Any:
+    """Python does not keep which thread started another."""
+    for snapshot in _alive(_snapshots):
+        if threading.current_thread() in snapshot.family:
+            snapshot.family.add(thread)
+    return start(*args, **kwargs)
 
 
 class State(torch.Tensor):
@@ -189,6 +200,7 @@ def _get_rng_state(original: Any) -> torch.Tensor:
     snapshot = _Snapshot(issue.diversion_id())
     _thread.snapshots = [*filter(lambda each: each(), _thread.snapshots), weakref.ref(snapshot)]
     if snapshot.diversion is None:
+        snapshot.family.add(threading.current_thread())
         _snapshots[snapshot] = None
     return _state(original(), snapshot)
 
@@ -260,7 +272,7 @@ def _before_changing(site: SiteStreams) -> None:
         if snapshot not in own:
             is_first = site not in snapshot.borrowers and site not in snapshot.sites
             snapshot.borrowers.setdefault(site, set()).add(thread)
-            if is_first and thread not in snapshot.elders:
+            if is_first and thread in snapshot.family:
                 lacking.append(snapshot.borrowed)
     if lacking:
         saved = _saved(site)

@@ -28,6 +28,8 @@ from farpoint.wire.layout import ITEM_BYTES, Layout
 
 _copies: Any = WeakIdKeyDictionary()
 """For each buffer on the CPU, its living copies, by their stream, layout and first values."""
+_departed: Any = WeakIdKeyDictionary()
+"""The storages on the CPU that a parameter has left."""
 
 
 def keep_parameters_when_moving() -> None:
@@ -81,6 +83,10 @@ class _Move:
         self._parameters: dict[int, Tensor] | None = None
         """Listed when the first tensor leaves its device, as are the shared ones."""
         self._shared: dict[int, _Stretch] = {}
+        self._is_twin = False
+        """Its parameters' memory was another module's too, as after `assign=True` of one state.
+
+        The move parts their parameters, so it must part their buffers."""
         self._arrived: dict[int, Tensor] = {}
         self._done: dict[int, Tensor] = {}
         self._buffers: dict[int, tuple[Tensor, Tensor]] = {}
@@ -111,7 +117,7 @@ class _Move:
         # On the CPU it would still be the same tensor, unless it is converted or emptied.
         is_alike = (moved.dtype, moved.stride()) == (tensor.dtype, tensor.stride())
         if is_alike and self._change(moved) is moved:
-            if id(tensor) not in self._shared:
+            if id(tensor) not in self._shared and not self._is_twin:
                 moved = _first_copy(tensor, moved)
             self._buffers[id(tensor)] = tensor, moved
         vars(moved).update(attributes_of(tensor))
@@ -161,6 +167,10 @@ class _Move:
                 _check_movable(parameter)
             for stretch in _stretches([*parameters.values(), *buffers]):
                 self._shared.update(dict.fromkeys(map(id, stretch.members), stretch))
+            storages = [it.untyped_storage() for it in parameters.values() if _is_local(it)]
+            self._is_twin = any(each in _departed for each in storages)
+            for each in storages:
+                _departed[each] = None
             self._parameters = parameters
         return self._parameters
 
@@ -193,6 +203,12 @@ def _first_copy(buffer: Tensor, moved: Tensor) -> Tensor:
     first: Pointer = copies.setdefault((storage.place.stream, layout, contents), moved)
     is_unchanged = (first.device, first._location[1]) == (moved.device, layout)
     return first if is_unchanged and not first.requires_grad else moved
+
+
+def _is_local(parameter: Tensor) -> bool:
+    return (
+        type(parameter) is nn.Parameter and parameter.is_cpu and parameter.layout is torch.strided
+    )
 
 
 def _crosses(source: torch.device, target: torch.device) -> bool:
