@@ -56,3 +56,24 @@ def program(seed, is_planned, device):
 @pytest.mark.parametrize("seed", range(20))
 def test_summed_gradients_have_the_cpu_s_strides(matches, seed, is_planned):
     matches(lambda device: program(seed, is_planned, device))
+
+
+@pytest.mark.parametrize("dtypes", [[torch.float32], [torch.float32, torch.half, torch.bfloat16]])
+def test_the_norm_of_gradients_on_several_devices_is_summed_in_their_order(
+    session, matches, dtypes
+):
+    def program(device):
+        other = device if device.type == "cpu" else session.sites["site-01"].device
+        results = []
+        for _ in range(8):
+            parameters = []
+            for at, home in enumerate([device, other, other, "cpu"] * 3):
+                value = torch.randn(5).to(home, dtypes[at % len(dtypes)])
+                parameters.append(torch.nn.Parameter(value))
+                parameters[-1].grad = value.clone()
+            norm = torch.nn.utils.clip_grad_norm_(parameters, 1.0)
+            torch.nn.utils.clip_grad_value_(parameters, 0.2)
+            results.append((norm, [each.grad for each in parameters]))
+        return results
+
+    matches(program)

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import importlib
+import itertools
 import logging
 import sys
 import threading
@@ -515,6 +516,7 @@ def register_backend(name: str, module: object) -> None:
     _tune_linear_cross_entropy_as_on_the_cpu(name)
     _interpolate_as_on_the_cpu(name)
     _average_weights_as_on_the_cpu(name)
+    _sum_norms_as_on_the_cpu(name)
     _refuse_storages(name)
     _refuse_script_files(name)
 
@@ -612,6 +614,29 @@ def _average_weights_as_on_the_cpu(name: str) -> None:
     module: Any = importlib.import_module("torch.optim.swa_utils")
     others = [each for each in module._get_foreach_kernels_supported_devices() if each != name]
     module._get_foreach_kernels_supported_devices = others.copy
+
+
+def _sum_norms_as_on_the_cpu(name: str) -> None:
+    """Clipping groups the gradients by device, which changes the order in which it adds norms."""
+    module: Any = importlib.import_module("torch.nn.utils.clip_grad")
+    group = module._group_tensors_by_device_and_dtype
+
+    def group_neighbours(lists: Any, *args: Any, **kwargs: Any) -> Any:
+        groups = group(lists, *args, **kwargs)
+        devices = {device for device, _ in groups}
+        if len(devices) < 2 or all(device.type != name for device in devices):
+            return groups
+        [given] = lists
+        dtypes = list(dict.fromkeys(each.dtype for each in given))
+        if len(dtypes) > 1:
+            samples = [torch.empty(0, dtype=dtype, device="cpu") for dtype in dtypes]
+            dtypes = [dtype for _, dtype in group([samples])]
+        ordered = sorted(given, key=lambda each: dtypes.index(each.dtype))
+        runs = itertools.groupby(ordered, lambda each: (each.device, each.dtype))
+        # Its callers read only the device from a key.
+        return {(key[0], at): ([list(run)], []) for at, (key, run) in enumerate(runs)}
+
+    module._group_tensors_by_device_and_dtype = group_neighbours
 
 
 def _tune_linear_cross_entropy_as_on_the_cpu(name: str) -> None:
