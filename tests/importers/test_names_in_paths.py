@@ -148,3 +148,18 @@ def test_an_array_named_after_a_patient_names_no_field(imported, tmp_path, name)
 def test_scans_that_are_each_a_record_may_be_of_several_kinds(imported, scans):
     write_all(scans, "p/t1", "p/t2")
     assert corners(imported(scans, each_scan=True, **scans_options("t*"))["scans"]) == [[1], [2]]
+
+
+@pytest.mark.parametrize("form", ["p/{}_ct p/{}_seg", "p/{}/ct p/{}/seg"])
+def test_a_mask_of_the_other_side_is_refused(imported, scans, form):
+    write_all(scans, *form.format("left", "Right").split())
+    with pytest.raises(SetupError, match="side"):
+        imported(scans)
+
+
+@pytest.mark.parametrize(
+    "names", ["p/ct p/left_kidney_seg", "p/left_ct p/left_seg", "right/ct right/left_lung_seg"]
+)
+def test_a_mask_of_a_side_goes_with_a_scan_that_shows_it(imported, scans, names):
+    write_all(scans, *names.split())
+    assert corners(imported(scans)["masks"]) == [[2]]

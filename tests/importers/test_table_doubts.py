@@ -195,3 +195,23 @@ def test_a_summary_is_known_by_its_values_or_its_first_word(read, text, line):
 )
 def test_ids_and_findings_are_no_summaries(read, text):
     assert read(text) == [1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,age,label\np1,50,1\np2,61,1\np3,47,1\nRazem,158,3\np4,30,0\n",
+        "ward,age,label\nA,50,1\nA,61,1\nA,47,1\nRazem,158,3\nB,30,0\nB,31,0\n",
+        "id,age,label\np1,50,1\np2,61,1\np3,47,1\nRazem,188,4\ns4,30,1\n",
+        "id,age,label\np1,50,1\np2,61,1\np3,47,1\nKeskiarvo,52.67,1\np4,30,0\n",
+    ],
+)
+def test_a_summary_among_the_records_is_known_by_its_values(read, text):
+    with pytest.raises(SetupError, match=r"line 5.*summary"):
+        read(text)
+
+
+def test_signs_that_happen_to_add_up_are_no_summary(read):
+    signs = [1, -1, 1, -1, 1, -1, 1, 1, 1, 1]
+    rows = (f"{name * 2},{sign}\n" for name, sign in zip("ghijklmopq", signs, strict=True))
+    assert read("id,label\n" + "".join(rows)) == signs

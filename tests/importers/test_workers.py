@@ -15,6 +15,7 @@ import pydicom
 import pytest
 from pydicom.data import get_testdata_file
 
+from farpoint import config
 from farpoint.errors import SetupError
 from farpoint.importers import fitting, workers
 from tests.store.helpers import files
@@ -131,3 +132,25 @@ def is_alive(process):
         return process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+@pytest.mark.parametrize("limit", ["usable_cores", "usable_memory_bytes"])
+def test_a_container_s_limits_bound_the_workers(monkeypatch, limit):
+    monkeypatch.undo()
+    monkeypatch.setattr(config, limit, lambda: 1)
+    assert workers.available() == 1
+
+
+def test_scans_are_fitted_one_by_one_in_a_container_with_little_memory(
+    imported, scans, monkeypatch
+):
+    counts = []
+
+    def in_order(work, jobs, count):
+        counts.append(count)
+        yield from map(work, jobs)
+
+    monkeypatch.setattr(config, "usable_memory_bytes", lambda: 200 << 20)
+    monkeypatch.setattr(workers, "in_order", in_order)
+    assert len(write_volumes(scans, 4)) == len(imported(scans)["scans"])
+    assert counts[-1] == 1

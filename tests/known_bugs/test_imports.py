@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from farpoint.errors import SetupError
+from farpoint.importers.options import Labels
 from tests.importers.conftest import imported, scans, steward  # noqa: F401
 from tests.importers.exports import VOLUME, write_nifti, write_picture
 from tests.importers.test_appending import forget_facts, grown  # noqa: F401
@@ -45,3 +46,17 @@ def test_a_jpeg_with_zeros_in_its_middle_is_refused(imported, scans):
     (scans / "a.jpg").write_bytes(content)
     with pytest.raises(SetupError, match="JPEG"):
         imported(scans)
+
+
+@pytest.mark.xfail(strict=True, reason="only totals and means are known by their values")
+def test_a_median_with_an_unknown_title_among_the_records_is_refused(imported, tmp_path):
+    (tmp_path / "t.csv").write_text("id,label\np1,50\np2,61\np3,47\nMediana,50\np4,30\n")
+    with pytest.raises(SetupError, match="summary"):
+        imported(labels=Labels(tmp_path / "t.csv"))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells `smith` from `albumin`")
+def test_an_array_with_a_bare_surname_names_no_field(imported, tmp_path):
+    np.savez(tmp_path / "a.npz", smith=VOLUME)
+    with pytest.raises(SetupError, match="identify somebody"):
+        imported(tmp_path / "a.npz")

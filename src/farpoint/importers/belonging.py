@@ -27,6 +27,7 @@ _VISIT = re.compile(
     rf"|(?<=/)(?:(?P<phase>pre|post|before|after)|(?P<version>v[0-9]+)|(?P<when>{_YEAR}))(?=/))"
 )
 _REGISTERED = re.compile(r"(?<![a-z])(co-?)?registered", re.IGNORECASE)
+_SIDE = re.compile(r"(?<![a-z])(left|right)(?![a-z])")
 _WITHIN_A_VISIT = ("run", "phase")
 """Scans of one visit may differ in these, but a mask is drawn on one of them."""
 _BESIDE_A_VISIT = {*_WITHIN_A_VISIT, "sub", "study", "exam", "date", "version", "when"}
@@ -123,6 +124,23 @@ def require_one_visit(members: Sequence[Member]) -> None:
                 "and frame of reference, as two visits do: give each record its own files, "
                 "register them, or give --own-grid FIELD if they need not line up"
             )
+
+
+def require_one_side(members: Sequence[Member]) -> None:
+    """A mask of the left knee does not go with scans of the right, unless a pattern asks for it."""
+    scans = [each for each in members if not each.is_mask]
+    for mask in (each for each in members if each.is_mask and not each.is_apart):
+        own = _sides(_names(mask)) - _sides(mask.patterns)
+        shown = [_sides(_names(each)) for each in scans]
+        if own and shown and all(each and not each & own for each in shown):
+            raise SetupError(
+                f"{mask.path} and {scans[0].path} are named after different sides: give each "
+                "record its own files, or name the mask's side in --match if that is meant"
+            )
+
+
+def _sides(names: Sequence[str]) -> set[str]:
+    return {*_SIDE.findall("/".join(names).lower())}
 
 
 def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str, str]]) -> None:

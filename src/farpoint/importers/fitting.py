@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from farpoint import config
 from farpoint.errors import SetupError
 from farpoint.importers import masks, workers
 from farpoint.importers.grid import Array, Grid, resample
@@ -71,7 +72,8 @@ def fitted(records: Sequence[Sequence[Placed]], fit: Fit) -> Iterator[tuple[Path
         for grid in (each.scan.grid, each.target)
     )
     largest = max(voxels, _JOB_VOXELS, *sizes)
-    affordable = psutil.virtual_memory().available * _MEMORY_SHARE / _WORKER_BYTES_A_VOXEL
+    spare_bytes = min(psutil.virtual_memory().available, config.usable_memory_bytes())
+    affordable = spare_bytes * _MEMORY_SHARE / _WORKER_BYTES_A_VOXEL
     count = max(min(workers.available(), int(affordable / largest)), 1)
     a_job = max(min(_JOB_VOXELS // max(voxels, 1), _JOB_SCANS_MAX), 1)
     places, place_bytes = 2 * count * a_job if count > 1 else a_job, voxels * _VOXEL_BYTES_MAX

@@ -87,6 +87,7 @@ def find_records(sources: Sources) -> list[ScanField]:
         ]
         belonging.require_one_patient(members, names)
         belonging.require_one_visit(members)
+        belonging.require_one_side(members)
     return fields
 
 

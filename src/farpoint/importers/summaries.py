@@ -2,9 +2,10 @@
 
 import collections
 import decimal
+import itertools
 import re
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from farpoint.importers.table import fold
 
@@ -57,26 +58,55 @@ def like_ids(cells: Sequence[str]) -> set[int]:
     }
 
 
-def summary_by_value(rows: Sequence[Sequence[str]]) -> int | None:
-    """A first or last row that is the others' total or mean in every column of numbers."""
+def summary_by_value(rows: Sequence[Sequence[str]], titles: int) -> int | None:
+    """A row that is a total or a mean in every column of numbers. `titles` is a column's place."""
     columns = [
         [decimal.Decimal(cell.replace(",", ".")) for cell in column]
         for column in zip(*rows, strict=True)
         if all(map(_NUMBER.fullmatch, column))
     ]
     for at in (len(rows) - 1, 0) if len(rows) > _TERMS_MIN else ():
-        pairs = [(column[at], column[:at] + column[at + 1 :]) for column in columns]
-        # A few small numbers add up by chance, and a record has no more decimals than the rest.
-        terms = sum(sum(map(bool, others)) for own, others in pairs if own)
-        is_finer = any(_step(own) < min(map(_step, others)) for own, others in pairs)
-        is_total = all(abs(own - sum(others)) <= abs(own) / 10**9 for own, others in pairs)
-        is_mean = all(
-            abs(own - statistics.mean(others)) <= max(_step(own) / 2, abs(own) / 10**9)
-            for own, others in pairs
-        )
-        if (is_total and terms >= 2 * _TERMS_MIN) or (is_mean and is_finer and len(pairs) > 1):
+        if _sums_up(columns, at):
+            return at
+    titled = _first_titles([row[titles] for row in rows])
+    for at, stop in sorted({*_outstanding(columns)}) if titled else ():
+        if at in titled and _sums_up([column[:stop] for column in columns], at):
             return at
     return None
+
+
+def _first_titles(cells: Sequence[str]) -> set[int]:
+    """Where each text that is no numbered id first appears."""
+    firsts = {text: at for at, text in reversed(list(enumerate(map(fold, cells))))}
+    return {at for text, at in firsts.items() if text and not _is_numbered(text)}
+
+
+def _outstanding(columns: Sequence[Sequence[decimal.Decimal]]) -> Iterator[tuple[int, int]]:
+    """Rows that may sum up those above them or all others, each with the end of those rows.
+
+    Many rows are tried, so a total must also exceed its terms, which signs that cancel do not.
+    """
+    for column in columns:
+        total, largest, finest = sum(column), column[0], _step(column[0])
+        for at, (own, so_far) in enumerate(zip(column, itertools.accumulate(column), strict=True)):
+            if at >= _TERMS_MIN and (_step(own) < finest or (own > largest and 2 * own == so_far)):
+                yield at, at + 1
+            if len(column) > _TERMS_MIN and own > largest and 2 * own == total:
+                yield at, len(column)
+            largest, finest = max(largest, own), min(finest, _step(own))
+
+
+def _sums_up(columns: Sequence[list[decimal.Decimal]], at: int) -> bool:
+    pairs = [(column[at], column[:at] + column[at + 1 :]) for column in columns]
+    # A few small numbers add up by chance, and a record has no more decimals than the rest.
+    terms = sum(sum(map(bool, others)) for own, others in pairs if own)
+    is_finer = any(_step(own) < min(map(_step, others)) for own, others in pairs)
+    is_total = all(abs(own - sum(others)) <= abs(own) / 10**9 for own, others in pairs)
+    is_mean = all(
+        abs(own - statistics.mean(others)) <= max(_step(own) / 2, abs(own) / 10**9)
+        for own, others in pairs
+    )
+    return (is_total and terms >= 2 * _TERMS_MIN) or (is_mean and is_finer and len(pairs) > 1)
 
 
 def _step(number: decimal.Decimal) -> decimal.Decimal:

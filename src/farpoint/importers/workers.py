@@ -16,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from typing import TypeVar
 
+from farpoint import config
 from farpoint.errors import SetupError
 
 Job = TypeVar("Job")
@@ -25,10 +26,13 @@ WORKERS_MAX = 16
 ALONE_S = 0.1
 """How long jobs run in this process, to see how long the rest would take."""
 WORTH_WORKERS_S = 1.0
+_MEMORY_BYTES_A_WORKER = 512 << 20
+"""Each loads the format libraries anew, and most of the memory is for the scans and the site."""
 
 
 def available() -> int:
-    return min(len(os.sched_getaffinity(0)), WORKERS_MAX)
+    affordable = max(config.usable_memory_bytes() // _MEMORY_BYTES_A_WORKER, 1)
+    return min(config.usable_cores(), affordable, WORKERS_MAX)
 
 
 def in_order(
