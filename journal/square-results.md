@@ -9,7 +9,12 @@ that broadcasts or transposes puts it elsewhere, and the guess stood whenever th
 
 **Fix.** The elementwise losses, their gradients, `binomial`, `_standard_gamma_grad` and `_dirichlet_grad` broadcast their operands'
 labels unless those agree. `addr`, `expand_copy`, `t_copy`, `transpose_copy`, `permute_copy` and `rot90` have rules.
+The other copies that change the number of axes, `select_scatter`, `diagonal_scatter`, `take`, `addbmm`, the inverse of one matrix, and a
+layer whose weight or bias holds records now put the records on both axes of that length.
 
-**Test.** `tests/gate/test_square_results.py`, of whose 30 cases 26 failed before.
+**Test.** `tests/gate/test_square_results.py`. Of its first 30 cases 26 failed before, and a probe saw each of the doubted operations leak.
 
-**Not taken.** Doubting every axis of equal length in every guess would refuse a batch of 16 matrices of 16 by 16.
+**Cost.** For the doubted operations, the right mean is refused too when the lengths coincide.
+
+**Not taken.** Doubting every axis of equal length in every guess would refuse a batch of 16 matrices of 16 by 16. So the operations
+were found by reading the list of those without a rule, and by probing some 55 calls. Others may remain, above all in `torch.linalg`.

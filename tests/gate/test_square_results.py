@@ -32,6 +32,7 @@ IN_COLUMNS = {
     "binomial": lambda z, v, x: torch.binomial(z * 2000, v.mul(1e6).clamp(0, 1)),
     "_standard_gamma_grad": lambda z, v, x: aten._standard_gamma_grad(z, v.abs()),
     "_dirichlet_grad": lambda z, v, x: aten._dirichlet_grad(z, z, v.abs() + 1),
+    "rrelu's gradient": lambda z, v, x: aten.rrelu_with_noise_backward(z, z, v, 0, 1, True, False),
     "expand_copy": lambda z, v, x: torch.expand_copy(v, (SIDE, SIDE)),
     "unsqueeze_copy": lambda z, v, x: torch.unsqueeze_copy(v, 0) * z,
     "t_copy": lambda z, v, x: torch.t_copy(x),
@@ -39,6 +40,27 @@ IN_COLUMNS = {
     "permute_copy": lambda z, v, x: torch.permute_copy(x, (-1, 0)),
     "rot90": lambda z, v, x: torch.rot90(x),
     "rot90 backwards": lambda z, v, x: torch.rot90(x, -1, (1, 0)),
+}
+
+
+# No rule knows where these put the records, so no mean over one axis may leave.
+DOUBTED = {
+    "select_copy": lambda z, v, x: torch.select_copy(x[None] * z[:, None], 0, 1),
+    "unbind_copy": lambda z, v, x: torch.unbind_copy(x[None] * z[:, None], 0)[1],
+    "squeeze_copy": lambda z, v, x: torch.squeeze_copy(x[None]),
+    "unsqueeze_copy": lambda z, v, x: torch.unsqueeze_copy(x.T, 0)[0],
+    "view_copy": lambda z, v, x: torch.view_copy(x.T.contiguous()[None], (SIDE, SIDE)),
+    "diagonal_copy": lambda z, v, x: torch.diagonal_copy(x[None] * z[:, None], 0, 0, 2),
+    "select_scatter": lambda z, v, x: torch.select_scatter(z, v, 0, 1),
+    "diagonal_scatter": lambda z, v, x: torch.diagonal_scatter(z, v),
+    "take": lambda z, v, x: v.take(torch.arange(SIDE, device=z.device).expand(SIDE, SIDE)),
+    "addbmm": lambda z, v, x: torch.addbmm(v, z[None], z[None]),
+    "inv": lambda z, v, x: torch.linalg.inv(x),
+    "pinv": lambda z, v, x: torch.linalg.pinv(x),
+    "layer_norm": lambda z, v, x: F.layer_norm(z, (SIDE,), v, v),
+    "group_norm": lambda z, v, x: F.group_norm(z, 1, v, v),
+    "a convolution's bias": lambda z, v, x: F.conv1d(z[..., None], z[..., None], v)[..., 0],
+    "its weight": lambda z, v, x: F.conv1d(z[..., None], x[..., None])[..., 0],
 }
 
 
@@ -53,6 +75,13 @@ def test_only_the_mean_over_the_records_leaves(ward, name):
     with pytest.raises(ReleaseRefused):
         result.mean(0).cpu()
     assert torch.equal(result.mean(1).cpu(), made(PlainWard(), IN_COLUMNS[name]).mean(1))
+
+
+@pytest.mark.parametrize("name", DOUBTED)
+@pytest.mark.parametrize("axis", [0, 1])
+def test_a_guessed_axis_is_doubted(ward, name, axis):
+    with pytest.raises(ReleaseRefused):
+        made(ward, DOUBTED[name]).mean(axis).cpu()
 
 
 @pytest.mark.filterwarnings("ignore:Using a target size")

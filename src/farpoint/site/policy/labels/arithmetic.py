@@ -7,7 +7,15 @@ from collections.abc import Callable, Sequence
 from farpoint.site.policy.labels import extremes, groups, masks, pooling
 from farpoint.site.policy.labels.batches import keeps_rows
 from farpoint.site.policy.labels.call import RuleCall
-from farpoint.site.policy.labels.flow import Axes, blurred, broadcast, flow, guess, summed
+from farpoint.site.policy.labels.flow import (
+    Axes,
+    blurred,
+    broadcast,
+    flow,
+    guess,
+    on_either_axis,
+    summed,
+)
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import OPEN, Kind, Role
 from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN, Operands
@@ -38,6 +46,16 @@ def without_rule(call: RuleCall, role: Role | None = Role.DATA) -> Results:
     return [view and blurred(call, view) for view in results]
 
 
+def moving_axes(call: RuleCall) -> Results:
+    """Operations that have no rule, and may put the records on another axis."""
+    return [view and on_either_axis(call, view) for view in without_rule(call)]
+
+
+def inverse(call: RuleCall) -> Results:
+    """A matrix's rows are its inverse's columns, but a batch of matrices stays in order."""
+    return moving_axes(call) if len(call.shape) == 2 else without_rule(call)
+
+
 def _crosses_records(call: RuleCall) -> bool:
     if call.family == "renorm":  # It works along every axis but the one that it names.
         return any({f.axis} != call.axes(len(v.shape)) for v in call.tensors() for f in v.factors)
@@ -53,6 +71,10 @@ def layer(*summing: int) -> RuleFunction:
             None if s is None else (summed if at in summing else guess)(call, views, s, Role.DATA)
             for at, s in enumerate(call.shapes)
         ]
+        parameters = [call.arguments.get(name) for name in ("weight", "bias")]
+        is_by_element = call.family.startswith(masks.WEIGHTED)
+        if not is_by_element and any(isinstance(it, View) and it.factors for it in parameters):
+            results = [view and on_either_axis(call, view) for view in results]
         return results if keeps_rows(call) else [view and blurred(call, view) for view in results]
 
     return rule

@@ -128,6 +128,19 @@ def blurred(call: RuleCall, view: View) -> View:
     return view.but(rows=call.trace.compute(rows.holding, view.rows, view.rows))
 
 
+def on_either_axis(call: RuleCall, view: View) -> View:
+    """A guessed axis may as well be another of the same length."""
+    if len(view.factors) != 1:
+        return view
+    [guessed] = view.factors
+    size = view.shape[guessed.axis]
+    others = [at for at, each in enumerate(view.shape) if each == size and at != guessed.axis]
+    if not others:
+        return view
+    factors = sorted([guessed, guessed._replace(axis=others[0])])
+    return blurred(call, view).with_form(blended=True).but(factors=tuple(factors))
+
+
 def merged(
     call: RuleCall, views: Sequence[View], shape: Shape, role: Role | None, is_product: bool = False
 ) -> Value:

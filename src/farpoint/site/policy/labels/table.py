@@ -85,7 +85,11 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("binary_cross_entropy_with_logits", broadcasting(arithmetic.loss, Role.SUMMARY)),
     (" ".join(f"{it}_backward" for it in _ELEMENTWISE_LOSSES), broadcasting(layer(), Role.DATA)),
     ("binomial _standard_gamma_grad _dirichlet_grad", broadcasting(without_rule, Role.DATA)),
+    ("rrelu_with_noise_backward", broadcasting(layer(), Role.DATA)),
     # Moving elements.
+    ("select_copy unbind_copy squeeze_copy unsqueeze_copy view_copy", arithmetic.moving_axes),
+    ("diagonal_copy select_scatter diagonal_scatter take addbmm", arithmetic.moving_axes),
+    ("linalg_inv_ex linalg_pinv", arithmetic.inverse),
     ("expand_copy", arithmetic.elementwise),
     ("t_copy transpose_copy permute_copy rot90", arithmetic.transposed),
     ("cat stack", joining.cat),
