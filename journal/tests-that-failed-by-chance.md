@@ -11,3 +11,14 @@ No limit changed, and the product pays nothing.
 
 `tests/simulation/test_old_folders.py` once failed on a busy machine with "the disk does not answer". The catalogue's one second of
 patience is real time. The simulation now waits without limit, and `tests/catalogue/test_hung_disks.py` still tests the limit.
+
+`test_fast_paths_side_by_side_are_right_or_lost` once ended with objects left at a site. Its signal's handler had raised inside a collection's
+callback, where Python ignores exceptions. pytest keeps such an exception until the test ends, and with it every frame of the program and their
+pointers. One exception injected into a weak reference's callback failed the test under pytest's hook, and not under Python's own. That
+collection's callback is gone, but any finalizer can do the same, so `tests/conftest.py` drops the frames once pytest has written its warning.
+Test: `tests/test_harness.py`.
+
+`test_records_that_fail_at_once_keep_the_site_as_busy` once saw 0.1 s of processor time. A sum's process is reaped just after it answers, which is
+when the test reads the tree. `cpu_seconds` missed that process if it had read the parent first, and counted it twice if it had read the
+child first, as it does once process ids wrap around. It now repeats a reading during which a member went. The padding had no gap: read one by one, three
+such sums' processes each used 5 to 6 s. Test: `tests/cluster/test_processes.py`.

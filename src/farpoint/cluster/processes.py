@@ -6,7 +6,7 @@ import selectors
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 import psutil
@@ -118,10 +118,17 @@ class ProcessGroup:
         return int(sum(self._measure(lambda member: member.memory_full_info().pss).values()))
 
     def cpu_seconds(self) -> float:
-        """User and system time. A dead member's time is in the totals of whoever reaped it."""
-        seconds = sum(self._measure(lambda member: sum(member.cpu_times()[:4])).values())
-        self._cpu_s = max(self._cpu_s, seconds)
-        return self._cpu_s
+        """User and system time. A dead member's time is in the totals of whoever reaped it.
+
+        One that is reaped during a reading counts twice or not at all, so that reading is repeated.
+        """
+        members = self._measure(_is_unreaped)
+        while True:
+            seconds = self._measure(lambda member: sum(member.cpu_times()[:4]), members)
+            before, members = members, self._measure(_is_unreaped, members)
+            if members == before and all(members.values()):
+                self._cpu_s = max(self._cpu_s, sum(seconds.values()))
+                return self._cpu_s
 
     def pause(self, lifeline: Lifeline) -> None:
         if self._undertaker is None and not self._reaped:
@@ -168,13 +175,19 @@ class ProcessGroup:
             os.killpg(self.pid, number)
             time.sleep(POLL_S)
 
-    def _measure(self, measure: Callable[[psutil.Process], float]) -> dict[int, float]:
+    def _measure(
+        self, measure: Callable[[psutil.Process], float], among: Collection[int] = ()
+    ) -> dict[int, float]:
         found = {}
-        for pid in () if self._reaped else psutil.pids():
+        for pid in () if self._reaped else among or psutil.pids():
             with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
                 if os.getpgid(pid) == self.pid:
                     found[pid] = measure(psutil.Process(pid))
         return found
+
+
+def _is_unreaped(member: psutil.Process) -> bool:
+    return member.status() != psutil.STATUS_DEAD
 
 
 def _readable(fds: Sequence[int], timeout_s: float) -> list[int]:
