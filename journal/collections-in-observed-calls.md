@@ -8,8 +8,8 @@ taken for the call's own work and replayed: 40 finalizers that each added one ga
 drops an exception that a signal's handler raises in one. No release had this.
 
 **Fix.** Automatic collections are off while a call is traced and sampled. They come back on as soon as the tracer objects, and after 10 s.
-If one comes all the same, the tracer sees its code and the call is not learnt from. The last three tests of
-`tests/plans/test_side_effects.py` show it.
+If one comes all the same, the tracer sees its code and the call is not learnt from. A call that finds them off leaves them alone, or it could
+turn them off for good just after another thread's call had turned them on. The last four tests of `tests/plans/test_side_effects.py` show it.
 
 **Cost.** During one of a plan's few traced calls `gc.isenabled()` is false, and a `gc.disable()` made just then is undone.
 

@@ -333,3 +333,20 @@ def test_plans_leave_the_collector_as_it_was(device, is_enabled):
     finally:
         gc.enable()
     assert closed.skips and not [each for each in gc.callbacks if "farpoint" in each.__module__]
+
+
+def test_another_threads_traced_call_that_ends_first_leaves_collections_on(device, monkeypatch):
+    """The other thread turns them on again just after this one has found them off."""
+    x, endings = torch.ones(2, device=device), []
+    step = fp.plan(lambda: x + 1)
+
+    def is_enabled():
+        endings.append(gc.enable())
+        return False
+
+    with monkeypatch.context() as patch:
+        patch.setattr(gc, "isenabled", is_enabled)
+        step(), step()
+    is_on = gc.isenabled()
+    gc.enable()
+    assert endings and is_on

@@ -115,8 +115,9 @@ class Skipper:
         tracer = tracing.tracer
         _later(self._matchers.last_used[0], _allow_collections, tracer, _UNCOLLECTED_S_MAX)
         try:
-            tracer.holds_collections = gc.isenabled()
-            gc.disable()
+            if gc.isenabled():
+                tracer.holds_collections = True
+                gc.disable()
             result = run(tracing, args, kwargs)
             if self._learn_code(tracing) and isinstance(tracing, Observation):
                 self._learn_case(tracing, key, result, args, kwargs)
