@@ -89,3 +89,20 @@ def test_evaluate_leaves_a_cache_that_is_in_use_as_it_was(make_trainer):
         return trainer.losses
 
     assert script(True) == script(False)
+
+
+@pytest.mark.xfail(raises=fp.ObjectLost, reason="the mean has no earlier value to go back to")
+def test_a_running_mean_outlives_a_withdrawal_in_the_first_round(cluster, make_trainer):
+    def loss(model, batch):
+        value = one_machine.loss(model, batch)
+        means[value.device] = 0.5 * means.get(value.device, 1) + value.detach()
+        if len(means) == 1:
+            cluster.withdraw("site-01", name, range(20))
+        return value / means[value.device]
+
+    one_machine.add_wards(cluster, name := "known-bugs-withdrawn")
+    means = {}
+    trainer = make_trainer(dataset=name, loss=loss, average_every=3)
+    with contextlib.suppress(fp.ObjectLost):
+        trainer.fit(6)
+    trainer.fit(6)
