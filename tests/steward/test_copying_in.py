@@ -1,18 +1,23 @@
 """Files that are copied into the store of a running site destroy nothing, and leave nothing."""
 
 import itertools
+import re
 import shutil
 import threading
 import time
 
 import pytest
 import torch
+from msgspec.structs import replace
 
 from farpoint.errors import ObjectLost
+from farpoint.site.catalogue import Embedded
+from farpoint.site.folders import Folders
 from farpoint.site.store import _copies, _repair
+from tests.steward.helpers import config_in
 from tests.steward.test_folders import OURS, is_whole, released_site, site_in, start
 from tests.steward.test_unfinished_erasures import VALUES, save, steward
-from tests.store import first_release
+from tests.store import first_release, test_migration
 from tests.store.helpers import files, files_holding, store_on
 
 __all__ = ["steward"]
@@ -44,6 +49,81 @@ def test_another_sites_backup_replaces_and_deletes_nothing(tmp_path, theirs, ord
     north.stores.pop(0)
     assert is_whole(north)
     assert [each.name for each in start(north).store.list()] == ["chest", "other"]
+
+
+@pytest.mark.parametrize("theirs", ["imported", "deleted", "withdrawn from"])
+@pytest.mark.parametrize("whose", ["another site's", "a rehearsal's"])
+def test_an_interrupted_copy_is_not_believed_after_a_restart(tmp_path, whose, theirs):
+    north = site_in(tmp_path / "north")
+    if whose == "a rehearsal's":
+        shutil.copytree(tmp_path / "north", tmp_path / "other")
+        other = config_in(tmp_path / "other")
+    else:
+        other = site_in(tmp_path / "other", "south")
+    (site := start(other)).add_dataset("knee", {"x": -OURS})
+    if theirs == "imported":
+        site.add_dataset("chest", {"x": -OURS}, overwrite=True)
+    elif theirs == "deleted":
+        site.delete_dataset("chest")
+    else:
+        site.withdraw("chest", [3])
+    shutil.copytree(other.stores[0] / "format-2", north.stores[0] / "format-2", dirs_exist_ok=True)
+    for name in ("chest", "knee"):
+        with pytest.raises(ObjectLost, match="did not write") as refusal:
+            start(north).store.open(name)
+        [named] = north.stores[0].glob(re.search(r"format-\S+\*", str(refusal.value))[0])
+        named.unlink()
+    assert is_whole(north)
+    assert [each.name for each in start(north).store.list()] == ["chest"]
+
+
+@pytest.mark.parametrize("release", ["format 1", "format 2"])
+def test_another_sites_files_of_an_earlier_release_are_not_believed(tmp_path, monkeypatch, release):
+    with monkeypatch.context() as patch:
+        # Ours is the older.
+        patch.setattr(time, "time_ns", lambda: 0)
+        north = site_in(tmp_path / "north")
+    running, backup = start(north), released_site(tmp_path / "south", release).stores[0]
+    Embedded.claim(north, north.stores[0])
+    bring(files(backup), backup, north.stores[0], running.store)
+    for site in (running, start(north)):
+        assert [(each.name, each.is_lost) for each in site.store.list()] == [("chest", True)]
+    assert is_whole(replace(north, stores=north.stores[1:]))
+
+
+def test_an_own_backup_in_format_1_that_comes_after_the_upgrade_can_be_claimed(tmp_path):
+    Folders(config := config_in(tmp_path / "site")).create()
+    start(config)
+    shutil.copytree(test_migration.unpack(tmp_path)[0], config.stores[0], dirs_exist_ok=True)
+    assert not start(config).store.list()
+    Embedded.claim(config, config.stores[0])
+    assert test_migration.is_whole(start(config).store)
+
+
+def test_a_head_that_the_first_start_could_not_read_needs_no_claim(tmp_path):
+    config = released_site(tmp_path, "format 1")
+    heads = {path: path.read_bytes() for path in tmp_path.rglob("*.head")}
+    for path in heads:
+        path.write_bytes(b"")
+    start(config)
+    for path, content in heads.items():
+        if path.exists():
+            path.write_bytes(content)
+    assert test_migration.is_whole(start(config).store)
+
+
+@pytest.mark.parametrize("change", ["save", "delete"])
+def test_a_commit_that_was_cut_short_is_believed_after_a_move(tmp_path, monkeypatch, change):
+    store = start(site_in(tmp_path / "here")).store
+    with monkeypatch.context() as patch:
+        patch.setattr(_copies, "write_entry", lambda *_, **__: None)
+        if change == "save":
+            store.save("chest", {"x": OURS[:4]}, owner=None, overwrite=True)
+        else:
+            store.delete("chest", owner=None)
+    shutil.copytree(tmp_path / "here", tmp_path / "there", ignore=shutil.ignore_patterns("run"))
+    listed = [each.records.count for each in start(config_in(tmp_path / "there")).store.list()]
+    assert listed == ([4] if change == "save" else [])
 
 
 @pytest.mark.parametrize("copy", [shutil.copy2, shutil.copyfile])

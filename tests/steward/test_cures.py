@@ -234,6 +234,16 @@ def take_out_a_store_with_another_sites_files(scene):
 
 
 @cures('"Files of this dataset that the site did not write ..."')
+def remove_another_sites_files(scene):
+    copy_in_newer_files(scene, disk_of_a_rehearsal(scene))
+    scene.carry_on()
+    named = re.search(r"format-\S+\*", scene.command("grant", "chest", "other"))[0]
+    for path in scene.stores[0].glob(named):
+        path.unlink()
+    scene.carry_on()
+
+
+@cures('"Files of this dataset that the site did not write ..."')
 def restart_with_a_newer_backup(scene):
     scene.stop()
     back_up(every := [scene.state, *scene.stores], "old")

@@ -9,19 +9,20 @@ care here is for a folder that has no catalogue:
   on: that is how a mount point looks without its disk.
 - One with datasets is believed only if it cannot replace or delete what another store holds.
 
-Where that refuses a folder that is right, the steward claims it. A store is never taken for
-`state`, where no withdrawal would reach its records.
+Where that refuses a folder that is right, the steward claims it, with the changes that it holds at
+that moment. A store is never taken for `state`, where no withdrawal would reach its records.
 """
 
 import contextlib
 import errno
+import hashlib
 import os
 from collections.abc import Callable
 from pathlib import Path
 
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
-from farpoint.site.durable import make_directory, touch_durably
+from farpoint.site.durable import make_directory, sync_directory, touch_durably
 
 CATALOGUE = "catalogue"
 DISKS = "catalogue/disk/"
@@ -48,6 +49,9 @@ class Folders:
         self.state = config.state.resolve()
         self._stores = [store.resolve() for store in config.stores]
         self.paths = list(dict.fromkeys([self.state, *self._stores]))
+        self.signature = hashlib.sha256(config.name.encode() + bytes(self.state)).hexdigest()[:16]
+        """It differs in a copy of the site, too."""
+        self._claims = Path(CATALOGUE, f"claimed-by-{self.signature}")
 
     def create(self) -> None:
         """Make a new site's folders. Any that is this site's already stays as it is."""
@@ -94,6 +98,16 @@ class Folders:
         self.refuse_strangers(folder)
         self.stamp(folder)
         make_directory(folder / CATALOGUE, folder)
+        if changes := changes_in(folder):
+            with (folder / self._claims).open("wb") as file:
+                file.write(b"\n".join(changes))
+                file.flush()
+                os.fsync(file)
+            sync_directory(folder / CATALOGUE)
+
+    def has_claimed(self, change: bytes) -> bool:
+        paths = (store / self._claims for store in self._stores)
+        return any(change in path.read_bytes() for path in paths if path.exists())
 
     def stamp(self, folder: Path) -> None:
         touch_durably(folder / self._stamp, folder)
@@ -171,6 +185,16 @@ def file_system_of(folder: Path) -> bytes:
     return b"%d" % os.statvfs(folder).f_fsid
 
 
+def change_name(key: str, generation: int) -> bytes:
+    return os.fsencode(f"{key}/{generation:020}")
+
+
+def changes_in(store: Path) -> list[bytes]:
+    """The last of each dataset, in each format."""
+    marks = (each for layout in sorted(_DATASETS) for each in _newest_marks(store, layout).items())
+    return [change_name(key, int(mark.name[:20])) for key, mark in marks]
+
+
 def _names_in(folder: Path) -> set[str]:
     with contextlib.suppress(OSError):
         return set(os.listdir(folder))
@@ -186,4 +210,4 @@ def _newest_marks(store: Path, layout: str) -> dict[str, Path]:
 def _outranks(mark: Path, other: Path) -> bool:
     if mark.name == other.name:
         return mark.read_bytes() != other.read_bytes()
-    return mark.stem > other.stem
+    return mark.name[:20] > other.name[:20]

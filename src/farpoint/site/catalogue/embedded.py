@@ -31,6 +31,9 @@ _WRITTEN = "catalogue/written"
 """The mirrors that the current epoch writes to, and on which machine."""
 _HOME = "catalogue/home"
 """Where `state` was then. A copy of the whole site, made to rehearse on, has it elsewhere."""
+_SIGNATURES = "catalogue/signature/"
+"""Each that the site has had, since a move or a new name changes it."""
+_UNSIGNED = "catalogue/unsigned"
 _Failures = dict[Mirror, OSError]
 _log = logging.getLogger(__name__)
 
@@ -42,6 +45,7 @@ class Embedded:
         """Without a `site` to vouch for them, all folders are believed, and missing ones made."""
         self._site = site
         self._home = bytes(site.state) if site else None
+        self.signature = site.signature if site else ""
         # Sorted, so that every process takes the locks in one order.
         self._mirrors = [Mirror(path) for path in sorted({each.resolve() for each in folders})]
         self._state = State()
@@ -72,6 +76,17 @@ class Embedded:
         if is_damaged := bool(mirror.lost_generation or mirror.doubt):
             mirror.set_aside()
         return is_damaged
+
+    def vouches_for(self, change: bytes, signature: str) -> bool:
+        if not self._site or signature == self.signature or self.get(_SIGNATURES + signature):
+            return True
+        unsigned = self.get(_UNSIGNED)
+        return unsigned is None or change in unsigned or self._site.has_claimed(change)
+
+    def vouch_for_unsigned(self, changes: Callable[[], list[bytes]]) -> None:
+        if self._site and self.get(_UNSIGNED) is None:
+            listed = b"\n".join(changes())
+            self.update(lambda transaction: transaction.put(_UNSIGNED, listed), any_copy=True)
 
     def admit(self, folder: Path) -> None:
         if self._site:
@@ -272,7 +287,7 @@ class Embedded:
             written = bytes(mirror in mirrors for mirror in self._mirrors)
             terms = {_WRITTEN: written + os.fsencode(os.uname().nodename)}
             if self._home:
-                terms[_HOME] = self._home
+                terms |= {_HOME: self._home, _SIGNATURES + self.signature: b"true"}
             generation, parent = state.generation + 1, state.id
             ends = [mirror.end for mirror in mirrors]
             if starts_epoch or any(state.get(key) != value for key, value in terms.items()):

@@ -55,6 +55,9 @@ class Catalogue(View, Protocol):
     disk. Values should be small, since every process keeps them all in memory.
     """
 
+    signature: str
+    """What the site signs its changes to the stores with."""
+
     def update(
         self,
         change: Callable[[Transaction], T],
@@ -78,6 +81,15 @@ class Catalogue(View, Protocol):
         """Return once every copy has on disk all that has been read so far.
 
         It refuses if a copy cannot tell its age, since that one may be the newest.
+        """
+
+    def vouches_for(self, change: bytes, signature: str) -> bool:
+        """Whether a change that a store has, and this does not, is the site's own."""
+
+    def vouch_for_unsigned(self, changes: Callable[[], list[bytes]]) -> None:
+        """Earlier releases signed nothing, so it vouches for any change until the first call.
+
+        Afterwards it still does for these, which that start could not take in.
         """
 
     def admit(self, folder: Path) -> None:

@@ -1,8 +1,8 @@
 """Tells the files that a commit of this site's left from those that somebody is copying in.
 
-A start has checked whose each store is, and believes what it finds there. Afterwards, only a commit
-that was cut short can leave a store ahead of the catalogue, and each commit leaves a note here
-first. Any other such file may be the first to arrive of another site's store.
+A start believes the site's own changes wherever it finds them. Afterwards, only a commit that was
+cut short can leave a store ahead of the catalogue, and each commit leaves a note here first. Any
+other such file may be the first to arrive of a backup, and the rest may take hours.
 
 The notes need no syncing, since a start follows a power cut. Nor need they succeed: without one, a
 dataset whose commit was cut short waits for the next start.

@@ -12,7 +12,8 @@
 - Nothing is removed because something else is absent: a store that is being restored gets its
   files in any order. A segment that no manifest names goes only once the dataset is known to be
   whole without it, or deleted, and its own manifest cannot be still on its way.
-- A mark that is newer than the entry is believed only if `_changes` expects it.
+- A mark that is newer than the entry is believed only if `_changes` expects it, and the catalogue
+  vouches for it. Each is signed, so that a start can tell another site's from ours.
 
 The manifest lock guards the marks and every write to a segment that is in place. The data lock,
 taken first, is held while a whole segment is copied, so listing datasets never waits for that.
@@ -33,6 +34,7 @@ from msgspec.structs import replace
 from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
 from farpoint.site.catalogue import Catalogue
 from farpoint.site.durable import sync_directory, touch_durably
+from farpoint.site.folders import change_name
 from farpoint.site.store import _migration
 from farpoint.site.store._changes import Changes
 from farpoint.site.store._chunks import raise_unless_damage
@@ -87,6 +89,9 @@ class Disks:
         keys = {key for key, entry in entries.items() if entry.owner == owner}
         return [Copies(self, key) for key in keys | self._keys_in_folders().difference(entries)]
 
+    def changes_ahead(self) -> list[bytes]:
+        return [change for copies in self.every_dataset() for change in copies.changes_ahead()]
+
     def _keys_in_folders(self) -> set[str]:
         keys: set[str] = set()
         for folder in self.folders:
@@ -134,7 +139,14 @@ class Copies:
 
     def newest(self) -> Manifest | None:
         """The newest manifest in the folders, unless a deletion is newer. It changes nothing."""
-        return self._manifest_of(self._newest_mark())
+        self._require_own(mark := self._newest_mark())
+        return self._manifest_of(mark)
+
+    def changes_ahead(self) -> list[bytes]:
+        """Those that the catalogue has yet to hear of."""
+        found = _generation_of(self._newest_mark())
+        earlier = _migration.newest_generation(self.folders, self.key)
+        return [change_name(self.key, each) for each in (found, earlier) if self._is_ahead(each)]
 
     def settle(self, sweeps: bool = False) -> Manifest | None:
         """The truth, once every folder and the catalogue have it. Needs the manifest lock.
@@ -145,16 +157,13 @@ class Copies:
         self._migrate()
         # Once, since a newer one may arrive at any moment.
         mark = self._newest_mark()
-        if self._is_ahead(mark):
+        if self._is_ahead(_generation_of(mark)):
             if not self._changes.are_expected(self.key):
-                raise ObjectLost(
-                    "files of this dataset that the site did not write have appeared in a store. "
-                    "If they are from a backup of this site, the steward must restart it. If they "
-                    "are another site's, that store must first be taken out of `stores`"
-                )
+                raise self._not_ours(_generation_of(mark))
+            self._require_own(mark)
             self._changes.begin(self.key)
         manifest = self._settle(mark, sweeps)
-        if self._changes.are_expected(self.key) and not self._is_ahead(self._newest_mark()):
+        if self._changes.are_expected(self.key) and not self.changes_ahead():
             self._changes.end(self.key)
         return manifest
 
@@ -162,7 +171,7 @@ class Copies:
         self, manifest: Manifest, segment: str, data: Sequence[Incoming], wanted: Callable[[], bool]
     ) -> Manifest:
         """Make this manifest, with one new and synced segment, the truth. Needs its lock."""
-        manifest = replace(manifest, generation=self._next_generation())
+        manifest = self._signed(manifest, self._next_generation())
         self._publish(manifest, segment, data, wanted)
         self._confirm(Entry.of(manifest), "written")
         # It is durable. The next look at this dataset removes whatever this could not.
@@ -192,7 +201,7 @@ class Copies:
         """Take these bytes out of the fields, and off the disks. Needs the manifest lock."""
         segment = secrets.token_hex(16)
         result = cut(old, spans, segment, lambda extent: self._read(old, extent))
-        manifest = replace(result.manifest, generation=old.generation + 1, description=new)
+        manifest = self._signed(replace(result.manifest, description=new), old.generation + 1)
         with contextlib.ExitStack() as stack:
             files = []
             if result.runs:
@@ -216,9 +225,30 @@ class Copies:
                 punch_holes(path, found)
         zero_stranded(manifest, self.paths_of)
 
-    def _is_ahead(self, mark: str | None) -> bool:
-        """Whether the catalogue has yet to hear of it."""
-        return _generation_of(mark) > (entry.generation if (entry := self.entry()) else 0)
+    def _is_ahead(self, generation: int) -> bool:
+        return generation > (entry.generation if (entry := self.entry()) else 0)
+
+    def _signed(self, manifest: Manifest, generation: int) -> Manifest:
+        return replace(manifest, generation=generation, signature=self._catalogue.signature)
+
+    def _require_own(self, mark: str | None) -> None:
+        if mark and self._is_ahead(generation := _generation_of(mark)):
+            manifest = self._manifest_of(mark)
+            signature = manifest.signature if manifest else "".join(mark.split(".")[1:-1])
+            self._require_vouched(generation, signature)
+
+    def _require_vouched(self, generation: int, signature: str = "") -> None:
+        change = change_name(self.key, generation)
+        if self._is_ahead(generation) and not self._catalogue.vouches_for(change, signature):
+            raise self._not_ours(generation)
+
+    def _not_ours(self, generation: int) -> ObjectLost:
+        return ObjectLost(
+            "files of this dataset that the site did not write have appeared in a store, as "
+            f"format-*/datasets/{self.key}/{generation:020}.*. If they are another site's, the "
+            "steward must remove those or take that store out of `stores`. If they are from a "
+            "backup of this site, name the store to `farpoint site claim`. Then restart the site"
+        )
 
     def _settle(self, mark: str | None, sweeps: bool) -> Manifest | None:
         entry, generation = self.entry(), _generation_of(mark)
@@ -292,10 +322,14 @@ class Copies:
     def _migrate(self) -> None:
         if not any(map(Path.exists, self._earlier)):
             return
-        self._changes.begin(self.key)
+
+        def begin(generation: int) -> None:
+            self._require_vouched(generation)
+            self._changes.begin(self.key)
+
         entry = self.entry()
         try:
-            _migration.migrate(self.folders, self.key, entry)
+            _migration.migrate(self.folders, self.key, entry, begin)
         except _migration.Unreadable as error:
             if error.generation > _generation_of(self._newest_mark()):
                 # So that its owner's listing shows it as lost meanwhile.
@@ -358,8 +392,8 @@ class Copies:
         return max(newest + _GENERATION_GAP, time.time_ns())
 
     def _mark_deleted(self, generation: int, sweeps: bool) -> None:
-        self._touch_all(deletion_name(generation))
-        if stale := self._stale(generation, {deletion_name(generation)}, sweeps, lambda: True):
+        self._touch_all(mark := deletion_name(generation, self._catalogue.signature))
+        if stale := self._stale(generation, {mark}, sweeps, lambda: True):
             self._sync()
             self._remove(stale, is_durable=True)
 
@@ -417,7 +451,7 @@ class Copies:
         others = [path for path in files if path not in marks] if is_final() else []
         unnamed = [path for path in others if sweeps or _has_waited(path, generation)]
         # A newer mark may have arrived since this one was found.
-        older = [path for path in marks if int(path.stem) <= generation]
+        older = [path for path in marks if _generation_of(path.name) <= generation]
         return [*self._superseded(generation, kept), *unnamed, *older]
 
     def _is_final(self, manifest: Manifest) -> bool:

@@ -6,8 +6,7 @@ import mmap
 import os
 import queue
 
-import psutil
-
+from farpoint.config import usable_memory_bytes
 from farpoint.wire.limits import KIB, MIB
 
 _READ_BYTES_MIN = 64 * KIB
@@ -25,7 +24,7 @@ class Bypass:
         self._left_bytes: float = 0
         if 0 < _CACHES_A_MACHINE * cache_bytes <= field_bytes:
             # On a machine with memory to spare, a field that is read again is worth keeping.
-            has_room = field_bytes <= psutil.virtual_memory().total // 2
+            has_room = field_bytes <= usable_memory_bytes() // 2
             # The buffers now, since the process may not be allowed to grow during a kernel.
             with contextlib.suppress(OSError):
                 _buffers()

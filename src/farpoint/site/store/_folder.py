@@ -6,7 +6,7 @@
     format-2/datasets/<key>/<segment>.data          one import's, append's or save's bytes
     format-2/datasets/<key>/<segment>.pending       marks a name's first segment until its commit
     format-2/datasets/<key>/<generation>.manifest   commits a revision
-    format-2/datasets/<key>/<generation>.deleted    commits a deletion
+    format-2/datasets/<key>/<generation>.<signature>.deleted    commits a deletion
 
 The key is a hash of the dataset's name, so a name never acts as a path. Other names, such as the
 folders that file servers make, are not the store's and are passed over.
@@ -29,7 +29,7 @@ FORMAT = "format-2"
 _EARLIER_FORMAT = "format-1"
 _INCOMING_LOCK = 0
 _LABELS = ".labels"
-MARK = re.compile(r"[0-9]{20}\.(manifest|deleted)")
+MARK = re.compile(r"[0-9]{20}\.(manifest|([0-9a-f]{16}\.)?deleted)")
 KEY = re.compile(r"[0-9a-f]{64}")
 SEGMENT_FILE = re.compile(r"[0-9a-f]{32}\.(data|pending)")
 _INCOMING_FILE = re.compile(r"[0-9a-f]{32}(\.labels)?")
@@ -158,8 +158,8 @@ def manifest_name(generation: int) -> str:
     return f"{generation:020}.manifest"
 
 
-def deletion_name(generation: int) -> str:
-    return f"{generation:020}.deleted"
+def deletion_name(generation: int, signature: str = "") -> str:
+    return f"{generation:020}.{signature}.deleted" if signature else f"{generation:020}.deleted"
 
 
 def segment_name(segment: str) -> str:

@@ -89,6 +89,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """The segment, offset and size of what was withdrawn, which every copy must have erased."""
     stranded: list[Extent] = []
     """What was withdrawn from blocks that other records could not be moved out of."""
+    signature: str = ""
+    """Of the site that committed it."""
 
     def all_extents(self) -> Iterator[Extent]:
         for extents in self.extents.values():

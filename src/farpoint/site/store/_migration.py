@@ -80,14 +80,22 @@ def is_own(name: str) -> bool:
     return bool(_MARK.fullmatch(name) or SEGMENT_FILE.fullmatch(name))
 
 
-def migrate(folders: Sequence[Folder], key: str, entry: Entry | None) -> None:
-    """Needs the dataset's manifest lock. It does nothing if no folder has it in format 1."""
+def newest_generation(folders: Sequence[Folder], key: str) -> int:
+    names = (name for folder in folders for name in names_in(folder.earlier / "datasets" / key))
+    return int(max(filter(_MARK.fullmatch, names), default="0")[:20])
+
+
+def migrate(
+    folders: Sequence[Folder], key: str, entry: Entry | None, check: Callable[[int], None]
+) -> None:
+    """Needs the dataset's manifest lock. `check` raises unless it may believe that generation."""
     sources = [folder.earlier / "datasets" / key for folder in folders]
     if not (names := {name for source in sources for name in names_in(source)}):
         remove_earlier(folders, key)
         return
     mark = max(filter(_MARK.fullmatch, names), default="0")
     generation, current = int(mark[:20]), segment_name((entry and entry.version) or "")
+    check(generation)
     head = _first(_read_head, [source / mark for source in sources if mark.endswith(".head")])
     if mark.endswith(".deleted") and (entry is None or entry.generation <= generation):
         for folder in folders:

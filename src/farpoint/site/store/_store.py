@@ -278,9 +278,13 @@ class Store:
                 self._index.remove(old)
 
     def recover(self) -> Sequence[Description]:
-        """`tidy` for a start, which believes what the folders have beyond the catalogue."""
+        """`tidy` for a start, which believes the site's own changes beyond the catalogue."""
         with self._disks.changes.starting():
-            return self.tidy()
+            found = self.tidy()
+        # The next start tries again.
+        with contextlib.suppress(OSError, OperationFailed):
+            self._disks.catalogue.vouch_for_unsigned(self._disks.changes_ahead)
+        return found
 
     def tidy(self) -> Sequence[Description]:
         """Sweep what crashes left, migrate format 1, and bring the folders into line.
