@@ -1,7 +1,9 @@
 """Each cure in the steward's guide, followed to the letter on a running site and a stopped one."""
 
 import contextlib
+import errno
 import io
+import os
 import re
 import shutil
 import subprocess
@@ -16,12 +18,15 @@ import farpoint as fp
 from farpoint import cli
 from farpoint.config import load_site_config, write_site_config
 from farpoint.site import folders
+from farpoint.site.store._copies import key_of
+from tests.catalogue.helpers import fail_in
 from tests.catalogue.test_unknown_age import zero_start
 from tests.steward.helpers import back_up, restore
-from tests.store.helpers import data_files, flip_byte, store_on
+from tests.store.helpers import data_files, files_holding, flip_byte, store_on
 
 SITE = "site-00"
 SCANS = torch.randn(24, 4096, generator=torch.Generator().manual_seed(0))
+SMALL = SCANS[:, :8] + 1
 GUIDE = Path(__file__).parents[2] / "docs" / "steward.md"
 CURES = {}
 """By the first cell of their row in the guide."""
@@ -344,6 +349,91 @@ def delete_and_import_again(scene):
     scene.do("grant", "chest", "researcher", "--release", "aggregates")
 
 
+def withdraw_in_spite_of(scene, text, fault, cure=lambda: None):
+    """Records of "small" share a block, and the researcher has saved a copy of them."""
+
+    def withdraw():
+        return scene.command("withdraw", "small", "--id", 3, "--yes")
+
+    scene.cluster.add_dataset(SITE, "small", {"x": SMALL})
+    scene.cluster.grant(SITE, "small", release="aggregates")
+    if not scene.is_running:
+        scene.start()
+    with scene.cluster.connect() as session:
+        site = session.sites[SITE]
+        site.save("copy", site.dataset("small"))
+        held = site.dataset("small")["x"] + 0
+        held.sum().item()
+        if not scene.is_running:
+            session.close()
+            scene.stop()
+        back_up(scene.stores[:1], "current")
+        with pytest.MonkeyPatch.context() as patch:
+            fault(patch)
+            assert text in withdraw()
+        if scene.is_running:
+            with pytest.raises(fp.ObjectLost, match="withdrawn"):
+                held.sum().item()
+    cure()
+    assert not withdraw()
+    assert not any(files_holding(folder, SMALL[3]) for folder in (scene.state, *scene.stores))
+    steward = scene.cluster._steward(SITE)
+    assert torch.equal(steward.store.open("small").fields["x"], torch.cat([SMALL[:3], SMALL[4:]]))
+    assert [each.event for each in steward.audit.entries()].count("withdraw") == 1
+
+
+@cures("A disk is full")
+def free_space_for_a_withdrawal(scene):
+    def full(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def fill(patch):
+        patch.setattr("farpoint.site.store._folder.Incoming.write", full)
+
+    withdraw_in_spite_of(scene, "No space", fill)
+
+
+def withdraw_with_a_damaged_save(scene, cure):
+    def damage(_):
+        for store in scene.stores:
+            flip_byte(*store.glob(f"*/datasets/{key_of('copy')}/*.manifest"))
+
+    withdraw_in_spite_of(scene, "cannot be read, so it may still hold them", damage, cure)
+
+
+@cures("A save cannot be read, so it may still hold the records")
+def restore_the_save(scene):
+    copy = ["cp", "-a", f"{scene.stores[0]}.current/.", scene.stores[0]]
+    withdraw_with_a_damaged_save(scene, lambda: subprocess.run(copy, check=True))
+
+
+@cures("A save cannot be read, so it may still hold the records")
+def delete_the_save(scene):
+    withdraw_with_a_damaged_save(scene, lambda: scene.do("delete", "copy", "--yes"))
+
+
+def withdraw_with_read_errors(scene, cure):
+    def fail(patch):
+        fail_in(patch, "preadv", scene.stores)
+
+    withdraw_in_spite_of(scene, "share a block", fail, cure)
+
+
+@cures("They share a block that a disk failed to read")
+def withdraw_once_the_error_has_passed(scene):
+    withdraw_with_read_errors(scene, lambda: None)
+
+
+@cures("They share a block that a disk failed to read")
+def replace_the_disk_that_failed_to_read(scene):
+    def replace_it():
+        scene.stores[0].rename(scene.root / "failed")
+        scene.stores[0].mkdir()
+        scene.do("claim", scene.stores[0])
+
+    withdraw_with_read_errors(scene, replace_it)
+
+
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])
 @pytest.mark.parametrize(
     "cure",
@@ -357,5 +447,5 @@ def test_a_cure_leaves_the_site_whole(cure, is_running, monkeypatch):
 
 
 def test_every_cure_in_the_guide_is_followed():
-    tables = re.findall(r"\| (?:Cure|What to do) \|\n.*\n((?:\|.*\n)+)", GUIDE.read_text())
+    tables = re.findall(r"\| (?:Cure[^|]*|What to do) \|\n.*\n((?:\|.*\n)+)", GUIDE.read_text())
     assert {row.split(" | ")[0][2:] for table in tables for row in table.splitlines()} == set(CURES)

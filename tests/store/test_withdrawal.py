@@ -1,7 +1,11 @@
 """What researchers and files see of a steward's appends, withdrawals and deletions."""
 
+import contextlib
+import fcntl
 import itertools
 import shutil
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -301,3 +305,46 @@ def test_stores_that_come_back_old_lose_the_records_again_before_the_site_answer
         assert not files_holding(cluster.root, values[7])
         session.reopen(site)
         assert has_sum_of(site.dataset(name)["x"], torch.cat([values[:7], values[8:]]))
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("restored", ["over one store", "in place of every store"])
+def test_a_running_site_erases_what_an_older_backup_brings_back(tmp_path, restored):
+    def is_gone(record):
+        with contextlib.suppress(FileNotFoundError):
+            return not any(files_holding(store, record) for store in stores)
+
+    values = torch.randn(120, 8, generator=torch.Generator().manual_seed(0))
+    with fp.LocalCluster(1, rtt_ms=0) as cluster, cluster.connect() as session:
+        site, stores = session.sites[SITE], cluster.config(SITE).stores
+        cluster.add_dataset(SITE, "chest", {"x": values[:60]})
+        cluster.add_dataset(SITE, "knee", {"x": values[60:]})
+        cluster.grant(SITE, "chest", release="aggregates")
+        x = site.dataset("chest")["x"]
+        site.save("split", {"with": x[:30], "without": x[30:]})
+        shutil.copytree(stores[0], backup := tmp_path / "backup")
+        shutil.rmtree(backup / "catalogue")
+        cluster.withdraw(SITE, "chest", [7])
+        assert steward(cluster, "delete", "knee", "--yes") == 0
+        if restored == "over one store":
+            subprocess.run(["cp", "-a", f"{backup}/.", stores[0]], check=True)
+        else:
+            with frozen(stores):
+                for store in stores:
+                    shutil.rmtree(store / "format-2" / "datasets")
+                    shutil.copytree(backup / "format-2" / "datasets", store / "format-2/datasets")
+        while not (is_gone(values[7]) and is_gone(values[60])):
+            time.sleep(0.2)
+        assert has_sum_of(site.dataset("split")["without"], values[30:60])
+        assert has_sum_of(site.dataset("chest")["x"], torch.cat([values[:7], values[8:60]]))
+
+
+@contextlib.contextmanager
+def frozen(stores):
+    """Holds every lock of theirs, so that the site repairs none from another meanwhile."""
+    with contextlib.ExitStack() as stack:
+        for store in sorted(stores):
+            fcntl.lockf(
+                stack.enter_context((store / "format-2" / "lock").open("r+")), fcntl.LOCK_EX
+            )
+        yield

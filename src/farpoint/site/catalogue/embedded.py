@@ -22,7 +22,7 @@ from farpoint.site.catalogue import stalls
 from farpoint.site.catalogue.interface import Changes, Transaction
 from farpoint.site.catalogue.mirror import Mirror, encode
 from farpoint.site.catalogue.state import Commit, State, epoch_key
-from farpoint.site.durable import inode_of, make_directory
+from farpoint.site.durable import inode_of, make_directory, opened
 from farpoint.site.folders import DISKS, Folders, Refused, file_system_of
 from farpoint.site.locks import file_lock
 
@@ -76,6 +76,21 @@ class Embedded:
         if is_damaged := bool(mirror.lost_generation or mirror.doubt):
             mirror.set_aside()
         return is_damaged
+
+    @contextlib.contextmanager
+    def stopping(self) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for mirror in self._mirrors:
+                with contextlib.suppress(OSError):
+                    stack.enter_context(stalls.marking(mirror.directory, stalls.STOPPING))
+            yield
+
+    def is_stopping(self) -> bool:
+        for mirror in self._mirrors:
+            with contextlib.suppress(OSError), opened(mirror.directory) as directory:
+                if stalls.is_marked(directory, stalls.STOPPING):
+                    return True
+        return False
 
     def vouches_for(self, change: bytes, signature: str) -> bool:
         if not self._site or signature == self.signature or self.get(_SIGNATURES + signature):

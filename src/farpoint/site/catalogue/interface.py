@@ -1,6 +1,7 @@
 """What every catalogue offers. It asks no more than a consensus store such as etcd can give."""
 
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol, TypeVar
 
@@ -82,6 +83,14 @@ class Catalogue(View, Protocol):
 
         It refuses if a copy cannot tell its age, since that one may be the newest.
         """
+
+    def stopping(self) -> AbstractContextManager[None]:
+        """Makes `is_stopping` true in every process, until the block or its own process ends.
+
+        It waits for no writer, so it works while one is frozen.
+        """
+
+    def is_stopping(self) -> bool: ...
 
     def vouches_for(self, change: bytes, signature: str) -> bool:
         """Whether a change that a store has, and this does not, is the site's own."""

@@ -21,7 +21,7 @@ from farpoint.site.durable import opened
 
 PATIENCE_S = 1.0
 """How long a call may take before it is left behind for a change that cannot wait."""
-STALLED, OVERTAKING = 0, 1
+STALLED, OVERTAKING, STOPPING = 0, 1, 2
 _F_OFD_GETLK, _F_OFD_SETLK = 36, 37
 _LOCK = struct.Struct("hhqqi4x")
 _LINGER_S = 0.1

@@ -12,7 +12,9 @@ from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
 from farpoint.site import orders
 from farpoint.site.catalogue import Catalogue, Embedded
+from farpoint.site.policy.acts import Acts
 from farpoint.site.policy.audit import Audit
+from farpoint.site.policy.grants import Grants
 from farpoint.site.policy.recovery import recover_policy, recover_records
 from farpoint.site.store import Scrubber, Store
 from farpoint.wire import frames
@@ -36,11 +38,13 @@ def main(config: SiteConfig, pipe: socket.socket, *, recovers: bool) -> NoReturn
     try:
         catalogue = Embedded.of(config)
         store = open_store(config, catalogue)
+        audit = Audit(config.state, catalogue)
         if recovers:
-            recover_policy(config.state, catalogue, audit := Audit(config.state, catalogue))
+            recover_policy(config.state, catalogue, audit)
             recover_records(config, catalogue, audit, store)
     except SetupError as error:
         pipe.sendall(frames.framed(orders.Ready(str(error))))
         os._exit(1)
     pipe.sendall(frames.framed(orders.Ready()))
-    Scrubber(store, config.run_dir).run()
+    acts = Acts(config, catalogue, Grants(catalogue), audit, lambda: store)
+    Scrubber(store, config.run_dir, acts.purge).run()

@@ -81,7 +81,7 @@ class Acts:
         if act.event == "block":
             return act.researcher in self._grants.blocked()
         if act.event == "stop-releases":
-            return self._grants.releases_stopped(fresh=True)
+            return self._grants.is_switch_set()
         if act.event == "withdraw":
             entry = self._store().entry(act.dataset)
             is_same = entry is not None and entry.version == act.version

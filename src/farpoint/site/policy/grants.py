@@ -139,9 +139,14 @@ class Grants:
         now = time.monotonic()
         if now < self._releasing_until and not fresh:
             return False
-        stopped = self._catalogue.get(_STOPPED) is not None
+        # In this order, since the command sets the switch before it ends.
+        stopped = self._catalogue.is_stopping() or self.is_switch_set()
         self._releasing_until = -math.inf if stopped else now + STALE_SECONDS_MAX
         return stopped
+
+    def is_switch_set(self) -> bool:
+        """Releases also stop while a command is waiting to set it."""
+        return self._catalogue.get(_STOPPED) is not None
 
     def blocked(self) -> builtins.list[str]:
         return [key.removeprefix(_BLOCKS) for key in self._catalogue.scan(_BLOCKS)]

@@ -228,7 +228,8 @@ class Steward:
 
     def stop_releases(self, stopped: bool) -> None:
         if stopped:
-            self._narrow(Act("stop-releases"), lambda: self.grants.stop_releases(True))
+            with self.catalogue.stopping():
+                self._narrow(Act("stop-releases"), lambda: self.grants.stop_releases(True))
         else:
             self.acts.finish()
             self._record("resume-releases", "", [])

@@ -137,6 +137,27 @@ class Copies:
         directories = (*self._directories, *self._earlier)
         return any(name.endswith(".data") for each in directories for name in names_in(each))
 
+    def fingerprint(self) -> int:
+        """It changes with any of the files."""
+        found = []
+        for directory in (*self._directories, *self._earlier):
+            # A disk that fails is reported to those who need it.
+            with contextlib.suppress(OSError):
+                for name in names_in(directory):
+                    status = (directory / name).stat()
+                    found.append((directory, name, status.st_size, status.st_ctime_ns))
+        return hash(frozenset(found))
+
+    def may_hold_erased(self) -> bool:
+        """Whether a backup could have brought back bytes that must go. It takes no lock."""
+        if (entry := self.entry()) is None:
+            return False
+        if (manifest := self.newest()) is None or manifest.generation < entry.generation:
+            return self.has_data()
+        is_earlier = any(map(Path.exists, self._earlier))
+        others = self._all_but(_files_of(manifest))
+        return bool(manifest.holes or manifest.stranded or others or is_earlier)
+
     def newest(self) -> Manifest | None:
         """The newest manifest in the folders, unless a deletion is newer. It changes nothing."""
         self._require_own(mark := self._newest_mark())
@@ -426,7 +447,6 @@ class Copies:
 
     def _tidy(self, manifest: Manifest, sweeps: bool, is_synced: bool = False) -> None:
         """An older manifest goes last, as the sign that there may be holes left to punch."""
-        kept = {manifest_name(manifest.generation), *map(segment_name, manifest.segments)}
         is_final = functools.partial(self._is_final, manifest)
         for directory in self._earlier:
             # From a backup in format 1 whose head came first, or never will.
@@ -435,7 +455,7 @@ class Copies:
             if is_alone and (sweeps or _has_waited(path)) and is_final():
                 path.unlink(missing_ok=True)
                 sync_directory(directory)
-        if stale := self._stale(manifest.generation, kept, sweeps, is_final):
+        if stale := self._stale(manifest.generation, _files_of(manifest), sweeps, is_final):
             if not is_synced:
                 self._sync()
             self.punch_holes(manifest)
@@ -504,6 +524,10 @@ def key_of(name: str) -> str:
         # It shares the locks of the name that it stands beside.
         return key_of(name.removesuffix(BESIDE))[:_LOCK_DIGITS] + key[_LOCK_DIGITS:]
     return key
+
+
+def _files_of(manifest: Manifest) -> set[str]:
+    return {manifest_name(manifest.generation), *map(segment_name, manifest.segments)}
 
 
 def _generation_of(mark: str | None) -> int:

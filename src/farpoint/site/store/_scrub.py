@@ -4,6 +4,7 @@ One scrubber at a time has the turn. It writes down how far it got, for the one 
 its process dies.
 """
 
+import contextlib
 import fcntl
 import logging
 import os
@@ -16,6 +17,7 @@ import msgspec
 
 from farpoint.errors import FarpointError
 from farpoint.site.durable import opened
+from farpoint.site.store._arrivals import Arrivals, Purge
 from farpoint.site.store._store import Store
 
 REST_S = 3600.0
@@ -34,8 +36,9 @@ class _Progress(msgspec.Struct):
 
 
 class Scrubber:
-    def __init__(self, store: Store, run_dir: Path) -> None:
+    def __init__(self, store: Store, run_dir: Path, purge: Purge = lambda _: None) -> None:
         self._store = store
+        self._arrivals = Arrivals(store, purge)
         self._path = run_dir / "scrub"
 
     def run(self) -> NoReturn:
@@ -50,10 +53,13 @@ class Scrubber:
                 time.sleep(_RETRY_S)
 
     def rest(self, rest_s: float) -> None:
-        """An executor that dies in a save leaves records behind, so it sweeps meanwhile."""
+        """Meanwhile it erases the records that a dead executor leaves, or a backup brings back."""
         ends_at = time.monotonic() + rest_s
         while (left_s := ends_at - time.monotonic()) > 0:
             self._store.sweep()
+            # A disk that fails is reported to those who need it.
+            with contextlib.suppress(OSError, FarpointError):
+                self._arrivals.look()
             time.sleep(min(left_s, _SWEEP_S))
 
     def steps(self) -> Iterator[float]:

@@ -321,6 +321,26 @@ class Store:
                 if folder.has_incoming():
                     folder.sweep_incoming()
 
+    def fingerprints(self) -> dict[str, int]:
+        """By each dataset's key, a number that changes with its files."""
+        return {copies.key: copies.fingerprint() for copies in self._disks.every_dataset()}
+
+    def erase_again(self, key: str, purge: Callable[[Iterable[Description]], None]) -> int:
+        """Erase what an older backup has brought back of a dataset. It gives the new fingerprint.
+
+        The catalogue does not say which fields a save has lost, so `purge` gets one that is older.
+        """
+        copies = Copies(self._disks, key)
+        with _logging_errors(copies):
+            if copies.may_hold_erased():
+                with copies.manifest_lock():
+                    if manifest := copies.settle():
+                        copies.punch_holes(manifest)
+                    entry = copies.entry()
+                if manifest and entry and manifest.generation < entry.generation:
+                    purge([manifest.description])
+        return copies.fingerprint()
+
     def restore(self) -> None:
         """Copy to each folder every segment that it lacks."""
         for copies, manifest in self._each_manifest(""):
