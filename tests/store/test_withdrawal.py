@@ -3,10 +3,13 @@
 import contextlib
 import fcntl
 import itertools
+import os
+import re
 import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import torch
@@ -348,3 +351,46 @@ def frozen(stores):
                 stack.enter_context((store / "format-2" / "lock").open("r+")), fcntl.LOCK_EX
             )
         yield
+
+
+def open_files_holding(cluster, values):
+    """The executors' images in the cache, and their files that have lost their names."""
+    content, found = values.numpy().tobytes(), []
+    for pid in cluster.executor_pids(SITE):
+        for path in Path(f"/proc/{pid}/fd").glob("*"):
+            with contextlib.suppress(OSError):
+                name = os.readlink(path)
+                is_data = re.search(r"(farpoint-[0-9a-f]{32}|\.data) \(deleted\)", name)
+                found += [name] if is_data and content in path.read_bytes() else []
+    return found
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("save", ["replaced", "deleted"])
+def test_a_pointer_to_one_field_of_a_save_keeps_no_record_of_another(cluster, site, chest, save):
+    name, values = chest
+    x = site.dataset(name)["x"]
+    site.save(f"{name}/split", {"with": x[:30], "without": x[30:], "mean": x.mean(0)})
+    opened = site.dataset(f"{name}/split")
+    assert has_sum_of(opened["with"], values[:30])
+    if save == "deleted":
+        site.delete(f"{name}/split")
+    else:
+        site.save(f"{name}/split", {"mean": x.mean(0)}, overwrite=True)
+    assert open_files_holding(cluster, values[7])
+    cluster.withdraw(SITE, name, [7])
+    assert is_lost(opened["with"])
+    while open_files_holding(cluster, values[7]):
+        time.sleep(0.1)
+    assert has_sum_of(opened["without"], values[30:])
+    assert torch.equal(opened["mean"].cpu(), values.mean(0))
+
+
+def test_a_save_with_more_fields_of_records_than_the_cache_takes_reads_whole(site, chest):
+    name, values = chest
+    x = site.dataset(name)["x"]
+    site.save(f"{name}/rows", {"none": x[:0] * 1, **{str(at): x[at % 60] for at in range(100)}})
+    opened = site.dataset(f"{name}/rows")
+    assert has_sum_of(torch.cat([opened["none"] + 1, x]), values)
+    rows = torch.stack([opened[str(at)] for at in range(100)])
+    assert has_sum_of(rows, values[torch.arange(100) % 60])

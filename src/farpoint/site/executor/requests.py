@@ -168,7 +168,7 @@ class Requests:
                 self._watch(key, self._heap.put_field(key, stored.readers[field], labels[field]))
             else:
                 self._heap.blank(self._heap.cells, key).failure = LOST
-        self._interpreter.datasets.add(stored.groups())
+        self._interpreter.datasets.add(stored.groups(self.withdrawn.watch_save(stored, labels)))
         return list(fields), list(fields.values())
 
     def _open_private(self, request: ins.OpenPrivate) -> Waiting[DatasetInfo]:

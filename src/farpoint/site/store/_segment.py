@@ -14,6 +14,7 @@ from farpoint.site.durable import opened
 from farpoint.site.store import _direct
 from farpoint.site.store._blocks import CHECKSUM_BYTES, Run, are_zeros, bad_blocks
 from farpoint.site.store._chunks import Chunk, bypass_cache, new_buffer, raise_unless_damage
+from farpoint.site.store._erasure import punch_holes
 from farpoint.wire.limits import MIB
 
 _STRIPE_BYTES = 64 * MIB
@@ -38,6 +39,12 @@ class Segment:
     def hold(self) -> None:
         for path in self._paths:
             self._descriptor(path)
+
+    def erase_if_removed(self, regions: Sequence[tuple[int, int]]) -> None:
+        """No withdrawal can find a file that has lost its name."""
+        for descriptor in list(self._descriptors.values()):
+            if not os.fstat(descriptor).st_nlink:
+                punch_holes(Path(f"/proc/self/fd/{descriptor}"), regions)
 
     def read(self, run: Run, start: int, into: memoryview, is_direct: bool = False) -> None:
         """Fill `into` from that byte of the run."""

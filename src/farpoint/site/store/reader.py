@@ -5,7 +5,8 @@ import bisect
 import contextlib
 import functools
 import itertools
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import weakref
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -47,6 +48,7 @@ __all__ = [
 
 _READ_BYTES_MAX = 4 * MIB
 _FILLERS = 4
+_LONE_IMAGES_MAX = 64
 _PIECE_BYTES_MAX = 32 * MIB
 _PIECES_BUDGET_BYTES = 256 * MIB
 
@@ -84,6 +86,23 @@ class FieldReader(Reader):
         self.extents, self._starts = extents[:count], starts[:count]
         self.read_moved: Callable[[int, memoryview], bool] = lambda start, into: False
         """Tried for bytes that are no longer where they were."""
+
+    def eraser(self) -> Callable[[], None]:
+        """What erases a save's field from files that were removed, but that its other fields'
+        readers hold open. It keeps none of them open itself."""
+        places = [(weakref.ref(self._segments[each.run.segment]), each) for each in self.extents]
+
+        def erase() -> None:
+            for reference, extent in places:
+                if segment := reference():
+                    segment.erase_if_removed(extent.run.regions_of(extent.blocks))
+
+        return erase
+
+    def when_closed(self, call: Callable[[], object]) -> None:
+        """Once no field of this opening can be read any more."""
+        for segment in self._segments.values():
+            weakref.finalize(segment, call)
 
     def read(self, start: int, into: memoryview) -> None:
         if not 0 <= start <= self.layout.span_bytes - len(into):
@@ -281,11 +300,15 @@ class Stored:
             for name, reader in self.readers.items()
         }
 
-    def groups(self) -> dict[Reader, Group]:
-        """Small fields share an image, because a process may have only so many mappings."""
-        batches: list[list[FieldReader]] = []
+    def groups(self, apart: Collection[str] = ()) -> dict[Reader, Group]:
+        """Small fields share an image, because a process may have only so many mappings.
+
+        One that is `apart` must not stay in memory for another's sake. Too many stay on disk.
+        """
+        batches = [[self.readers[each]] for each in itertools.islice(apart, _LONE_IMAGES_MAX)]
+        others = [reader for field, reader in self.readers.items() if field not in apart]
         room_bytes, most_bytes = 0, min(SMALL_IMAGE_BYTES_MAX, self._cache.limit_bytes // 8)
-        for reader in sorted(self.readers.values(), key=lambda each: each.layout.span_bytes):
+        for reader in sorted(others, key=lambda each: each.layout.span_bytes):
             size_bytes = reader.layout.span_bytes + ALIGNMENT_BYTES
             if size_bytes > room_bytes:
                 batches.append([])
