@@ -16,4 +16,10 @@ watches that file too. A debugger's hold ignores SIGCONT, so a holder that has n
 
 **Cost.** A wait for a lock starts a thread. A command that was suspended inside a lock goes on in the background.
 
-**Open.** A holder that a cgroup has frozen, or that is in another container, still holds the others up.
+**Later.** Any program that held such a lock was signalled, and a debugged process was killed for a lock that nobody was waiting for.
+Now only Python processes are, a kill needs the very byte, and nothing is sent if `/proc` shows another namespace.
+
+**Open.** A holder that a cgroup has frozen, or that is in another container, still holds the others up. But `stop-releases` marks the
+catalogue's folders with a lock that nobody waits for, and the gate reads that mark, so releases stop while the command waits.
+Passing the holder was weighed and not built. It may wake between finding the end of a copy and writing there, and so overwrite a later
+commit. That needs a catalogue and an audit log whose writes can be fenced.

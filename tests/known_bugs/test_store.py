@@ -1,12 +1,14 @@
 """Open bugs of the store."""
 
 import os
+import shutil
 import signal
 
 import pytest
 
 from farpoint.site import locks
 from tests.steward.helpers import steward_in
+from tests.steward.test_folders import released_site, start
 from tests.store.helpers import start_process
 
 
@@ -26,6 +28,16 @@ def test_the_stop_switch_passes_a_frozen_holder_in_another_container(tmp_path, m
         for each in processes:
             each.kill()
             each.join()
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, reason="earlier releases signed nothing, so it believes all")
+def test_the_first_start_believes_no_unsigned_file_of_another_sites(tmp_path):
+    ours, alone = (released_site(tmp_path / name, "format 2") for name in ("ours", "alone"))
+    theirs = released_site(tmp_path / "theirs", "format 1")
+    shutil.copytree(theirs.stores[0], ours.stores[0], dirs_exist_ok=True)
+    found, expected = ([each.name for each in start(site).store.list()] for site in (ours, alone))
+    assert found == expected
 
 
 def _stop(_):

@@ -91,6 +91,17 @@ def test_another_sites_files_of_an_earlier_release_are_not_believed(tmp_path, mo
     assert is_whole(replace(north, stores=north.stores[1:]))
 
 
+def test_the_first_start_after_an_upgrade_believes_no_other_sites_signature(tmp_path):
+    ours, theirs = (
+        released_site(tmp_path / "ours", "format 2"),
+        site_in(tmp_path / "south", "south"),
+    )
+    shutil.copytree(theirs.stores[0] / "format-2", ours.stores[0] / "format-2", dirs_exist_ok=True)
+    for _ in range(2):
+        with pytest.raises(ObjectLost, match="did not write"):
+            start(ours).store.open("chest")
+
+
 def test_an_own_backup_in_format_1_that_comes_after_the_upgrade_can_be_claimed(tmp_path):
     Folders(config := config_in(tmp_path / "site")).create()
     start(config)

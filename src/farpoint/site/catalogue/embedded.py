@@ -96,7 +96,8 @@ class Embedded:
         if not self._site or signature == self.signature or self.get(_SIGNATURES + signature):
             return True
         unsigned = self.get(_UNSIGNED)
-        return unsigned is None or change in unsigned or self._site.has_claimed(change)
+        is_earlier = not signature and (unsigned is None or change in unsigned)
+        return is_earlier or self._site.has_claimed(change)
 
     def vouch_for_unsigned(self, changes: Callable[[], list[bytes]]) -> None:
         if self._site and self.get(_UNSIGNED) is None:

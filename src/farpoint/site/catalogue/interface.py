@@ -96,7 +96,7 @@ class Catalogue(View, Protocol):
         """Whether a change that a store has, and this does not, is the site's own."""
 
     def vouch_for_unsigned(self, changes: Callable[[], list[bytes]]) -> None:
-        """Earlier releases signed nothing, so it vouches for any change until the first call.
+        """Earlier releases signed nothing, so it vouches for any such change until the first call.
 
         Afterwards it still does for these, which that start could not take in.
         """

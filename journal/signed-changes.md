@@ -1,0 +1,18 @@
+# A restart believed another site's files
+
+**How it showed.** By reading, as other forms of `store/cure_for_another_sites_disk_destroys_the_import` and
+`store/two_sites_share_a_store_unnoticed`. A copy of another site's backup, or of a rehearsal's, was cut short before its stamp and
+catalogue came. The next start served its datasets, and let them replace or delete ours. Files in format 1 needed no restart.
+
+**Cause.** A start believed every mark that was newer than the catalogue, since a commit that was cut short leaves one.
+
+**Fix.** A manifest, and a deletion's name, carry a hash of the site's name and of where `state` is. The catalogue keeps each such
+signature that the site has had, so a move changes nothing. A newer mark is believed only if it has one of them, if it has none and the first start
+with this release found it, or if it was there when the steward claimed its store. The error names the file.
+
+**Test.** `tests/steward/test_copying_in.py`, and `remove_another_sites_files` in `tests/steward/test_cures.py`.
+
+**Cost.** A backup of an earlier release that is newer than the catalogue needs `site claim`. No commit has a further sync.
+
+**Open.** Earlier releases signed nothing, so the first start believes such files if they were copied in before it. Refusing them would
+refuse every dataset of release 0.1, which has no catalogue, and a commit of 0.2's that was cut short.
