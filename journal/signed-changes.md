@@ -10,9 +10,12 @@ catalogue came. The next start served its datasets, and let them replace or dele
 signature that the site has had, so a move changes nothing. A newer mark is believed only if it has one of them, if it has none and the first start
 with this release found it, or if it was there when the steward claimed its store. The error names the file.
 
+**Failed try.** That alone refused a site's own data of release 0.1 if it came after a first start on empty stores, as in
+`store/read_error_in_migration_destroys_the_dataset`. Such a site takes unsigned datasets under new names until it has one of its own.
+
 **Test.** `tests/steward/test_copying_in.py`, and `remove_another_sites_files` in `tests/steward/test_cures.py`.
 
 **Cost.** A backup of an earlier release that is newer than the catalogue needs `site claim`. No commit has a further sync.
 
-**Open.** Earlier releases signed nothing, so the first start believes such files if they were copied in before it. Refusing them would
+**Open.** That site cannot tell whose they are, though none has a grant. Earlier releases signed nothing, so the first start believes such files if they were copied in before it. Refusing them would
 refuse every dataset of release 0.1, which has no catalogue, and a commit of 0.2's that was cut short.

@@ -102,13 +102,24 @@ def test_the_first_start_after_an_upgrade_believes_no_other_sites_signature(tmp_
             start(ours).store.open("chest")
 
 
-def test_an_own_backup_in_format_1_that_comes_after_the_upgrade_can_be_claimed(tmp_path):
+@pytest.mark.parametrize("has_imported", [False, True])
+def test_a_backup_in_format_1_comes_after_a_first_start_without_data(tmp_path, has_imported):
     Folders(config := config_in(tmp_path / "site")).create()
-    start(config)
+    site = start(config)
+    if has_imported:
+        site.add_dataset("knee", {"x": OURS})
     shutil.copytree(test_migration.unpack(tmp_path)[0], config.stores[0], dirs_exist_ok=True)
-    assert not start(config).store.list()
-    Embedded.claim(config, config.stores[0])
+    if has_imported:
+        assert [each.name for each in start(config).store.list()] == ["knee"]
+        Embedded.claim(config, config.stores[0])
     assert test_migration.is_whole(start(config).store)
+
+
+def test_an_upgraded_site_takes_no_new_name_from_format_1(tmp_path):
+    ours, theirs = (released_site(tmp_path / each, each) for each in ("format 2", "format 1"))
+    names = [each.name for each in start(ours).store.list()]
+    shutil.copytree(theirs.stores[0], ours.stores[0], dirs_exist_ok=True)
+    assert [each.name for each in start(ours).store.list()] == names
 
 
 def test_a_head_that_the_first_start_could_not_read_needs_no_claim(tmp_path):

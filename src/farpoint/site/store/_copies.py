@@ -69,6 +69,8 @@ _GENERATION_GAP = 1 << 20
 """Erasures count up by one in between, so that repeating one on an old copy cannot promote it."""
 _ARRIVAL_S_MAX = 3600
 """How long a copied file waits for the one that says what it is."""
+_NEW_NAMES = b"new names"
+"""Stands for the changes of a site whose first start came before its earlier release's data."""
 _log = logging.getLogger(__name__)
 
 
@@ -89,8 +91,11 @@ class Disks:
         keys = {key for key, entry in entries.items() if entry.owner == owner}
         return [Copies(self, key) for key in keys | self._keys_in_folders().difference(entries)]
 
-    def changes_ahead(self) -> list[bytes]:
-        return [change for copies in self.every_dataset() for change in copies.changes_ahead()]
+    def changes_to_come(self) -> list[bytes]:
+        """Those that a first start must leave to a later look."""
+        if not (datasets := self.every_dataset()):
+            return [_NEW_NAMES]
+        return [change for copies in datasets for change in copies.changes_ahead()]
 
     def _keys_in_folders(self) -> set[str]:
         keys: set[str] = set()
@@ -259,8 +264,12 @@ class Copies:
             self._require_vouched(generation, signature)
 
     def _require_vouched(self, generation: int, signature: str = "") -> None:
-        change = change_name(self.key, generation)
-        if self._is_ahead(generation) and not self._catalogue.vouches_for(change, signature):
+        vouches_for = functools.partial(self._catalogue.vouches_for, signature=signature)
+        if not self._is_ahead(generation) or vouches_for(change_name(self.key, generation)):
+            return
+        # Such a site waits for that data until it has some of its own. A new name has no grants.
+        is_own = any(each.is_signed for each in all_entries(self._catalogue).values())
+        if self.entry() or is_own or not vouches_for(_NEW_NAMES):
             raise self._not_ours(generation)
 
     def _not_ours(self, generation: int) -> ObjectLost:

@@ -17,11 +17,13 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     owner: str | None = None
     records: Records = Records()
     """A withdrawal counts once it is here. The manifest follows."""
+    is_signed: bool = False
 
     @classmethod
     def of(cls, manifest: Manifest) -> "Entry":
         found = manifest.description
-        return cls(manifest.generation, found.version, found.name, found.owner, found.records)
+        about = found.version, found.name, found.owner, found.records
+        return cls(manifest.generation, *about, bool(manifest.signature))
 
     def as_lost(self) -> Description:
         return Description(self.name, self.version or "", self.owner, b"", {}, records=self.records)

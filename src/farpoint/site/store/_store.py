@@ -283,7 +283,7 @@ class Store:
             found = self.tidy()
         # The next start tries again.
         with contextlib.suppress(OSError, OperationFailed):
-            self._disks.catalogue.vouch_for_unsigned(self._disks.changes_ahead)
+            self._disks.catalogue.vouch_for_unsigned(self._disks.changes_to_come)
         return found
 
     def tidy(self) -> Sequence[Description]:
