@@ -182,6 +182,7 @@ def _import_with_progress(
     from farpoint.cli.repeats import require_new_values
     from farpoint.importers.appending import gather_more
     from farpoint.importers.dataset import gather, import_fields, layouts
+    from farpoint.importers.repeated_rows import require_new_records
 
     # This may be the second run of a command that was killed after its commit.
     steward.acts.finish()
@@ -203,6 +204,7 @@ def _import_with_progress(
             record_map.RecordMap(path, old, may_be_partial=partial_map).require_new(names)
         elif old and not yes:
             require_new_values(steward.store.open(name), fields)
+            require_new_records(steward.store.open(name), fields)
 
         def write_map(batch: "Batch") -> None:
             if old and batch.start != old.records.added:
