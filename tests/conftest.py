@@ -1,6 +1,7 @@
 import contextlib
 import random
 import signal
+import sys
 import time
 
 import numpy as np
@@ -33,6 +34,23 @@ def pytest_runtest_setup():
 def _seeded():
     """A test draws the same numbers whichever shared fixtures had to be made for it."""
     _seed()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _ignored_exceptions_keep_no_frames():
+    """pytest keeps one until the test ends, and with its frames every pointer that was in them.
+
+    Python itself only prints it. A signal's handler that raises in any finalizer gives one."""
+    report = sys.unraisablehook
+
+    def report_and_let_go(ignored):
+        report(ignored)
+        if (error := ignored.exc_value) is not None:
+            error.__traceback__ = error.__context__ = error.__cause__ = None
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(sys, "unraisablehook", report_and_let_go)
+        yield
 
 
 @pytest.fixture(scope="session")
