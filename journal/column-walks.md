@@ -14,5 +14,9 @@ leading axes of a contiguous field, cut between the groups of columns that PyTor
 
 **Test.** `tests/store/test_column_walks.py`, with one thread and three.
 
+**The fix's own bug.** The limit also refused to save a transposed field of 100 MB, as `liveness/neighbours_kernel_makes_a_save_fail` showed.
+A save now reads a span of up to 256 MiB whole. It copies a larger one part by part, and the count begins again for each part.
+`tests/store/test_transposed_saves.py` shows both.
+
 **Not done.** Other sums and means are not cut, since a column's order of additions depends on its place among its neighbours.
 The script for the permuted mean gets the refusal, which it accepts.

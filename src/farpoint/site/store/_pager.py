@@ -127,6 +127,10 @@ class Pager:
         if self._error:
             raise type(self._error)(*self._error.args)
 
+    def begin_next_kernel(self) -> None:
+        """Each may load a piece as often as the first."""
+        self._times_loaded.fill(0)
+
     def close(self) -> None:
         os.eventfd_write(self._stop, 1)
         self._thread.join()

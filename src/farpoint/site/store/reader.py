@@ -169,7 +169,7 @@ class StoredView:
         row = msgspec.structs.replace(layout, shape=layout.shape[1:], stride=layout.stride[1:])
         step_bytes = layout.stride[0] * layout.item_bytes
         if layout.shape[0] > 1 and row.span_bytes > step_bytes:
-            is_whole = layout.span_bytes <= _PIECES_BUDGET_BYTES and not can_page()
+            is_whole = layout.span_bytes <= _PIECES_BUDGET_BYTES
             yield from [self._span()] if is_whole else self._paged_pieces()
             return
         rows = _PIECE_BYTES_MAX // max(step_bytes, row.span_bytes)
@@ -219,6 +219,7 @@ class StoredView:
             for part in _split(whole):
                 piece = part.clone(memory_format=torch.contiguous_format)
                 pager.check()
+                pager.begin_next_kernel()
                 yield piece
 
 
