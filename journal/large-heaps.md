@@ -21,3 +21,8 @@ Seconds from the drop until the site had the memory back, in six drops each on a
 **Still open.** Where one collection alone takes about 4 s, the promise is missed. Python cannot collect a chosen set of objects,
 and `gc.freeze` would hide the cycles through them. A collection of only what lay on a storage's last path needs references to those
 objects, which plans would see. That has not been built. `tests/known_bugs/test_large_heaps.py` shows it.
+
+**A second cause.** The same two tests failed again in whole runs under load, and passed alone. Once a process had had 50,000 pointers, as
+the test before them does, every later collection first went through all objects' referents for hidden pointers. With a million
+objects that made it 1.5 s in place of 0.6, for good. It is now done only while a storage from that time lives, or after a storage has
+outlived a collection. `test_hidden_pointers_are_looked_for_only_while_some_may_live` shows it. The failures themselves were not reproduced.

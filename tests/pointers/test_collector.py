@@ -322,3 +322,20 @@ def test_searching_resumes_once_the_pointers_are_few(many, rounds):
     del many[10:]
     rounds(1)
     assert rounds(6) == 0
+
+
+def test_hidden_pointers_are_looked_for_only_while_some_may_live(device, rounds, many, monkeypatch):
+    def looks_before_freeing_a_cycle():
+        looks.clear()
+        Holder(torch.ones(2, device=device))
+        assert rounds(2) == 1
+        return len(looks)
+
+    del many[1:]
+    rounds(3)
+    looks, track_all = [], Untracker.track_all
+    monkeypatch.setattr(Untracker, "track_all", lambda self: looks.append(track_all(self)))
+    assert looks_before_freeing_a_cycle() == 1
+    many.clear()
+    rounds(1)
+    assert looks_before_freeing_a_cycle() == 0

@@ -82,6 +82,8 @@ class Collector:
         self._has_lost_one = False
         self._survivors: set[Key] = set()
         """Storages that brought a collection, outlived it, and still cannot be found."""
+        self._maybe_hidden: set[Key] = set()
+        """Storages from when there were many, whose pointers may be out of Python's sight."""
         self._skips = self._next_skips = 0
         """Wide searches are left out while they keep failing, as when C code holds a pointer."""
 
@@ -101,19 +103,21 @@ class Collector:
         if count > (_MANY_STORAGES if self._own_threshold is None else _MANY_STORAGES // 2):
             self._collect_many()
             return
-        if self._own_threshold is not None:
+        if was_many := self._own_threshold is not None:
             self._go_back_to_searching()
         unproven: set[Key] = set()
         for stream in streams:
             unproven.update(zip(itertools.repeat(stream), list(stream.live)))
         every = unproven.copy()
+        self._maybe_hidden = every if was_many else self._maybe_hidden & every
         self._strike_off_reachable(unproven, 0)
         self._proven, self._has_lost_one = every - unproven, not unproven.isdisjoint(proven)
         overdue, self._unproven = unproven & self._unproven, unproven
         self._survivors &= unproven
         if overdue and not self._are_reachable(overdue):
+            may_miss = bool(self._maybe_hidden or self._survivors)
             self._unproven, self._survivors = set(), overdue
-            self._collect()
+            self._collect(may_miss)
 
     @property
     def round_s(self) -> float:
@@ -138,10 +142,12 @@ class Collector:
         if present == _NEVER and self._own_threshold is not None:
             gc.set_threshold(young, middle, self._own_threshold)
         self._own_threshold = None
-        self._collect()
+        self._collect(may_miss=True)
 
-    def _collect(self) -> None:
-        self._untracker.track_all()
+    def _collect(self, may_miss: bool) -> None:
+        """Looking for hidden pointers takes longer than the collection, so it needs a reason."""
+        if may_miss:
+            self._untracker.track_all()
         self.collections += 1
         collect_all()
 
