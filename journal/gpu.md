@@ -70,3 +70,9 @@ results in another.
 Much of the suite was run on the CUDA build of PyTorch 2.11, the oldest version supported, without a
 GPU. It found one fault: `arange` to int64 with a step such as
 0.5 stops the process with a division by zero, where 2.13 raises an error. An argument check now refuses it.
+
+## A client beside a GPU
+
+For 0.2.0, a probe of CUDA's backward pass, pinned memory and moves after `connect` was packed for an H200. No machine could be had, so it
+has still not been tried. On a machine with no GPU, `pin_memory()` after `connect` raises an error about the new device's hooks, which
+suggests that it fails beside a GPU too.

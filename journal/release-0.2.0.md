@@ -26,7 +26,7 @@ The three on Python 3.13 pass alone. `test_sixty_batch_shapes_in_random_order_ar
 before the change to `twins.compare`. **The other two are unexplained.** `test_pointers_dropped_in_an_old_reference_cycle_go_within_5_s` and
 `test_a_callback_may_wait_and_finalizers_may_run_anywhere` both wait for a cycle to be collected, and failed in the same worker, which had
 a million objects. So an earlier test may leave the collector dead or stuck. Seven of that worker's earlier files were each run before
-the second test, and it passed. The first test also failed once on Python 3.11.
+the second test, and it passed. The first test also failed once on Python 3.11. [A likely cause](large-heaps.md) was found later.
 
 `pointers/group_norm_refused_on_strided_tensors` and `pointers/torchvision_resizes_uint8_differently` pass on 2.14.
 `pointers/ldl_solve_corrupts_the_clients_heap` and `plans/replayed_loss_has_dead_graph_nodes` pass on 2.11.
