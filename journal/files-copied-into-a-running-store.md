@@ -18,3 +18,7 @@ a change. A lone file of format 1 goes likewise. Erasing from a save waits for a
 **Test.** `tests/steward/test_copying_in.py`.
 
 **Cost.** A commit makes and removes one empty file, with no sync. A backup that is newer than the catalogue needs a restart.
+
+**Still open: a copy that stalls.** If an old manifest is erased before its segment arrives with a new time, that segment cannot be told from one
+of a newer backup, whose manifest is still to come. So it stays until a restart or for an hour: 24 of 85 random copies with a stall, and none of 82 without.
+Erasing it sooner would destroy a restore. Remembering the erased manifest's segments has not been tried. `tests/known_bugs/test_store.py` shows it.

@@ -26,3 +26,5 @@ objects, which plans would see. That has not been built. `tests/known_bugs/test_
 the test before them does, every later collection first went through all objects' referents for hidden pointers. With a million
 objects that made it 1.5 s in place of 0.6, for good. It is now done only while a storage from that time lives, or after a storage has
 outlived a collection. `test_hidden_pointers_are_looked_for_only_while_some_may_live` shows it. The failures themselves were not reproduced.
+That fix delayed a cycle through a hidden pointer that had since taken a new storage, by two rounds. Such a pointer is now tracked again at
+once (`test_a_hidden_pointer_that_takes_a_new_storage_goes_with_its_cycle`).

@@ -339,3 +339,22 @@ def test_hidden_pointers_are_looked_for_only_while_some_may_live(device, rounds,
     many.clear()
     rounds(1)
     assert looks_before_freeing_a_cycle() == 0
+
+
+@pytest.mark.parametrize("how", ["data", "resize", "set"])
+def test_a_hidden_pointer_that_takes_a_new_storage_goes_with_its_cycle(device, rounds, many, how):
+    pointer = many.pop()
+    many.clear()
+    rounds(2)
+    if how == "data":
+        pointer.data = torch.ones(2, device=device)
+    elif how == "set":
+        pointer.set_(torch.ones(2, device=device))
+    else:
+        pointer.resize_(500)
+    rounds(1)
+    stream, number = pointer._location[0].place.stream, pointer._location[0].id
+    pointer.me = pointer
+    del pointer
+    rounds(2)
+    assert number not in stream.live

@@ -73,6 +73,7 @@ class Pointer(torch.Tensor):
         # PyTorch copies the shape and the device, and knows nothing of the location.
         pytorch.TENSOR_DATA.__set__(self, value)
         self._location = value._location
+        untracking.track(self)
 
     def _set_grad(self, value: torch.Tensor | None = None) -> None:
         # PyTorch frees a gradient, and lets other threads run, before it clears the field. A plan's
@@ -222,6 +223,8 @@ def relocate(pointer: Pointer, storage: Storage, layout: Layout, offset: int) ->
             )
         pytorch.stop_replaying_view(pointer)
     pytorch.restride(pointer, layout, offset)
+    if storage is not pointer._location[0]:
+        untracking.track(pointer)
     pointer._location = (storage, layout, offset)
 
 

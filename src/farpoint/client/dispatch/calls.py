@@ -15,7 +15,7 @@ from farpoint.client.dispatch.inference import RECIPES_MAX, Recipe, infer_call, 
 from farpoint.client.dispatch.traits import Traits, traits_of
 from farpoint.client.pointer import Handler, Pointer, point_at, relocate
 from farpoint.client.pytorch import STRIDED, make_wrapper
-from farpoint.client.transport import issue
+from farpoint.client.transport import issue, untracking
 from farpoint.client.transport.storage import OUTGROWN, Place, Storage, empty_caches
 from farpoint.wire import instructions as ins
 from farpoint.wire import operations, switches, tensors
@@ -250,6 +250,7 @@ def _grow(pointer: Pointer, size_bytes: int) -> None:
     else:
         storage.size_bytes = OUTGROWN
     pointer._location = (grown._location[0], *pointer._location[1:])
+    untracking.track(pointer)
 
 
 def _holders(pointer: Pointer) -> int:
