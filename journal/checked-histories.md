@@ -79,3 +79,45 @@ a real mount point, a jump of the clock, or a holder of a lock that a debugger h
 - Of the five directed tests in `test_neighbours.py`, four fail on 9045a69. The drop on a link that strangers fill passes there too.
 - The other changes since 9045a69 are as strict. Odd seeds no longer share executors, since no site does. A parcel for an ended session must
   now be gone after `close`, where it had a lease.
+
+## A second check, after the last fixes
+
+Another model that had written none of the fixes recorded these, with new seeds and every node its own process.
+
+The copy of the scenes differs from the original in one place: it passes over reports that a Trainer repeats while it catches up. Its
+15 rules are the same, but nothing judged those reports. So from seed 303 on they are recorded, and a sixteenth rule demands that each was
+reported before, at or below the checkpoint's step, and that every later step is reported. It held, and has no forgery of its own.
+
+| Code | Run, seed | Calls | Faults | Broken |
+|---|---|---|---|---|
+| 52d0dc6 | Scene `thin`, 301 | 419 | 52 | None |
+| 52d0dc6 | Scene `rot`, 302 | 5,295 | 248 | None |
+| 52d0dc6 | Scene `losses`, 303 | 804 | 209 | None |
+| 34d31af | Scene `stops`, 304 | 5,392 | 63 | None |
+| e37064c | Scene `losses`, 305 | 974 | 255 | None |
+| e37064c | Scene `disks`, 306 | 6,634 | 78 | Finding 6 |
+| fdd549f | `leases`, 307 | 39,200 | 38 | Finding 8 |
+| fdd549f | The same again, to get the clients' exit codes | 38,920 | 38 | None |
+| fdd549f | Crowd: `crashes`, 308 | 35,911 | 691 | None |
+| fdd549f | Stewards: `faults`, 309 | 13,033 | 751 | None |
+| 4ad5f7f | Stewards: `stops`, 310 | 10,629 | 223 | Finding 5 |
+| 4ad5f7f | Crowd: `lost-sites`, 311 | 40,551 | 445 | None |
+| 4ad5f7f | Scene `disks`, 312 | 7,856 | 87 | Finding 7 |
+| 4ad5f7f | Scene `rot`, 313 | 5,611 | 238 | Finding 4 |
+
+No run gave a wrong value, released a scan or lost an acknowledged save. No rule was loosened, so the five runs with findings stay failed.
+Finding 3 has a fix and a test (4dca81b), and did not show again.
+
+4. **A store's catalogue with a damaged start is not repaired,** although the other copies are sound. After cuts and flips of that one file, 29
+   calls and 3 of the steward's commands failed with "its start is damaged". Such a copy might be the newest, so since 316c4eb it is never
+   written, and the site does not start until the steward restores or claims the folder. To reproduce it, write 8 KiB of junk over the file's start.
+   9045a69 goes on saving and restarts. This breaks the promise of repair, to keep the one about old folders. It is open.
+5. **A new Trainer raised `AccessDenied` 2.7 s after the grant was renewed,** and after `reopen`. The audit log shows no refusal on the new stream.
+   The likely cause is that an unseen failure outlasts `reopen`. Revoking, adding to a pointer, granting, reopening and making a Trainer gives the
+   same error, in 9045a69 too, and the second try works. The promise about unseen failures allows it, but the message misleads. It is open.
+6. **Resuming refused a dataset that was imported again,** after all of a site's stores were emptied. That is meant, but 9045a69 accepted it, and the
+   changelog lacked the upgrade step. It has it now (dbb70d6).
+7. **Resuming raised `ObjectLost` ten times for a lost part of a checkpoint,** after all of that site's stores were emptied. The manual says so,
+   and the scene's rule excuses only `SetupError` there.
+8. **A frozen client vanished with an empty log.** The shell job that had started the run ended during the freeze. On that machine a stopped
+   process then dies of SIGHUP, as a plain `sleep` showed. Six clients under a like cut, freeze and restart raised `LeaseExpired`, as they should.
