@@ -104,6 +104,7 @@ reported before, at or below the checkpoint's step, and that every later step is
 | 4ad5f7f | Crowd: `lost-sites`, 311 | 40,551 | 445 | None |
 | 4ad5f7f | Scene `disks`, 312 | 7,856 | 87 | Finding 7 |
 | 4ad5f7f | Scene `rot`, 313 | 5,611 | 238 | Finding 4 |
+| c78371a | Scene `losses`, 314 | 1,017 | 231 | None |
 
 No run gave a wrong value, released a scan or lost an acknowledged save. No rule was loosened, so the five runs with findings stay failed.
 Finding 3 has a fix and a test (4dca81b), and did not show again.
