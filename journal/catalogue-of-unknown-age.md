@@ -11,3 +11,6 @@ and counts as a failed disk, so that the stop switch still works. `site claim` s
 
 **Cost.** Such damage used to mend itself when another copy was current, and now needs that command. Two copies that agree were not taken
 for proof, since both may come from one backup.
+
+**Still open.** That breaks the promise of repair from another store: in the `rot` scene with seed 313, 29 saves failed. The fix stays, since undoing a
+revocation is worse. A running site knows how new that copy was, and could mend it. That has not been tried. `tests/known_bugs/test_store.py` shows it.
