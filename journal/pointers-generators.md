@@ -11,6 +11,6 @@ The CPU's state now also stands for the sites'. A site saves its generator just 
 it. A state that has lost that link makes the next draw raise. Each later session derives another seed from the first.
 
 The state was at first made with `as_subclass`. That gave a view, which compiled code detaches, so a compiled checkpoint failed
-even on the CPU. It is no view now. `torch.default_generator` is a C object, and stays the CPU's alone.
+even on the CPU. It is no view now. See also `pointers-default-generator.md`.
 
 Tests: `test_generators.py`, `test_combinations.py`. Cost: one saved state at a site for each checkpoint that draws there.

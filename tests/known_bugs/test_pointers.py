@@ -1,6 +1,6 @@
 """Where a program on pointers still differs from the CPU in silence."""
 
-from concurrent.futures import ThreadPoolExecutor
+import threading
 
 import kornia
 import pytest
@@ -16,28 +16,23 @@ def differs(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-@differs("it names the CPU's generator alone")
-@pytest.mark.parametrize("way", ["seed", "state"])
-def test_the_default_generator_covers_the_sites(session, way):
+@differs("a thread that is woken by other means may be driving a site of its own")
+def test_fork_rng_undoes_the_draws_of_a_thread_that_a_barrier_wakes(session):
     def program(device):
-        state = torch.default_generator.get_state()
-        torch.rand(2, device=device)
-        if way == "seed":
-            torch.default_generator.manual_seed(5)
-        else:
-            torch.default_generator.set_state(state)
-        return torch.rand(2, device=device)
+        turn, drawn = threading.Barrier(2, timeout=60), []
 
-    assert_matches(program, session)
+        def work():
+            for _ in range(2):
+                turn.wait()
+                drawn.append(torch.rand(2, device=device))
+                turn.wait()
 
-
-@differs("a thread that lives on may be driving a site of its own")
-def test_fork_rng_undoes_the_draws_of_a_pool_that_outlives_it(session):
-    def program(device):
-        with ThreadPoolExecutor(1) as pool:
+        threading.Thread(target=work).start()
+        for _ in range(2):
             with torch.random.fork_rng():
-                pool.submit(torch.rand, 2, device=device).result()
-            return torch.rand(2, device=device)
+                turn.wait()
+                turn.wait()
+        return drawn
 
     assert_matches(program, session)
 

@@ -1,9 +1,14 @@
 """Whatever saves and restores the CPU's generator does so for the sites."""
 
+import contextlib
 import copy
 import io
+import queue
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
+import monai
 import pytest
 import torch
 import torch.nn.functional as F
@@ -19,6 +24,23 @@ def seeded(seed, count=2):
 
 def draw(site, count=2):
     return torch.rand(count, device=site.device).tolist()
+
+
+@contextlib.contextmanager
+def driver(site, count):
+    """A thread that draws at each of `count` turns, and takes no work from anybody."""
+    turn, drawn = threading.Barrier(2, timeout=60), []
+
+    def drive():
+        for _ in range(count):
+            turn.wait()
+            drawn.extend(draw(site))
+            turn.wait()
+
+    thread = threading.Thread(target=drive)
+    thread.start()
+    yield lambda: (turn.wait(), turn.wait()), drawn
+    thread.join()
 
 
 def through_a_file(state):
@@ -124,12 +146,110 @@ def test_a_draw_after_a_state_that_lacks_the_site_raises(session):
     assert draw(site) == seeded(2)
 
 
+@pytest.mark.parametrize("way", ["seed", "fresh seed", "state", "unbound"])
+def test_the_default_generator_covers_the_sites(matches, way):
+    def program(device):
+        state = torch.default_generator.get_state()
+        torch.rand(2, device=device)
+        if way == "seed":
+            assert torch.default_generator.manual_seed(5) is torch.default_generator
+        elif way == "fresh seed":
+            seed = torch.default_generator.seed()
+            return torch.rand(2, device=device).tolist() == seeded(seed)
+        elif way == "state":
+            assert torch.random.default_generator.set_state(state) is torch.default_generator
+        else:
+            torch.Generator.manual_seed(torch.default_generator, 5)
+        torch.Generator().manual_seed(6)
+        return torch.rand(2, device=device)
+
+    matches(program)
+
+
+def test_a_monai_loader_rewinds_the_sites_but_spares_their_own_seeds(session):
+    common, dialled, undialled = session.sites.values()
+    torch.manual_seed(3)
+    dialled.manual_seed(100)
+    undialled.manual_seed(101)
+    draw(common), draw(dialled)
+    with torch.random.fork_rng([common.device.index], device_type=common.device.type):
+        torch.manual_seed(0)
+    monai.data.DataLoader([1, 2])
+    assert draw(common) == seeded(3)
+    assert (draw(dialled), draw(undialled)) == (seeded(100, 4)[2:], seeded(101))
+
+
+@pytest.mark.parametrize("kind", [ThreadPoolExecutor, ThreadPool])
+def test_the_draws_of_tasks_are_undone_though_their_pool_lives_on(matches, kind):
+    def program(device):
+        with kind(1) as pool:
+
+            def noise():
+                return next(iter(pool.map(lambda size: torch.rand(size, device=device), [2])))
+
+            before = noise()
+            with torch.random.fork_rng():
+                inside = noise()
+            x = torch.ones(2, device=device, requires_grad=True)
+            y = checkpoint(lambda x: x * noise(), x, use_reentrant=False)
+            return before, inside, y, torch.autograd.grad(y.sum(), x), noise()
+
+    matches(program)
+
+
 def test_another_thread_s_site_is_left_alone(session):
     theirs = session.sites["site-01"]
     theirs.manual_seed(7)
-    with ThreadPoolExecutor(1) as pool, torch.random.fork_rng():
-        pool.submit(draw, theirs).result()
-    assert draw(theirs) == seeded(7, 4)[2:]
+    with driver(theirs, 2) as (take_turn, drawn):
+        with torch.random.fork_rng():
+            take_turn()
+        take_turn()
+    assert drawn + draw(theirs) == seeded(7, 6)
+
+
+def test_the_restorer_cannot_draw_where_a_draw_was_not_undone(session):
+    site = session.sites["site-01"]
+    with driver(site, 1) as (take_turn, _), torch.random.fork_rng():
+        take_turn()
+        draw(site)
+    with torch.random.fork_rng():
+        torch.manual_seed(1)
+    with ThreadPoolExecutor(1) as pool:
+        for attempt in (lambda: draw(site), pool.submit(draw, site).result):
+            with pytest.raises(fp.OperationFailed, match="another thread drew at site-01"):
+                attempt()
+    site.manual_seed(2)
+    assert draw(site) == seeded(2)
+
+
+def test_nor_can_a_worker_that_it_feeds_through_a_queue(session):
+    site, jobs = session.sites["site-01"], queue.Queue()
+
+    def work():
+        for _ in range(2):
+            jobs.get(timeout=60)
+            draw(site)
+            jobs.task_done()
+
+    with ThreadPoolExecutor(1) as pool:
+        worker = pool.submit(work)
+        with torch.random.fork_rng():
+            jobs.put(1)
+            jobs.join()
+        jobs.put(2)
+        with pytest.raises(fp.OperationFailed, match="another thread drew"):
+            worker.result()
+
+
+def test_threads_take_turns_at_one_site_around_a_checkpoint(session):
+    site = session.sites["site-01"]
+    site.manual_seed(7)
+    x = torch.ones(2, device=site.device, requires_grad=True)
+    with driver(site, 1) as (take_turn, drawn):
+        y = checkpoint(lambda: x.sin(), use_reentrant=False)
+        take_turn()
+    y.sum().backward()
+    assert drawn + draw(site) == seeded(7, 4)
 
 
 def test_the_draws_of_threads_that_began_and_ended_inside_are_undone(matches):
@@ -149,13 +269,14 @@ def test_the_draws_of_threads_that_began_and_ended_inside_are_undone(matches):
 
 def test_a_site_that_an_older_thread_also_drives_is_left_alone(session):
     theirs = session.sites["site-01"]
-    with ThreadPoolExecutor(1) as older:
-        older.submit(theirs.manual_seed, 7).result()
+    theirs.manual_seed(7)
+    with driver(theirs, 2) as (take_turn, drawn):
         with torch.random.fork_rng():
             with ThreadPoolExecutor(1) as younger:
                 younger.submit(draw, theirs).result()
-            older.submit(draw, theirs).result()
-    assert draw(theirs) == seeded(7, 6)[4:]
+            take_turn()
+        take_turn()
+    assert drawn == seeded(7, 6)[2:]
 
 
 def test_the_draws_of_a_thread_that_another_started_are_left_alone(session):

@@ -5,22 +5,24 @@ draw. So a state starts with none of theirs. Just before a thread changes a site
 site saves it for each state that this thread has taken and still holds. Restoring a state
 therefore touches no other site, and undoes no draws at the sites that other threads drive.
 
-The draws of threads that it has started since, and that have ended, count as its own.
+The draws of threads and tasks that it has started since, and that have ended, count as its own.
+Any other draw stays, and leaves its site in doubt: on the CPU it would have been undone. The next
+draw there raises for the restorer and for those that work for it. A draw by anybody else shows that
+the site is theirs to drive, and ends the doubt.
 """
 
 import contextlib
 import hashlib
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, SupportsIndex, TypeVar
 
 import torch
-import wrapt
 
 from farpoint import errors
-from farpoint.client import pytorch
+from farpoint.client import actors, pytorch
 from farpoint.client.site_streams import SiteStreams
 from farpoint.client.transport import futures, issue
 from farpoint.client.transport.courier import is_dry
@@ -47,27 +49,53 @@ class _Seeding:
     """How many have had their numbers from this seed."""
 
 
+class _OwnSeed(int):
+    """One that was given to a site alone."""
+
+
+Doubts = dict[SiteStreams, actors.Family]
+"""For each site, who may not draw there."""
+
+
 @dataclass(eq=False)
 class _Snapshot:
     diversion: int | None
     """That of the record function which took it. Such a function has generators of its own."""
+    family: actors.Family
+    """That of its taker."""
+    doubts: Doubts
+    """Those that its taker had raised."""
     sites: dict[SiteStreams, Saved] = field(default_factory=dict)
-    family: weakref.WeakSet[threading.Thread] = field(default_factory=weakref.WeakSet)
-    """The thread that took it, and those that any of them has started since."""
     borrowed: dict[SiteStreams, Saved] = field(default_factory=dict)
     """As they were before another thread of the family changed them."""
-    borrowers: dict[SiteStreams, set[threading.Thread]] = field(default_factory=dict)
-    """The other threads that have changed each."""
+    borrowers: dict[SiteStreams, set[actors.Actor]] = field(default_factory=dict)
+    """Those in other threads that have changed each site, if one of them was the first to."""
+    helpers: weakref.WeakSet[actors.Actor] = field(default_factory=weakref.WeakSet)
+    """Those of them that had taken an item from a queue of the family's."""
     seeding: _Seeding | None = None
     """The one that `seed_all` has replaced since."""
 
-    def to_restore(self) -> dict[SiteStreams, Saved]:
-        states = dict(self.sites)
-        for site, saved in self.borrowed.copy().items():
-            threads = self.borrowers[site] - {threading.current_thread()}
-            if all(each in self.family and not each.is_alive() for each in threads):
-                states[site] = saved
-        return states
+    def lend(self, site: SiteStreams, actor: actors.Actor) -> None:
+        borrowers = self.borrowers.setdefault(site, set())
+        if actor not in borrowers:
+            borrowers.add(actor)
+            # Of those that have ended, it only matters whether one was a stranger.
+            ended = [each for each in borrowers.copy() if not each.is_alive()]
+            strangers = [each for each in ended if each not in self.family]
+            borrowers -= set(ended) - set(strangers[:1])
+        if actors.inbox() in self.family:
+            self.helpers.add(actor)
+
+    def to_restore(self) -> tuple[dict[SiteStreams, Saved], Doubts]:
+        states, doubts, restorer = dict(self.sites), dict(self.doubts), actors.current()
+        for site, borrowers in self.borrowers.copy().items():
+            others = borrowers - {restorer}
+            have_ended = all(each in self.family and not each.is_alive() for each in others)
+            if have_ended and site in self.borrowed:
+                states[site] = self.borrowed[site]
+            else:
+                doubts[site] = actors.Family(restorer, *filter(self.helpers.__contains__, others))
+        return states, doubts
 
 
 class _OfThread(threading.local):
@@ -85,6 +113,12 @@ _snapshots: weakref.WeakKeyDictionary[_Snapshot, None] = weakref.WeakKeyDictiona
 _seeding = _Seeding(None)
 _sites: weakref.WeakKeyDictionary[SiteStreams, None] = weakref.WeakKeyDictionary()
 """In the order of their sessions."""
+_doubts: weakref.WeakKeyDictionary[actors.Actor, Doubts] = weakref.WeakKeyDictionary()
+"""By the restorer that raised them."""
+_apart: weakref.WeakSet[SiteStreams] = weakref.WeakSet()
+"""The sites that have a seed or a state of their own."""
+_common: weakref.WeakSet[Storage] = weakref.WeakSet()
+"""The saved states of the others."""
 
 
 def seed_for_a_session() -> int:
@@ -102,14 +136,15 @@ def add(sites: Iterable[SiteStreams]) -> None:
     _sites.update(dict.fromkeys(sites))
 
 
-def seed(site: SiteStreams, value: int) -> None:
+def seed(site: SiteStreams, value: int, *, is_own: bool = True) -> None:
     _before_changing(site)
     site.manual_seed(value)
+    (_apart.add if is_own else _apart.discard)(site)
     if place := site.current_place():
         _note_as_set(place.stream)
 
 
-def seed_all(value: int) -> None:
+def seed_all(value: int, *, spares_own: bool = False) -> None:
     global _seeding
     for snapshot in _own_snapshots():
         snapshot.seeding = snapshot.seeding or _seeding
@@ -117,7 +152,8 @@ def seed_all(value: int) -> None:
     for site in _open_sites():
         # A lost site must not stop the others from being seeded.
         with contextlib.suppress(errors.FarpointError):
-            seed(site, value)
+            if not (spares_own and site in _apart):
+                seed(site, value, is_own=False)
 
 
 def before_drawing(stream: Stream) -> None:
@@ -128,37 +164,35 @@ def before_drawing(stream: Stream) -> None:
         raise errors.OperationFailed(
             "`torch.set_rng_state` was given a state that could not undo the draws at "
             f"{stream.site}: seed the site, or take the state with `torch.get_rng_state` after "
-            "`fp.connect`. `torch.default_generator.set_state` sets the CPU's generator alone"
+            "`fp.connect`"
+        )
+    if _is_in_doubt(stream):
+        raise errors.OperationFailed(
+            f"a restored state could not undo what another thread drew at {stream.site}: seed "
+            "the site, or draw in the thread that restores, or in tasks that it submits to a pool "
+            "and waits for"
         )
     _seeding.sessions = _seeding.sessions or 1
     _thread.drawn_at.add(stream)
-    _before_changing_at(stream)
+    if (_snapshots or _doubts or _own_snapshots()) and (site := _site_of(stream)):
+        _before_changing(site)
 
 
 def save(place: Place) -> Storage:
     storage = Storage(place, GENERATOR_STATE_BYTES)
     issue.issue(place, ins.SaveGenerator(storage.id), issue.PLAIN, (storage,))
+    if _site_of(place.stream) not in _apart:
+        _common.add(storage)
     return storage
 
 
-def load(state: Storage) -> None:
-    _before_changing_at(state.place.stream)
+def load(state: Storage, original: Storage | None = None) -> None:
+    """`original` is the state of which this one is a copy."""
+    if site := _site_of(state.place.stream):
+        _before_changing(site)
+        (_apart.discard if (original or state) in _common else _apart.add)(site)
     issue.issue(state.place, ins.LoadGenerator(state.id), issue.PLAIN, (state,))
     _note_as_set(state.place.stream)
-
-
-def follow_the_cpu() -> None:
-    pytorch.redefine(torch.get_rng_state, _get_rng_state)
-    pytorch.redefine(torch.set_rng_state, _set_rng_state)
-    wrapt.wrap_function_wrapper(threading.Thread, "start", _start_thread)
-
-
-def _start_thread(start: Any, thread: threading.Thread, args: Any, kwargs: Any) -> Any:
-    """Python does not keep which thread started another."""
-    for snapshot in _alive(_snapshots):
-        if threading.current_thread() in snapshot.family:
-            snapshot.family.add(thread)
-    return start(*args, **kwargs)
 
 
 class State(torch.Tensor):
@@ -196,26 +230,25 @@ def _state(tensor: torch.Tensor, snapshot: _Snapshot) -> State:
     return state
 
 
-def _get_rng_state(original: Any) -> torch.Tensor:
-    snapshot = _Snapshot(issue.diversion_id())
+def covering_the_sites(state: torch.Tensor) -> State:
+    """For the state that the CPU's generator has now."""
+    taker = actors.current()
+    snapshot = _Snapshot(issue.diversion_id(), actors.Family(taker), dict(_doubts.get(taker, {})))
     _thread.snapshots = [*filter(lambda each: each(), _thread.snapshots), weakref.ref(snapshot)]
     if snapshot.diversion is None:
-        snapshot.family.add(threading.current_thread())
         _snapshots[snapshot] = None
-    return _state(original(), snapshot)
+    return _state(state, snapshot)
 
 
-def _set_rng_state(original: Any, new_state: torch.Tensor) -> None:
+def restore(new_state: torch.Tensor) -> None:
+    """For a state that the CPU's generator has just been given."""
     global _seeding
-    original(new_state)
-    states: dict[SiteStreams, Saved | torch.Tensor]
+    states: Mapping[SiteStreams, Saved | torch.Tensor]
     if isinstance(new_state, State):
-        states, _seeding = (
-            dict(new_state.snapshot.to_restore()),
-            new_state.snapshot.seeding or _seeding,
-        )
+        states, doubts = new_state.snapshot.to_restore()
+        _seeding = new_state.snapshot.seeding or _seeding
     else:
-        states = _by_site(getattr(new_state, _PICKLED, []))
+        states, doubts = _by_site(getattr(new_state, _PICKLED, [])), {}
         _thread.left_behind |= _thread.drawn_at
     for site, state in states.items():
         try:
@@ -225,11 +258,15 @@ def _set_rng_state(original: Any, new_state: torch.Tensor) -> None:
             place = site.current_place()
             if not (site.courier.is_stopped or (place and place.stream.failure)):
                 raise
+    if doubts:
+        _doubts[actors.current()] = doubts
+    else:
+        _doubts.pop(actors.current(), None)
 
 
 def _restore(site: SiteStreams, state: Saved | torch.Tensor) -> None:
     if isinstance(state, int):
-        seed(site, state)
+        seed(site, state, is_own=isinstance(state, _OwnSeed))
     elif isinstance(state, torch.Tensor):
         load(issue.upload(site.place(), state)[0])
     elif state and state.place is site.current_place():
@@ -247,9 +284,11 @@ def _by_site(listed: list[tuple[str, Any]]) -> dict[SiteStreams, Saved | torch.T
 def _fetched(site: SiteStreams, snapshot: _Snapshot) -> torch.Tensor | int | None:
     """None for a generator that is lost or poisoned."""
     try:
-        states = snapshot.to_restore()
+        states, _ = snapshot.to_restore()
         saved = states[site] if site in states else _saved(site)
-        return futures.value_now(saved, STATE_LAYOUT, 0) if isinstance(saved, Storage) else saved
+        if isinstance(saved, Storage):
+            return futures.value_now(saved, STATE_LAYOUT, 0)
+        return None if saved is None else int(saved)
     except errors.FarpointError:
         return None
 
@@ -259,30 +298,47 @@ def _note_as_set(stream: Stream) -> None:
     _thread.left_behind.discard(stream)
 
 
-def _before_changing_at(stream: Stream) -> None:
-    for site in _open_sites() if _snapshots or _own_snapshots() else ():
+def _site_of(stream: Stream) -> SiteStreams | None:
+    for site in _open_sites():
         if (place := site.current_place()) and place.stream is stream:
-            _before_changing(site)
+            return site
+    return None
+
+
+def _all_doubts() -> list[Doubts]:
+    """None of them concerns a function of one record."""
+    if not _doubts or issue.diversion_id() is not None:
+        return []
+    return [_doubts.get(restorer, {}) for restorer in _alive(_doubts)]
+
+
+def _is_in_doubt(stream: Stream) -> bool:
+    raised = _all_doubts()
+    site = _site_of(stream) if raised else None
+    return site is not None and any(actors.current() in each.get(site, ()) for each in raised)
 
 
 def _before_changing(site: SiteStreams) -> None:
-    own, thread = _own_snapshots(), threading.current_thread()
+    own, actor = _own_snapshots(), actors.current()
     lacking = [each.sites for each in own if site not in each.sites]
     for snapshot in _alive(_snapshots) if issue.diversion_id() is None else ():
-        if snapshot not in own:
-            is_first = site not in snapshot.borrowers and site not in snapshot.sites
-            snapshot.borrowers.setdefault(site, set()).add(thread)
-            if is_first and thread in snapshot.family:
+        is_first = site not in snapshot.borrowers and site not in snapshot.sites
+        if snapshot not in own and (is_first or site in snapshot.borrowers):
+            snapshot.lend(site, actor)
+            if is_first and actor in snapshot.family:
                 lacking.append(snapshot.borrowed)
     if lacking:
         saved = _saved(site)
         for states in lacking:
             states.setdefault(site, saved)
+    for doubts in _all_doubts():
+        doubts.pop(site, None)
 
 
 def _saved(site: SiteStreams) -> Saved:
-    place = site.current_place()
-    return save(place) if place else site.seed
+    if place := site.current_place():
+        return save(place)
+    return _OwnSeed(site.seed) if site.seed is not None and site in _apart else site.seed
 
 
 def _own_snapshots() -> list[_Snapshot]:
@@ -295,6 +351,6 @@ def _open_sites() -> list[SiteStreams]:
     return [site for site in _alive(_sites) if not site.courier.is_stopped]
 
 
-def _alive(table: weakref.WeakKeyDictionary[T, None]) -> Iterable[T]:
+def _alive(table: weakref.WeakKeyDictionary[T, Any]) -> Iterable[T]:
     """Safe while another thread adds to it."""
     return filter(None, (reference() for reference in table.keyrefs()))

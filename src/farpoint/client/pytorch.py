@@ -1,7 +1,9 @@
 """The private and experimental PyTorch names that the client relies on."""
 
 import contextlib
+import ctypes
 import functools
+import gc
 import importlib
 import itertools
 import logging
@@ -483,6 +485,13 @@ def replace_builtin(name: str, replacement: Callable[..., Any]) -> None:
     """Replace a function of `torch`. TorchScript goes on calling the operation of that name."""
     setattr(torch, name, functools.wraps(getattr(torch, name))(replacement))
     torch.jit._builtins._register_builtin(replacement, f"aten::{name}")
+
+
+def set_on_builtin(kind: type, name: str, value: object) -> None:
+    """Set an attribute of a type that is written in C, which `setattr` refuses."""
+    (table,) = gc.get_referents(vars(kind))
+    table[name] = value
+    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
 
 
 def redefine(function: Any, replacement: Callable[..., Any]) -> None:

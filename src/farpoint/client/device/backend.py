@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import torch
 
-from farpoint.client import devices, generators, pytorch
+from farpoint.client import actors, default_generator, devices, generators, pytorch
 from farpoint.client.device import (
     autocast,
     composites,
@@ -67,7 +67,8 @@ class Backend:
         return point_at(state, generators.STATE_LAYOUT)
 
     def set_rng_state(self, state: torch.Tensor, device: Device = None) -> None:
-        generators.load(location_of(state.to(self._device(device), copy=True))[0])
+        copy = location_of(state.to(self._device(device), copy=True))[0]
+        generators.load(copy, location_of(state)[0] if isinstance(state, Pointer) else None)
 
     def _device(self, device: Device) -> torch.device:
         device = self.current_device() if device is None else device
@@ -82,7 +83,8 @@ def register() -> None:
     Pointer.handler_for = staticmethod(dispatch.handler_for)
     pytorch.dispatch_directly(Pointer, handlers)
     pytorch.register_backend(devices.DEVICE_TYPE, Backend())
-    generators.follow_the_cpu()
+    actors.watch()
+    default_generator.cover_the_sites()
     repeats.start()
     special.register_kernels()
     composites.register_kernels()
