@@ -1,4 +1,5 @@
-"""The site in `release-0.2/site.tar.gz`. Run this file with commit 9045a69 to write it again.
+"""The sites in `release-0.2/`. To write one again, run this file with its commit installed, and
+give that commit as the argument.
 
 Patients `p00` to `p31` were imported as `chest`, and `p32` to `p47` appended. Each one's id is its
 number, and `chest.records.csv` is the map. `p05` was then withdrawn.
@@ -15,7 +16,10 @@ from PIL import Image
 import farpoint as fp
 from farpoint import accounting
 
-ARCHIVE = Path(__file__).with_name("release-0.2") / "site.tar.gz"
+ARCHIVES = {
+    "9045a69": Path(__file__).with_name("release-0.2") / "site.tar.gz",
+    "174b1c1": Path(__file__).with_name("release-0.2") / "signed-site.tar.gz",
+}
 SITE = "site-00"
 MAP = "chest.records.csv"
 IMPORTED, WITHDRAWN = 32, 5
@@ -29,8 +33,8 @@ GONE = torch.randn(16, 6, generator=torch.Generator().manual_seed(1))
 SAVES = ["before", "erased", "after", "mean", "replaced"]
 
 
-def unpack(root):
-    with tarfile.open(ARCHIVE) as archive:
+def unpack(root, commit="9045a69"):
+    with tarfile.open(ARCHIVES[commit]) as archive:
         archive.extractall(root, filter="data")
     return root
 
@@ -48,7 +52,7 @@ def trainer(session, **settings):
     )
 
 
-def write():
+def write(commit):
     with fp.LocalCluster(1, rtt_ms=0) as cluster:
 
         def steward(*words):
@@ -87,7 +91,7 @@ def write():
             trainer(session, checkpoint=cluster.root / "run.safetensors").fit(7, progress=False)
         cluster.kill(SITE)
         folders = [f"{SITE}/{name}" for name in ("store-0", "store-1", "state")]
-        with tarfile.open(ARCHIVE, "w:gz") as archive:
+        with tarfile.open(ARCHIVES[commit], "w:gz") as archive:
             for name in (*folders, MAP, "run.safetensors"):
                 archive.add(cluster.root / name, name, filter=_anonymous)
 
@@ -98,4 +102,4 @@ def _anonymous(member):
 
 
 if __name__ == "__main__":
-    write()
+    write(sys.argv[1])

@@ -1,4 +1,4 @@
-"""A whole site that commit 9045a69 wrote, in format 2."""
+"""A whole site that commit 9045a69 or 174b1c1 wrote, in format 2."""
 
 import pytest
 import torch
@@ -7,11 +7,12 @@ import farpoint as fp
 from farpoint.site.policy.steward import Steward
 from tests.steward.helpers import command
 from tests.store.helpers import files_holding
-from tests.store.second_release import KEPT, MAP, SAVES, SCANS, SITE, trainer, unpack
+from tests.store.second_release import ARCHIVES, KEPT, MAP, SAVES, SCANS, SITE, trainer, unpack
 
 
-def test_a_whole_site_of_the_second_release_carries_on(tmp_path):
-    unpack(tmp_path)
+@pytest.mark.parametrize("commit", ARCHIVES)
+def test_a_whole_site_of_the_second_release_carries_on(tmp_path, commit):
+    unpack(tmp_path, commit)
     with fp.LocalCluster(1, rtt_ms=0, root=tmp_path) as cluster, cluster.connect() as session:
         site, steward = session.sites[SITE], Steward(cluster.config(SITE))
 
