@@ -1,16 +1,18 @@
-# A catalogue of unknown age was outvoted
+# A catalogue of unknown age was outvoted, and then was not repaired
 
-**How it showed.** `store/damaged_start_of_catalogue_undoes_a_revocation`.
+**How it showed.** `store/damaged_start_of_catalogue_undoes_a_revocation`, by a tester of the store. The first fix's own fault was found by
+the `rot` scene of the independent fault run with seed 313, in which 29 saves failed.
 
-**Cause.** A copy that had lost its watermark, or could not be read, counted as generation 1, and was written over.
+**Cause.** A copy that had lost its watermark, or could not be read, counted as generation 1, and was written over. The first fix never
+wrote such a copy, since it might be the newest. That broke the promise of repair from another store.
 
-**Fix.** Unless its records are whole to the end, its age is unknown. It then stops a start, and is never written. Elsewhere it is logged
-and counts as a failed disk, so that the stop switch still works. `site claim` sets it aside.
+**Fix.** Each copy notes its generation and epoch in a second file, `catalogue/age`, which is synced before a change is acknowledged. A
+damaged copy is rewritten if the others have reached that place in the same history. If they have not, reads and starts are refused. If
+the note is lost too, the copy stops a start and counts as a failed disk, so that the stop switch still works. `site claim` sets it aside.
 
 **Tests.** `tests/catalogue/test_unknown_age.py`.
 
-**Cost.** Such damage used to mend itself when another copy was current, and now needs that command. Two copies that agree were not taken
-for proof, since both may come from one backup.
+**Not chosen.** Two copies that agree are no proof, since both may come from one backup. An age in a file's name would outlast any damage
+to contents, but a name that changes with each commit makes `cp -a` of a running store fail. What a running site remembers does not help a start.
 
-**Still open.** That breaks the promise of repair from another store: in the `rot` scene with seed 313, 29 saves failed. The fix stays, since undoing a
-revocation is worse. A running site knows how new that copy was, and could mend it. That has not been tried. `tests/known_bugs/test_store.py` shows it.
+**Cost.** A commit syncs two files in each folder, where it synced one.

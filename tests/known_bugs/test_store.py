@@ -57,17 +57,3 @@ def test_deleted_records_that_a_stalling_copy_brings_back_are_erased_when_it_end
         path.write_bytes(backup[path])
         site.store.erase_again(path.parent.name, site.acts.purge)
     assert not files_holding(store, deleted[0])
-
-
-@pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, reason="a copy of unknown age is never written over")
-def test_a_running_site_mends_one_catalogue_whose_start_is_damaged(make_cluster):
-    cluster = make_cluster(sites=1, rtt_ms=0)
-    with cluster.connect() as session:
-        site = session.sites["site-00"]
-        site.save("a", {"x": torch.ones(3)})
-        (path,) = (cluster.config(site.name).stores[0] / "catalogue").glob("*.log")
-        with path.open("r+b") as file:
-            file.write(b"\xff" * 8192)
-        site.save("b", {"x": torch.ones(3)})
-        assert site.datasets().keys() == {"a", "b"}

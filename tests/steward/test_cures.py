@@ -199,6 +199,7 @@ def claim_a_store_in_doubt(scene):
 def damage_a_catalogue(scene):
     back_up(scene.stores[:1], "current")
     zero_start(scene.stores[0] / "catalogue" / "format-1.log", 8192)
+    (scene.stores[0] / "catalogue" / "age").unlink()
     scene.sees("its start is damaged")
     if not scene.is_running:
         with pytest.raises(fp.SetupError, match="is damaged or unreadable"):

@@ -21,7 +21,7 @@ from farpoint.errors import OperationFailed, SetupError
 from farpoint.site.catalogue import stalls
 from farpoint.site.catalogue.interface import Changes, Transaction
 from farpoint.site.catalogue.mirror import Mirror, encode
-from farpoint.site.catalogue.state import Commit, State, epoch_key
+from farpoint.site.catalogue.state import Age, Commit, State, epoch_key
 from farpoint.site.durable import inode_of, make_directory, opened
 from farpoint.site.folders import DISKS, Folders, Refused, file_system_of
 from farpoint.site.locks import file_lock
@@ -55,6 +55,8 @@ class Embedded:
         """After a failed sync, a file can read back what its disk does not hold."""
         self._reported: set[Mirror] = set()
         self._doubted: set[Mirror] = set()
+        self._noted_ages: dict[Mirror, Age | None] = {}
+        """Of the mirrors whose files do not tell theirs."""
         self._memory = threading.Lock()
         self._locked: list[int] = []
         """The directories of the writer whose turn it is."""
@@ -112,15 +114,15 @@ class Embedded:
 
     @property
     def generation(self) -> int:
-        with self._current() as state:
+        with self._answering() as state:
             return state.generation
 
     def get(self, key: str) -> bytes | None:
-        with self._current() as state:
+        with self._answering() as state:
             return state.get(key)
 
     def scan(self, prefix: str) -> dict[str, bytes]:
-        with self._current() as state:
+        with self._answering() as state:
             return state.scan(prefix)
 
     def update(
@@ -144,7 +146,7 @@ class Embedded:
         # A commit of its own, so that a copy which is away now cannot later pass for an ancestor.
         with self._writers_turn() as failures:
             with self._current():
-                if doubted := [mirror for mirror in self._mirrors if mirror.doubt]:
+                if doubted := list(filter(self._may_be_newer, self._mirrors)):
                     raise _damaged(doubted[0], "may be newer than the others")
             if refused := [each for each in failures.values() if isinstance(each, Refused)]:
                 raise SetupError(refused[0].strerror)
@@ -160,12 +162,19 @@ class Embedded:
                     self._site.stamp(folder)
 
     @contextlib.contextmanager
+    def _answering(self) -> Iterator[State]:
+        """A damaged copy that is known to be newer may hold a revocation."""
+        with self._current() as state:
+            for mirror, age in self._noted_ages.items():
+                if age and not state.has_reached(age):
+                    raise _damaged(mirror, "no other folder's is as new")
+            yield state
+
+    @contextlib.contextmanager
     def _current(self) -> Iterator[State]:
         with self._memory:
             try:
-                for mirror in self._mirrors:
-                    if commits := mirror.read():
-                        self._take(mirror, commits)
+                self._read()
                 self._check_for_damage()
             except BaseException:
                 # So that the next call finds the same fault, or finds it mended.
@@ -173,6 +182,11 @@ class Embedded:
                     mirror.rewind()
                 raise
             yield self._state
+
+    def _read(self) -> None:
+        for mirror in self._mirrors:
+            if commits := mirror.read():
+                self._take(mirror, commits)
 
     def _take(self, mirror: Mirror, commits: list[Commit]) -> None:
         if mirror.id == self._state.id:
@@ -208,12 +222,22 @@ class Embedded:
         return earlier.precedes(later) and not has_left_home
 
     def _check_for_damage(self) -> None:
-        for mirror in self._mirrors:
-            if mirror.lost_generation > self._state.generation:
+        lost = {each: each.lost_generation for each in self._mirrors if each.lost_generation}
+        self._noted_ages = {each: each.noted_age() for each in self._mirrors if each.doubt}
+        if not (lost or self._noted_ages):
+            return
+        # A writer may have moved every copy on since the sound ones were read.
+        self._read()
+        for mirror, generation in lost.items():
+            if generation > self._state.generation:
                 raise _damaged(mirror, "no other folder's is as new")
-            if mirror.doubt and mirror not in self._doubted:
-                self._doubted.add(mirror)
-                _log.error("%s", str(_damaged(mirror, "is passed over though it may be newer")))
+        for mirror in filter(self._may_be_newer, self._noted_ages.keys() - self._doubted):
+            self._doubted.add(mirror)
+            _log.error("%s", str(_damaged(mirror, "may be newer than the others")))
+
+    def _may_be_newer(self, mirror: Mirror) -> bool:
+        age = self._noted_ages.get(mirror)
+        return bool(mirror.doubt) and not (age and self._state.has_reached(age))
 
     @contextlib.contextmanager
     def _writers_turn(self, overtakes: bool = False) -> Iterator[_Failures]:
@@ -281,15 +305,16 @@ class Embedded:
     def _catch_up(self, failures: _Failures) -> bool:
         """Rewrite the mirrors that are old, empty or damaged, and say if there were any."""
         with self._current() as state:
-            self._note_doubts(failures)
+            _note_doubts(failures, filter(self._may_be_newer, self._mirrors))
             behind = [
                 mirror
                 for mirror in self._working(failures)
-                if mirror.id != state.id or mirror.lost_generation or mirror in self._unsynced
+                if mirror.id != state.id
+                or (mirror.lost_generation or mirror.doubt or mirror in self._unsynced)
             ]
         for mirror in behind:
             with _noting(failures, mirror):
-                self._on_disk(mirror, failures, partial(mirror.replace, state.snapshot()))
+                self._rewrite(mirror, failures)
                 self._unsynced.discard(mirror)
                 if state.generation:
                     _log.warning("the catalogue in %s was brought up to date", mirror.folder)
@@ -298,7 +323,7 @@ class Embedded:
 
     def _append(self, changes: Changes, failures: _Failures, starts_epoch: bool) -> None:
         with self._current() as state:
-            self._note_doubts(failures)
+            _note_doubts(failures, self._mirrors)
             mirrors = self._working(failures)
             written = bytes(mirror in mirrors for mirror in self._mirrors)
             terms = {_WRITTEN: written + os.fsencode(os.uname().nodename)}
@@ -308,6 +333,7 @@ class Embedded:
             ends = [mirror.end for mirror in mirrors]
             if starts_epoch or any(state.get(key) != value for key, value in terms.items()):
                 changes = {**changes, **terms, epoch_key(generation): os.urandom(8)}
+            age = Age(generation, changes.get(epoch_key(generation)) or state.age_at(generation)[1])
         commit_id = secrets.randbits(63) | 1 << 63
         record = encode(Commit(generation, commit_id, parent, msgspec.msgpack.encode(changes)))
         # All are written before any is synced, so that a revocation waits for no slow disk.
@@ -316,21 +342,20 @@ class Embedded:
                 self._on_disk(mirror, failures, partial(mirror.write, end, record))
         for mirror in self._working(failures):
             with _noting(failures, mirror):
-                self._on_disk(mirror, failures, partial(mirror.sync, generation))
+                self._on_disk(mirror, failures, partial(mirror.sync, age))
         self._unsynced.update(mirror for mirror in mirrors if mirror in failures)
 
     def _compact(self, failures: _Failures) -> None:
-        with self._current() as state:
+        with self._current():
             long = [mirror for mirror in self._working(failures) if mirror.is_long]
         for mirror in long:
             # A full disk has no room for the new file, and the old one serves as well.
             with contextlib.suppress(OSError):
-                self._on_disk(mirror, failures, partial(mirror.replace, state.snapshot()))
+                self._rewrite(mirror, failures)
 
-    def _note_doubts(self, failures: _Failures) -> None:
-        for mirror in self._mirrors:
-            if mirror.doubt:
-                failures.setdefault(mirror, mirror.doubt)
+    def _rewrite(self, mirror: Mirror, failures: _Failures) -> None:
+        snapshot, age = self._state.snapshot(), self._state.age_at(self._state.generation)
+        self._on_disk(mirror, failures, partial(mirror.replace, snapshot, age))
 
     def _working(self, failures: _Failures) -> list[Mirror]:
         return [mirror for mirror in self._mirrors if mirror not in failures]
@@ -351,6 +376,12 @@ def _damaged(mirror: Mirror, age: str) -> SetupError:
         "mend that disk or restore a current copy of the folder, or else name it to `farpoint "
         "site claim` and then check the datasets, grants, budgets and stop switch"
     )
+
+
+def _note_doubts(failures: _Failures, mirrors: Iterable[Mirror]) -> None:
+    for mirror in mirrors:
+        if mirror.doubt:
+            failures.setdefault(mirror, mirror.doubt)
 
 
 @contextlib.contextmanager

@@ -8,6 +8,9 @@ Every record has a checksum and names its parent, and reading ends at the first 
 That is right for a write that a crash cut short. The watermark is written after the sync, so a
 file that ends before it has been damaged instead. Without a watermark, only a file that is
 whole to its end tells its age.
+
+So the file `catalogue/age` tells it too, and is synced before any change is acknowledged. Damage
+takes runs of neighbouring blocks, so that file has its record twice, far apart.
 """
 
 import contextlib
@@ -21,15 +24,16 @@ from pathlib import Path
 import xxhash
 
 from farpoint.errors import SetupError
-from farpoint.site.catalogue.state import Commit
+from farpoint.site.catalogue.state import Age, Commit
 from farpoint.site.durable import make_directory, opened, sync_directory
 from farpoint.site.folders import CATALOGUE
 
-FILE_NAME = "format-1.log"
+FILE_NAME, AGE_NAME = "format-1.log", "age"
 RESERVE_BYTES = 128 * 1024
 COMMITS_BYTES_MIN = 256 * 1024
 """A file is compacted once its commits take more than this, and more than its snapshot."""
 _START = 4096
+_AGE_OFFSETS = (0, 64 * 1024)
 _CHECKSUM_BYTES = 8
 _FIELDS = struct.Struct("<IQQQ")
 """The size of the changes, then the commit's generation, id and parent."""
@@ -48,6 +52,7 @@ class Mirror:
         self.folder = folder
         self.directory = folder / CATALOGUE
         self.path = self.directory / FILE_NAME
+        self._age_path = self.directory / AGE_NAME
         self.rewind()
 
     def rewind(self) -> None:
@@ -56,7 +61,7 @@ class Mirror:
         self.lost_generation = 0
         """If the file is damaged, a generation that it once had."""
         self.doubt: OSError | None = None
-        """Why its age is unknown. It may then be the newest, and is never written."""
+        """Why the file does not tell its age. It may then be the newest, and is never extended."""
         self._header = b""
         self._is_name_synced = False
         self._header_at = self.end = self._snapshot_end = _START
@@ -89,6 +94,14 @@ class Mirror:
             self.lost_generation = had_generation
         return commits
 
+    def noted_age(self) -> Age | None:
+        """No change that this copy has acknowledged is later. None if that is not known."""
+        with contextlib.suppress(OSError), opened(self._age_path) as file:
+            notes = [each[0] for at in _AGE_OFFSETS if (each := _commit_at(file, at))]
+            if notes:
+                return Age(max(notes).generation, max(notes).changes[1:])
+        return None
+
     def reserve(self, size_bytes: int) -> None:
         """Make sure that a record of this size can be appended and leave the reserve whole."""
         needed_bytes = self.end + size_bytes + RESERVE_BYTES
@@ -100,16 +113,17 @@ class Mirror:
         with opened(self.path, os.O_WRONLY) as file:
             _write_all(file, offset, record)
 
-    def sync(self, generation: int) -> None:
+    def sync(self, age: Age) -> None:
         with opened(self.path, os.O_WRONLY) as file:
             os.fsync(file)
-            _write_all(file, 0, _watermark(generation))
+            _write_all(file, 0, _watermark(age.generation))
+        self._note(age)
         # Whoever renamed this file into place may have died before syncing its name.
         if not self._is_name_synced:
             sync_directory(self.directory)
             self._is_name_synced = True
 
-    def replace(self, snapshot: Commit) -> None:
+    def replace(self, snapshot: Commit, age: Age) -> None:
         """Start the file afresh, in one step."""
         draft, record = self.path.with_name("draft"), encode(snapshot)
         try:
@@ -122,6 +136,7 @@ class Mirror:
             with contextlib.suppress(OSError):
                 draft.unlink()
             raise
+        self._note(age)
         sync_directory(self.directory)
 
     def set_aside(self) -> None:
@@ -132,6 +147,20 @@ class Mirror:
         """A descriptor to lock. It can be had on a disk that has become read-only."""
         make_directory(self.directory, self.folder)
         return os.open(self.directory, os.O_RDONLY | os.O_DIRECTORY)
+
+    def _note(self, age: Age) -> None:
+        # A record's content is never empty.
+        record = encode(Commit(age.generation, 0, 0, b"e" + age.epoch))
+        try:
+            with opened(self._age_path, os.O_WRONLY | os.O_CREAT) as file:
+                for offset in _AGE_OFFSETS:
+                    _write_all(file, offset, record)
+                os.fsync(file)
+        except OSError:
+            # A full disk must still take urgent changes, and no age is safer than one too low.
+            if self._age_path.exists():
+                self._age_path.unlink()
+                sync_directory(self.directory)
 
     def _follow(self, file: int) -> Iterator[Commit]:
         while (found := _commit_at(file, self.end)) and found[0].parent == self.id:

@@ -30,6 +30,13 @@ class Commit(NamedTuple):
     """Left encoded, since every mirror gives the same commit and only one is applied."""
 
 
+class Age(NamedTuple):
+    """A place in one history."""
+
+    generation: int
+    epoch: bytes
+
+
 def epoch_key(generation: int) -> str:
     return f"{EPOCHS}{generation:020}"
 
@@ -67,6 +74,15 @@ class State:
 
     def snapshot(self) -> Commit:
         return Commit(self.generation, self.id, 0, msgspec.msgpack.encode(self._items))
+
+    def age_at(self, generation: int) -> Age:
+        """The age that this state had then."""
+        at = bisect.bisect_right(self._keys, epoch_key(generation)) - 1
+        is_epoch = at >= 0 and self._keys[at].startswith(EPOCHS)
+        return Age(generation, self._items[self._keys[at]] if is_epoch else b"")
+
+    def has_reached(self, age: Age) -> bool:
+        return age.generation <= self.generation and self.age_at(age.generation) == age
 
     def precedes(self, later: "State") -> bool:
         """Whether `later` is this state, or was reached from it."""
