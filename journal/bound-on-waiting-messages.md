@@ -1,17 +1,23 @@
-# The bound on waiting messages ends ordinary sessions (open)
+# The bound on waiting messages ended ordinary sessions
 
-**How it showed.** With `memory_bytes` at 2 GiB and a peer paused for 6 s, sessions of one researcher each sent that peer 64 MiB. All of 8
-lived, but 1 of 16 and 9 of 24 ended with `QuotaExceeded`. A pause should cost only time. No value was wrong.
+**How it showed.** A reviewer of the bound found it. With `memory_bytes` at 2 GiB and a peer paused for 6 s, sessions of one researcher each
+sent that peer 64 MiB. All of 8 lived, but 1 of 16 and 9 of 24 ended with `QuotaExceeded`. A pause should cost only time. No value was wrong.
 
-**Cause.** Each session has its own credit, 64 MiB in each direction, and fills it while the peer is silent. `site/door/holdings.py` bounds
-the sum over a researcher's sessions at half of `memory_bytes`, and 1 GiB at least. The door cannot make those sessions wait instead,
-so it ends the ones that hold most.
+**Cause.** Each session had its own credit, 64 MiB in each direction, and filled it while the peer was silent. `site/door/holdings.py` bounds
+the sum over a researcher's sessions at half of `memory_bytes`, and 1 GiB at least, so that one researcher cannot fill the door. The door
+could not make those sessions wait, so it ended the ones that held most.
 
-**Why the bound stays.** No quota counts these messages. Without the bound, one researcher could open sessions until they filled the door's
-memory, which would end the whole site and everybody's sessions. With it, only that researcher's sessions end, with an error that says why.
+**Fix.** The sessions share three quarters of that bound. At each tick, and when a session opens, the door divides what is left equally
+and names each session's part. The executor waits for it as it did for its credit. The client holds its batches back. The bound still
+ends callers who ignore their part.
 
-**The cure, not tried.** A researcher's sessions would share their credit and wait for it. That is a change of protocol.
+**Tests.** `tests/races/test_shared_credit.py`, whose first test was the expected failure. In `tests/races/test_bounds.py`, the two cases in which
+the site itself sends (answers and parcels) expected sessions to end. They now expect the same bound to hold with no session ending.
 
-**Test.** `test_a_researchers_sessions_all_outlive_a_peers_pause`, in `tests/known_bugs/test_links.py`, is a strict expected failure. It
-simulates six sessions and a bound of 4 MiB, and passes if either the pause or the lowered bound is taken out.
-`tests/races/test_bounds.py` tests the bound itself.
+**Failed tries.** Lowering the credit that the issuing thread waits for made a program block on a site that it had not yet reached, and
+failed `test_one_researchers_parked_parcels_leave_room_for_anothers`. So issuing is as before, and only sending waits. With a part of
+one byte, each answer waited for its own ack, and 3 of 297 simulation seeds passed the limit on a wait. The least part is now 64 KiB.
+With a part of 400 bytes, all 297 passed.
+
+**Costs.** The protocol's version is 4. A new stream sends 4 MiB until its executor has answered. At a site of 2 GiB, each of six sessions of
+one researcher may have 64 MiB under way while nothing waits, and less once something does. Speed was not measured.

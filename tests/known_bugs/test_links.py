@@ -6,16 +6,12 @@ import pytest
 import torch
 from torch.nn import functional
 
-from farpoint.errors import QuotaExceeded
-from farpoint.site.door import holdings
 from farpoint.wire import frames
 from farpoint.wire.limits import MIB
 from tests.races.test_bounds import greeted
 from tests.simulation.scenes import ones
 from tests.simulation.world import World
 from tests.system.test_memory_quota import OVERHEAD_BYTES, SITE, growth_of
-
-SESSIONS = 6
 
 
 @pytest.mark.timeout(120)
@@ -50,21 +46,3 @@ def test_convolutions_of_many_shapes_stay_within_the_quota(make_cluster):
                 image = weight.new_ones(2, 16, 20 + shape % 40, 20 + shape // 40)
                 functional.conv2d(image, weight).sum().item()
     assert peak[0] < 8 * MIB + OVERHEAD_BYTES
-
-
-@pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, raises=QuotaExceeded, reason="sessions do not share their credit")
-def test_a_researchers_sessions_all_outlive_a_peers_pause():
-    """The bound is scaled down to 4 MiB. Each session stays far within its credit and its quota."""
-    with World(memory_bytes=8 * MIB) as world:
-        world.patch(holdings, "_BYTES_MIN", 0)
-        clients = [world.connect(f"ada#{number}") for number in range(SESSIONS)]
-        for client in clients:
-            ones(client, "a"), ones(client, "b")
-        world.pause(world.sites["b"].process, 6)
-        moved = []
-        for client in clients:
-            value = ones(client, "a", MIB // 16)
-            moved.append([value.to(client.device("b")).sum() for _ in range(4)])
-        world.run(7)
-        assert [sum(each).item() for each in moved] == [MIB // 4] * SESSIONS

@@ -214,9 +214,7 @@ def parcels_for_a_silent_site(raw):
     raw.say(chunk(0, ins.Upload(1, large, bytes(200 * KIB)), *sends))
 
 
-@pytest.mark.parametrize(
-    "fill", [unfinished_message, backlog_behind_a_wait, unread_answers, parcels_for_a_silent_site]
-)
+@pytest.mark.parametrize("fill", [unfinished_message, backlog_behind_a_wait])
 def test_more_sessions_give_a_researcher_no_more_room_for_messages(fill):
     with World(memory_bytes=7 * MIB) as world:
         world.patch(holdings, "_BYTES_MIN", 0)
@@ -229,4 +227,27 @@ def test_more_sessions_give_a_researcher_no_more_room_for_messages(fill):
         world.run(1)
         refusals = [each.refusal.kind for each in sessions if each.refusal]
         assert (refusals, bystander.refusal) == (["QuotaExceeded"] * 2, None)
+        world.run(limits.LEASE_S + 2)
+
+
+@pytest.mark.parametrize("fill", [unread_answers, parcels_for_a_silent_site])
+def test_more_sessions_wait_to_send_what_would_pass_their_researchers_room(fill):
+    with World(memory_bytes=7 * MIB) as world:
+        world.patch(holdings, "_BYTES_MIN", 0)
+        world.cut("a", "b", 20)
+        door, bystander, sessions = world.sites["a"].door, greeted(world, "bob", "f" * 32), []
+
+        def held_bytes(name):
+            own = [each for each in door.sessions.values() if each.identity.name == name]
+            parcels_bytes = door.peers.waiting_bytes()
+            return sum(each.waiting_bytes + parcels_bytes[each.stream] for each in own)
+
+        fill(bystander)
+        for digit in "01234":
+            sessions.append(greeted(world, "eve", digit * 32))
+            fill(sessions[-1])
+        for _ in range(10):
+            world.run(0.1)
+            assert held_bytes("eve") <= 7 * MIB // 2
+        assert not any(each.refusal for each in (bystander, *sessions))
         world.run(limits.LEASE_S + 2)

@@ -74,6 +74,13 @@ class Drained(_Message, tag=3):
     size_bytes: int
 
 
+class Credit(_Message, tag=22):
+    """The session's part of what its researcher may have waiting, in each direction."""
+
+    stream: str
+    size_bytes: int
+
+
 class Compress(_Message, tag=20):
     """A link bounds the session's transfers, so it should compress them for a while."""
 
@@ -135,7 +142,7 @@ class Pulse(_Message, tag=30):
     """What each researcher has added since the last pulse."""
 
 
-SessionOrder = Deliver | Free | Arrive | Drained | Compress | End
+SessionOrder = Deliver | Free | Arrive | Drained | Credit | Compress | End
 Order = Begin | SessionOrder | Stop
 Report = Ready | Pulse | Output | Transfer | Ended
 decode_order: Decoder[Order] = Decoder(Order)

@@ -1,6 +1,6 @@
 """The protocol's times and limits. Both ends rely on them."""
 
-VERSION = 3
+VERSION = 4
 
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
@@ -32,6 +32,8 @@ VALUE_BYTES_MAX = 2 * GIB
 """The largest tensor that one fetch or transfer carries."""
 CREDIT_BYTES = 64 * MIB
 """A client waits while more than this is unexecuted; a site, while more is undelivered."""
+FIRST_CREDIT_BYTES = 4 * MIB
+"""What a client sends of that before the site has named its session's part."""
 BACKLOG_BYTES_MAX = 4 * CREDIT_BYTES
 MESSAGE_BYTES_MAX = VALUE_BYTES_MAX + BACKLOG_BYTES_MAX
 MESSAGE_OVERHEAD_BYTES = 512

@@ -156,6 +156,12 @@ class Piece(_Reply, tag=5):
     data: memoryview
 
 
+class Credit(_Reply, tag=6):
+    """From now on the client holds its batches back while the site has this much unexecuted."""
+
+    size_bytes: int
+
+
 class Welcome(_Reply, tag=30):
     """A stream's first reply."""
 
@@ -164,4 +170,4 @@ class Welcome(_Reply, tag=30):
     """The session's memory quota, from which the allowance for its plans follows."""
 
 
-Reply = Welcome | Piece | Answer | Failed | Done | Undelivered | Reached
+Reply = Welcome | Piece | Answer | Failed | Done | Credit | Undelivered | Reached

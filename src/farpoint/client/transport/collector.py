@@ -8,6 +8,7 @@ With very many pointers the search is the slower, so collections are regular, an
 import gc
 import importlib
 import itertools
+import logging
 import operator
 import sys
 import threading
@@ -37,6 +38,8 @@ _MANY_STORAGES = 50_000
 _NEVER = 1 << 30
 
 _TOOLS = sys._current_frames, Storage, FunctionType, operator.attrgetter("place.stream", "id")
+
+_log = logging.getLogger(__name__)
 
 Key = tuple[Stream, int]
 
@@ -178,7 +181,15 @@ class Collector:
                 due = time.monotonic() + _SOON_S
             time.sleep(max(due - time.monotonic(), 0))
             with self._in_a_round:
-                self.run_round()
+                _survive(self.run_round)
                 if due - second > 1 - _ROUND_S / 2:
                     second = max(second + 1, due - _ROUND_S)
-                    each_second()
+                    _survive(each_second)
+
+
+def _survive(duty: Callable[[], None]) -> None:
+    """A passing lack of memory or threads must not end the collector for good."""
+    try:
+        duty()
+    except Exception:
+        _log.exception("the collector of dropped pointers met an error, and will try again")

@@ -22,6 +22,7 @@ from farpoint.wire.caller import Caller
 from farpoint.wire.network import Network
 from farpoint.wire.replies import (
     Answer,
+    Credit,
     Done,
     Failed,
     Failure,
@@ -132,6 +133,11 @@ class _Batch:
     held: list[tuple[int, ...] | None]
     """For each replay in it, since most are sent without theirs."""
 
+    @property
+    def waiting_bytes(self) -> int:
+        """What the site counts it as, until it has run."""
+        return len(self.encoded) + limits.MESSAGE_OVERHEAD_BYTES
+
     def instructions(self) -> list[ins.Instruction]:
         instructions, held = _decode_batch(self.encoded), iter(self.held)
         for instruction in instructions:
@@ -163,6 +169,9 @@ class Stream:
         self._position = 0
         self._unexecuted: deque[_Batch] = deque()
         self._unexecuted_work = self._unexecuted_bytes = 0
+        self._unsent: deque[_Batch] = deque()
+        """The last of the unexecuted, while the site has as much as it allows this session."""
+        self._sent_bytes, self._sendable_bytes = 0, limits.FIRST_CREDIT_BYTES
         self._executed_lately: deque[tuple[float, int]] = deque()
         self._work_lately = 0
         self._held: dict[int, tuple[int, ...] | None] = {}
@@ -239,12 +248,12 @@ class Stream:
             work, size_bytes, encoded = self._next_work, self._next_bytes, frames.raw(self._next)
             now, held = self._network.now(), self._next_held
             self._start_batch()
-            self._unexecuted.append(
-                _Batch(first, self._position, work, size_bytes, now, encoded, held)
-            )
+            batch = _Batch(first, self._position, work, size_bytes, now, encoded, held)
+            self._unexecuted.append(batch)
+            self._unsent.append(batch)
             self._unexecuted_work += work
             self._unexecuted_bytes += size_bytes
-            self.caller.send(frames.encode(ins.Batch(encoded)))
+            self._send()
         self._grant_credit()
 
     def await_credit(self, waiter: Waiter) -> None:
@@ -269,6 +278,9 @@ class Stream:
                 case Done():
                     self.spare_bytes = reply.spare_bytes
                     self._executed(reply.position)
+                case Credit():
+                    self._sendable_bytes = reply.size_bytes
+                    self._send()
                 case Answer():
                     reply.data[:0] = self._pieces.pop(reply.request, ())
                     if waiter := self._requests.pop(reply.request, None):
@@ -289,6 +301,7 @@ class Stream:
         failure = replace(failure.also(errors.ObjectLost) if self.live else failure, origin=self.id)
         had_work = self._unexecuted_work + self._next_work > 0
         self._unexecuted.clear()
+        self._unsent.clear()
         self._pieces.clear()
         self._start_batch()
         # Reported first, so that a thread which skips a failed stream finds its loss on record.
@@ -315,6 +328,13 @@ class Stream:
                 if self._next_bytes >= _BATCH_BYTES:
                     self.flush()
 
+    def _send(self) -> None:
+        """The oldest unexecuted batch is always sent, so streams never wait for each other."""
+        while self._unsent and self._sent_bytes < self._sendable_bytes:
+            batch = self._unsent.popleft()
+            self._sent_bytes += batch.waiting_bytes
+            self.caller.send(frames.encode(ins.Batch(batch.encoded)))
+
     def _executed(self, position: int) -> None:
         self._executed_position = position
         work = 0
@@ -324,10 +344,12 @@ class Stream:
                 break
             self._unexecuted.popleft()
             self._unexecuted_bytes -= batch.size_bytes
+            self._sent_bytes -= batch.waiting_bytes
             work += batch.work
         self._unexecuted_work -= work
         self._work_lately += work
         self._executed_lately.append((self._network.now(), work))
+        self._send()
         self._grant_credit()
 
     def _grant_credit(self) -> None:

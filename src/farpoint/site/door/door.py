@@ -59,6 +59,7 @@ class Tenancy:
     compressing: Compressing = field(default_factory=Compressing)
     forwarded_bytes: int = 0
     drained_bytes: int = 0
+    credit_bytes: int = 0
     reply_sizes: deque[int] = field(default_factory=deque)
     reached: dict[str, Reached] = field(default_factory=dict)
     """By site: what the client was last told of its transfers there."""
@@ -188,7 +189,7 @@ class Door:
             lambda: self.peers.tick(sum(now - each.lease.began_at < _NEW_S for each in sessions)),
             lambda: self._order_compression(now),
             lambda: self._tend_parking(now),
-            self._bound_holdings,
+            lambda: self._bound_holdings(sessions),
         )
         for duty in duties:
             with _isolated():
@@ -267,14 +268,20 @@ class Door:
                 message = f"the session reached {self._name} over a lease after its first tensor"
                 self._remember_ending(stream, Failure.of(errors.LeaseExpired, message))
 
-    def _bound_holdings(self) -> None:
+    def _bound_holdings(self, sessions: Iterable[Tenancy]) -> None:
         parcels_bytes = self.peers.waiting_bytes()
         by_researcher: defaultdict[str, dict[str, int]] = defaultdict(dict)
-        for stream, session in self.sessions.items():
+        for session in sessions:
             if session.ending is None:
-                size_bytes = session.waiting_bytes + parcels_bytes[stream]
-                by_researcher[session.identity.name][stream] = size_bytes
+                size_bytes = session.waiting_bytes + parcels_bytes[session.stream]
+                by_researcher[session.identity.name][session.stream] = size_bytes
         for held_bytes in by_researcher.values():
+            credit_bytes = holdings.credit_bytes(self._config, held_bytes)
+            for session in map(self.sessions.__getitem__, held_bytes):
+                if session.worker and session.credit_bytes != credit_bytes:
+                    session.credit_bytes = credit_bytes
+                    session.worker.pipe.send(orders.Credit(session.stream, credit_bytes))
+                    self._drain(session, 0)
             for stream, failure in holdings.excess(self._config, held_bytes):
                 self._end(self.sessions[stream], failure)
 
@@ -358,6 +365,7 @@ class Door:
         session.replies = session.lease.flows.open(lambda: self._reply_delivered(stream), share)
         session.lease.activity = self.accounts.of(identity.name).activity
         worker.pipe.send(orders.Begin(stream, identity.name, opening.threads, others))
+        self._bound_holdings(each for each in self.sessions.values() if each.identity == identity)
         for parcel in self.parking.take(identity.name, stream):
             worker.pipe.send(orders.Arrive(stream, memoryview(parcel)))
         _log.info("session opened", extra={"researcher": identity.name, "session": stream[:8]})
@@ -449,7 +457,8 @@ class Door:
 
     def _drain(self, session: Tenancy, size_bytes: int) -> None:
         session.drained_bytes += size_bytes
-        if session.worker and session.drained_bytes >= orders.DRAINED_EVERY_BYTES:
+        due_bytes = min(orders.DRAINED_EVERY_BYTES, session.credit_bytes // 8)
+        if session.worker and session.drained_bytes >= due_bytes:
             session.worker.pipe.send(orders.Drained(session.stream, session.drained_bytes))
             session.drained_bytes = 0
 

@@ -182,6 +182,8 @@ class Executor:
                 session.free_ahead(order.frees)
             case orders.Drained():
                 session.replies.undrained_bytes -= order.size_bytes
+            case orders.Credit():
+                session.replies.credit_bytes = order.size_bytes
             case orders.Compress():
                 session.replies.compresses_until = order.until
             case orders.End():

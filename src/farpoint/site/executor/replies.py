@@ -9,7 +9,7 @@ from farpoint.site.executor.host import Host
 from farpoint.wire import compression, frames
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES, VALUE_PIECE_BYTES
-from farpoint.wire.replies import Answer, Done, Failure, Piece, Reply
+from farpoint.wire.replies import Answer, Credit, Done, Failure, Piece, Reply
 
 _PROGRESS_S = 0.05
 """How often a busy session with nothing else to say reports its position."""
@@ -22,6 +22,8 @@ class Replies:
     def __init__(self, host: Host, begin: orders.Begin) -> None:
         self.undrained_bytes = 0
         """Handed to the door, and not known to have left it."""
+        self.credit_bytes = self._told_credit_bytes = 0
+        """The session's part of its researcher's, once the door has named it."""
         self.compresses_until = float("-inf")
         self._host = host
         self._stream, self._researcher = begin.stream, begin.researcher
@@ -90,6 +92,9 @@ class Replies:
         books, now = (consumed_bytes, position, objects, size_bytes), self._host.now()
         spare_bytes = self._spare_bytes(size_bytes, now)
         is_due = force or now - self._reported_at >= _PROGRESS_S
+        if self.credit_bytes != self._told_credit_bytes:
+            self._told_credit_bytes = self.credit_bytes
+            self.add(Credit(self._told_credit_bytes))
         if not self._pending and not (is_due and books != self._books):
             return
         if position != self._books[1]:
@@ -109,4 +114,5 @@ class Replies:
         return max(self._host.config.session_memory_bytes - max(peaks), 0)
 
     def _has_room(self) -> bool:
-        return self.undrained_bytes + self._pending_bytes <= CREDIT_BYTES
+        credit_bytes = min(self.credit_bytes or CREDIT_BYTES, CREDIT_BYTES)
+        return self.undrained_bytes + self._pending_bytes <= credit_bytes
