@@ -1,34 +1,12 @@
 """Open bugs of the store."""
 
-import os
 import shutil
-import signal
 
 import pytest
 import torch
 
-from farpoint.site import locks
-from tests.steward.helpers import steward_in
 from tests.steward.test_folders import Folders, config_in, released_site, start
-from tests.store.helpers import files_holding, start_process
-
-
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, reason="a waiter can only resume or kill a holder that it can see")
-def test_the_stop_switch_passes_a_frozen_holder_in_another_container(tmp_path, monkeypatch):
-    # From another container, no process shows.
-    monkeypatch.setattr(locks.psutil, "pids", list)
-    steward_in(tmp_path).catalogue.settle()
-    processes = [start_process(steward_in(tmp_path).catalogue.update, _stop)]
-    try:
-        os.waitpid(processes[0].pid, os.WUNTRACED)
-        processes.append(waiter := start_process(lambda: steward_in(tmp_path).stop_releases(True)))
-        waiter.join(5)
-        assert waiter.exitcode == 0
-    finally:
-        for each in processes:
-            each.kill()
-            each.join()
+from tests.store.helpers import files_holding
 
 
 @pytest.mark.timeout(60)
@@ -39,10 +17,6 @@ def test_the_first_start_believes_no_unsigned_file_of_another_sites(tmp_path):
     shutil.copytree(theirs.stores[0], ours.stores[0], dirs_exist_ok=True)
     found, expected = ([each.name for each in start(site).store.list()] for site in (ours, alone))
     assert found == expected
-
-
-def _stop(_):
-    os.kill(os.getpid(), signal.SIGSTOP)
 
 
 @pytest.mark.timeout(60)

@@ -1,22 +1,28 @@
 """A process that is stopped inside one of the site's locks holds nobody up for long."""
 
+import contextlib
 import ctypes
+import fcntl
 import os
 import signal
 import sqlite3
 import subprocess
+import sys
+import threading
 import time
 
 import psutil
 import pytest
 import torch
 
+from farpoint.errors import OperationFailed
 from farpoint.site import locks
 from farpoint.site.durable import opened
-from tests.steward.helpers import steward_in
+from tests.steward.helpers import FOLDERS, back_up, restore, steward_in
 from tests.store.helpers import exit_code, start_process
 
 PTRACE_TRACEME = 0
+STOPS_ITSELF = "import signal; signal.raise_signal(signal.SIGSTOP)"
 ACTS = {
     "catalogue": ("/catalogue/", lambda steward, name: steward.block(name)),
     "audit log": ("/catalogue/", lambda steward, name: steward.audit.record("open", name, [])),
@@ -100,6 +106,7 @@ def test_releases_stop_while_the_switch_waits_for_a_holder_out_of_reach(tmp_path
 
     # From another container, no process shows.
     monkeypatch.setattr(locks.psutil, "pids", list)
+    monkeypatch.setattr(locks, "HURRIED_STILL_S_MAX", 1000)
     (steward := steward_in(tmp_path)).catalogue.settle()
     processes = [holder := start_process(steward.catalogue.update, stop)]
     try:
@@ -135,9 +142,14 @@ def looking_for_holders(monkeypatch, descriptor, byte=None):
 
 
 @pytest.mark.timeout(120)
-def test_another_program_that_holds_a_lock_gets_no_signal(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "program",
+    [["sh", "-c", "kill -STOP $$"], [sys.executable, "-c", STOPS_ITSELF]],
+    ids=["shell", "python"],
+)
+def test_another_program_that_holds_a_lock_gets_no_signal(tmp_path, monkeypatch, program):
     with opened(tmp_path) as descriptor, locks.file_lock(descriptor):
-        other = subprocess.Popen(["sh", "-c", "kill -STOP $$"], pass_fds=[descriptor])
+        other = subprocess.Popen(program, pass_fds=[descriptor])
         try:
             os.waitpid(other.pid, os.WUNTRACED)
             looking_for_holders(monkeypatch, descriptor)
@@ -166,3 +178,126 @@ def test_a_debugged_process_is_killed_only_for_the_lock_that_it_holds(tmp_path, 
     finally:
         holder.kill()
         holder.join()
+
+
+@contextlib.contextmanager
+def frozen_in(monkeypatch, place, act):
+    """A process that no waiter can see stops at its first sync there. It goes on afterwards."""
+
+    def stop_inside():
+        def stopping(descriptor, fsync=os.fsync):
+            if place in os.readlink(f"/proc/self/fd/{descriptor}"):
+                os.fsync = fsync
+                os.kill(os.getpid(), signal.SIGSTOP)
+            fsync(descriptor)
+
+        os.fsync = stopping
+        act()
+
+    monkeypatch.setattr(locks.psutil, "pids", list)
+    holder = start_process(stop_inside)
+    try:
+        assert os.WIFSTOPPED(os.waitpid(holder.pid, os.WUNTRACED)[1])
+        yield holder
+    finally:
+        os.kill(holder.pid, signal.SIGCONT)
+        holder.join()
+
+
+def in_a_process(function):
+    """SQLite's connections must not reach a forked child."""
+    assert exit_code(start_process(function)) == 0
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("end", ["it goes on", "it is killed"])
+@pytest.mark.parametrize("lock", ["catalogue", "audit log"])
+def test_the_switches_pass_a_holder_out_of_reach_and_last(tmp_path, monkeypatch, lock, end):
+    def prepare():
+        steward_in(tmp_path).add_dataset("chest", {"x": torch.ones(20, 2)})
+        steward_in(tmp_path).grant("chest", "ada")
+
+    def hold():
+        def renew_the_grant(changes):
+            changes.changes.update(changes.scan("grants/"))
+            os.fsync(os.open(tmp_path / "state" / "audit.lock", os.O_RDONLY))
+
+        steward = steward_in(tmp_path)
+        if lock == "catalogue":
+            steward.catalogue.update(renew_the_grant)
+        else:
+            with opened(tmp_path / "state" / "audit.lock") as own, locks.file_lock(own):
+                os.fsync(own)
+
+    def switches():
+        grants = steward_in(tmp_path).grants
+        return grants.list(), grants.blocked(), grants.releases_stopped()
+
+    in_a_process(prepare)
+    folders = [tmp_path / name for name in FOLDERS]
+    with frozen_in(monkeypatch, "audit.lock", hold) as holder:
+        in_a_process(lambda: steward_in(tmp_path).revoke("chest", "ada"))
+        in_a_process(lambda: steward_in(tmp_path).block("eve"))
+        in_a_process(lambda: steward_in(tmp_path).stop_releases(True))
+        assert switches() == ([], ["eve"], True)
+        back_up(folders, "held up")
+        if end == "it is killed":
+            holder.kill()
+    assert switches() == ([], ["eve"], True)
+    (steward := steward_in(tmp_path)).unblock("eve")
+    assert not list(tmp_path.glob("state/catalogue/notice-*"))
+    restore(folders[1:], ["held up", "empty"])
+    assert switches() == ([], [], True)
+    events = [each.event for each in steward.audit.entries()]
+    assert events[2:] == ["revoke", "block", "stop-releases", "unblock"]
+    assert steward.audit.verify().problem is None
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("lock", ACTS)
+def test_a_wait_for_a_holder_out_of_reach_ends_in_an_error(tmp_path, monkeypatch, lock):
+    def wait():
+        with pytest.raises(OperationFailed, match="holds one of the site's locks"):
+            steward = steward_in(tmp_path)
+            steward.grants.stop_releases(False) if lock == "catalogue" else act(steward, "second")
+
+    place, act = ACTS[lock]
+    monkeypatch.setattr(locks, "STILL_S_MAX", 1)
+    in_a_process(lambda: act(steward_in(tmp_path), "earlier"))
+    with frozen_in(monkeypatch, place, lambda: act(steward_in(tmp_path), "first")) as holder:
+        assert {exit_code(each) for each in [start_process(wait) for _ in range(4)]} == {0}
+    assert holder.exitcode == 0
+    in_a_process(lambda: act(steward_in(tmp_path), "third"))
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("has_threads", [True, False])
+def test_a_holder_that_runs_is_waited_for_however_long(tmp_path, monkeypatch, has_threads):
+    def hold():
+        with opened(tmp_path) as own, locks.file_lock(own):
+            (tmp_path / "held").touch()
+            time.sleep(5)
+            (tmp_path / "done").touch()
+
+    monkeypatch.setattr(locks, "STILL_S_MAX", 2)
+    monkeypatch.setattr(locks, "_LEFT_THREADS_MAX", 100 * has_threads)
+    holder = start_process(hold)
+    while not (tmp_path / "held").exists():
+        time.sleep(0.01)
+    with opened(tmp_path) as descriptor, locks.file_lock(descriptor):
+        assert (tmp_path / "done").exists()
+    assert exit_code(holder) == 0
+
+
+@pytest.mark.timeout(120)
+def test_a_wait_that_was_given_up_keeps_no_lock(tmp_path, monkeypatch):
+    monkeypatch.setattr(locks, "STILL_S_MAX", 0)
+    with opened(tmp_path) as other:
+        fcntl.flock(other, fcntl.LOCK_EX)
+        with opened(tmp_path) as own, pytest.raises(OperationFailed), locks.file_lock(own):
+            pass
+    for thread in threading.enumerate():
+        if thread.name == "lock left":
+            thread.join()
+    with opened(tmp_path) as other:
+        fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)

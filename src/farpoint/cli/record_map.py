@@ -168,7 +168,7 @@ def _draft_of(path: Path) -> Iterator[tuple[int, Path]]:
     draft = target.with_name(target.name + ".draft")
     try:
         while True:
-            with opened(draft, os.O_WRONLY | os.O_CREAT) as descriptor, file_lock(descriptor):
+            with opened(draft, os.O_RDWR | os.O_CREAT) as descriptor, file_lock(descriptor):
                 if draft.exists() and os.path.samestat(os.fstat(descriptor), draft.stat()):
                     yield descriptor, draft
                     return

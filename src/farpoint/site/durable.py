@@ -22,6 +22,12 @@ def inode_of(descriptor: int) -> tuple[int, int]:
     return status.st_dev, status.st_ino
 
 
+def write_all(descriptor: int, offset: int, content: bytes | bytearray | memoryview) -> None:
+    view, done = memoryview(content), 0
+    while done < len(view):
+        done += os.pwrite(descriptor, view[done:], offset + done)
+
+
 def sync_directory(path: Path) -> None:
     with opened(path) as descriptor:
         os.fsync(descriptor)

@@ -5,6 +5,7 @@ has to be repaired before the answer is right. A writer first brings the others 
 """
 
 import contextlib
+import itertools
 import logging
 import os
 import secrets
@@ -19,8 +20,9 @@ import msgspec
 from farpoint.config import SiteConfig
 from farpoint.errors import OperationFailed, SetupError
 from farpoint.site.catalogue import stalls
-from farpoint.site.catalogue.interface import Changes, Transaction
+from farpoint.site.catalogue.interface import Changes, Transaction, View
 from farpoint.site.catalogue.mirror import Mirror, encode
+from farpoint.site.catalogue.notices import Notice, notices_in
 from farpoint.site.catalogue.state import Age, Commit, State, epoch_key
 from farpoint.site.durable import inode_of, make_directory, opened
 from farpoint.site.folders import DISKS, Folders, Refused, file_system_of
@@ -114,7 +116,7 @@ class Embedded:
 
     @property
     def generation(self) -> int:
-        with self._answering() as state:
+        with self._current() as state:
             return state.generation
 
     def get(self, key: str) -> bytes | None:
@@ -133,42 +135,87 @@ class Embedded:
         urgent: bool = False,
         overtakes: bool = False,
     ) -> T:
-        with self._writers_turn(overtakes) as failures:
-            with self._current() as state:
-                transaction = Transaction(state)
+        with contextlib.ExitStack() as stack:
+            try:
+                failures = stack.enter_context(self._writers_turn(overtakes))
+            except OperationFailed:
+                if not overtakes:
+                    raise
+                return self._post(change)
+            notices = self._notices()
+            with self._current():
+                transaction = self._laid_over(notices)
             # Only the writer moves the state on, so it needs no lock to read it.
             result = change(transaction)
             if transaction.changes:
                 self._commit(transaction.changes, failures, any_copy or urgent, urgent)
+                self._take_down(notices, failures)
             return result
 
     def settle(self) -> None:
         # A commit of its own, so that a copy which is away now cannot later pass for an ancestor.
         with self._writers_turn() as failures:
+            notices = self._notices()
             with self._current():
+                changes = self._laid_over(notices).changes
                 if doubted := list(filter(self._may_be_newer, self._mirrors)):
                     raise _damaged(doubted[0], "may be newer than the others")
             if refused := [each for each in failures.values() if isinstance(each, Refused)]:
                 raise SetupError(refused[0].strerror)
-            disks: Changes = {}
             for mirror in self._working(failures) if self._site else ():
                 with _noting(failures, mirror):
-                    disks[DISKS + str(mirror.folder)] = file_system_of(mirror.folder)
-            self._commit(disks, failures, any_copy=False, urgent=True, starts_epoch=True)
+                    changes[DISKS + str(mirror.folder)] = file_system_of(mirror.folder)
+            self._commit(changes, failures, any_copy=False, urgent=True, starts_epoch=True)
+            self._take_down(notices, failures)
         # Only now is a folder from before there were stamps known to share the site's history.
         if self._site:
             for folder in self._site.paths:
                 with contextlib.suppress(OSError):
                     self._site.stamp(folder)
 
+    def _notices(self) -> list[Notice]:
+        """Before the mirrors are read, since a notice goes only once they have its changes."""
+        return notices_in(mirror.directory for mirror in self._mirrors)
+
+    def _laid_over(self, notices: list[Notice]) -> Transaction:
+        state, transaction = self._state, Transaction(self._state)
+        for each in notices:
+            is_own = each.signature == self.signature or state.get(_SIGNATURES + each.signature)
+            if is_own and not state.get(each.key):
+                transaction.changes |= {**each.changes, each.key: b"true"}
+        return transaction
+
+    def _post(self, change: Callable[[Transaction], T]) -> T:
+        with self._answering() as view:
+            result = change(transaction := Transaction(view))
+        if transaction.changes:
+            notice = Notice.after(self._notices(), self.signature, transaction.changes)
+            failures: _Failures = {}
+            for mirror in self._mirrors:
+                with _noting(failures, mirror):
+                    self.admit(mirror.folder)
+                    post = partial(notice.post, mirror.directory)
+                    may_leave = partial(bool, len(self._working(failures)) > 1)
+                    stalls.call(mirror.directory, post, may_leave, marks=False)
+            self._require(failures, any_copy=True)
+        return result
+
+    def _take_down(self, notices: list[Notice], failures: _Failures) -> None:
+        with self._current() as state:
+            taken = [each for each in notices if state.get(each.key)]
+        for mirror, notice in itertools.product(self._working(failures), taken):
+            with contextlib.suppress(OSError):
+                (mirror.directory / notice.name).unlink()
+
     @contextlib.contextmanager
-    def _answering(self) -> Iterator[State]:
+    def _answering(self) -> Iterator[View]:
         """A damaged copy that is known to be newer may hold a revocation."""
+        notices = self._notices()
         with self._current() as state:
             for mirror, age in self._noted_ages.items():
                 if age and not state.has_reached(age):
                     raise _damaged(mirror, "no other folder's is as new")
-            yield state
+            yield self._laid_over(notices) if notices else state
 
     @contextlib.contextmanager
     def _current(self) -> Iterator[State]:

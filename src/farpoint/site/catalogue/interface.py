@@ -13,7 +13,7 @@ Changes = dict[str, bytes | None]
 class View(Protocol):
     @property
     def generation(self) -> int:
-        """It rises with every change."""
+        """It rises with every commit."""
 
     def get(self, key: str) -> bytes | None: ...
 
@@ -76,6 +76,8 @@ class Catalogue(View, Protocol):
         With `any_copy` it succeeds if one copy takes it. So does an `urgent` change, such as a
         revocation, which may also use the room that is kept for full disks. If such a change
         `overtakes`, a copy that does not answer counts as failed, for the writers ahead of it too.
+        It also passes a writer that does not run, and then counts as coming after that one. So what
+        it writes must not depend on what that one may change.
         """
 
     def settle(self) -> None:

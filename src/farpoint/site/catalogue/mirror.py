@@ -25,7 +25,7 @@ import xxhash
 
 from farpoint.errors import SetupError
 from farpoint.site.catalogue.state import Age, Commit
-from farpoint.site.durable import make_directory, opened, sync_directory
+from farpoint.site.durable import make_directory, opened, sync_directory, write_all
 from farpoint.site.folders import CATALOGUE
 
 FILE_NAME, AGE_NAME = "format-1.log", "age"
@@ -111,12 +111,12 @@ class Mirror:
 
     def write(self, offset: int, record: bytes) -> None:
         with opened(self.path, os.O_WRONLY) as file:
-            _write_all(file, offset, record)
+            write_all(file, offset, record)
 
     def sync(self, age: Age) -> None:
         with opened(self.path, os.O_WRONLY) as file:
             os.fsync(file)
-            _write_all(file, 0, _watermark(age.generation))
+            write_all(file, 0, _watermark(age.generation))
         self._note(age)
         # Whoever renamed this file into place may have died before syncing its name.
         if not self._is_name_synced:
@@ -129,7 +129,7 @@ class Mirror:
         try:
             with opened(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as file:
                 os.posix_fallocate(file, 0, _START + len(record) + 2 * RESERVE_BYTES)
-                _write_all(file, 0, _watermark(snapshot.generation).ljust(_START, b"\0") + record)
+                write_all(file, 0, _watermark(snapshot.generation).ljust(_START, b"\0") + record)
                 os.fsync(file)
             os.replace(draft, self.path)
         except OSError:
@@ -154,7 +154,7 @@ class Mirror:
         try:
             with opened(self._age_path, os.O_WRONLY | os.O_CREAT) as file:
                 for offset in _AGE_OFFSETS:
-                    _write_all(file, offset, record)
+                    write_all(file, offset, record)
                 os.fsync(file)
         except OSError:
             # A full disk must still take urgent changes, and no age is safer than one too low.
@@ -198,9 +198,3 @@ def _is_blank_from(file: int, offset: int) -> bool:
 
 def _watermark(generation: int) -> bytes:
     return encode(Commit(generation, 0, 0, b"watermark"))
-
-
-def _write_all(file: int, offset: int, content: bytes) -> None:
-    view, done = memoryview(content), 0
-    while done < len(view):
-        done += os.pwrite(file, view[done:], offset + done)

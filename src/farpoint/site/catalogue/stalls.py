@@ -11,19 +11,17 @@ import contextlib
 import errno
 import fcntl
 import os
-import struct
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from queue import Empty, SimpleQueue
 
+from farpoint.site.byte_locks import first_locked, set_lock
 from farpoint.site.durable import opened
 
 PATIENCE_S = 1.0
 """How long a call may take before it is left behind for a change that cannot wait."""
 STALLED, OVERTAKING, STOPPING = 0, 1, 2
-_F_OFD_GETLK, _F_OFD_SETLK = 36, 37
-_LOCK = struct.Struct("hhqqi4x")
 _LINGER_S = 0.1
 """A commit makes several calls for each mirror, and starting a thread costs more than most."""
 
@@ -39,22 +37,25 @@ def stalled_error() -> OSError:
 @contextlib.contextmanager
 def marking(directory: Path, mark: int) -> Iterator[None]:
     with opened(directory) as descriptor:
-        _lock(descriptor, _F_OFD_SETLK, fcntl.F_RDLCK, mark)
+        set_lock(descriptor, fcntl.F_RDLCK, mark)
         try:
             yield
         finally:
-            _lock(descriptor, _F_OFD_SETLK, fcntl.F_UNLCK, mark)
+            set_lock(descriptor, fcntl.F_UNLCK, mark)
 
 
 def is_marked(descriptor: int, mark: int) -> bool:
-    return _lock(descriptor, _F_OFD_GETLK, fcntl.F_WRLCK, mark) != fcntl.F_UNLCK
+    return first_locked(descriptor, mark) is not None
 
 
-def call(directory: Path, work: Callable[[], None], must_go_on: Callable[[], bool]) -> None:
+def call(
+    directory: Path, work: Callable[[], None], must_go_on: Callable[[], bool], marks: bool = True
+) -> None:
     """Do work on the mirror in this directory. Raises `OSError` if it is left behind."""
     outcomes: SimpleQueue[BaseException | None] = SimpleQueue()
     mark = contextlib.ExitStack()
-    mark.enter_context(marking(directory, STALLED))
+    if marks:
+        mark.enter_context(marking(directory, STALLED))
 
     def run() -> BaseException | None:
         try:
@@ -103,8 +104,3 @@ def _serve(inbox: _Inbox) -> None:
             outcome = run()
             _idle.append(inbox)
             outcomes.put(outcome)
-
-
-def _lock(descriptor: int, command: int, kind: int, byte: int) -> int:
-    answer = fcntl.fcntl(descriptor, command, _LOCK.pack(kind, os.SEEK_SET, byte, 1, 0))
-    return int(_LOCK.unpack(answer)[0])

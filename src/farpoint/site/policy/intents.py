@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import os
 import secrets
-import struct
 import time
 from collections.abc import Generator, Iterator
 from pathlib import Path
@@ -12,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from farpoint.errors import OperationFailed
+from farpoint.site.byte_locks import set_lock
 from farpoint.site.catalogue import Catalogue
 from farpoint.site.durable import opened
 
@@ -95,9 +95,7 @@ class Intents:
         with contextlib.ExitStack() as stack:
             try:
                 descriptor = stack.enter_context(opened(self._lock_path, os.O_RDWR | os.O_CREAT))
-                # Linux's struct flock: type, whence, start, length, pid.
-                request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, act.number, 1, 0)
-                fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, request)
+                set_lock(descriptor, fcntl.F_WRLCK, act.number)
                 is_claimed = True
             except OSError:
                 is_claimed = False

@@ -7,6 +7,7 @@ and imports, through to their entries in the log.
 
 import contextlib
 import functools
+import logging
 import math
 import os
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -16,6 +17,7 @@ from farpoint.accounting import cost_of
 from farpoint.config import SiteConfig, check_name
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed, SetupError
 from farpoint.site.catalogue import Embedded
+from farpoint.site.locks import hurrying
 from farpoint.site.policy import terms
 from farpoint.site.policy.acts import Acts, outwait_cached_grants
 from farpoint.site.policy.audit import Audit
@@ -32,6 +34,7 @@ if TYPE_CHECKING:
     from farpoint.site.store import Batch, Description, Entry, Store, Writer
 
 _IDS_LOGGED_MAX = 100
+_log = logging.getLogger(__name__)
 
 
 class Steward:
@@ -210,12 +213,13 @@ class Steward:
 
     def revoke(self, dataset: str, researcher: str) -> None:
         act = Act("revoke", researcher, dataset)
-        if not self.acts.has_effect(act):
-            self._narrow(act, lambda: self.grants.revoke(dataset, researcher))
-        elif not self._resumed(act):
-            raise SetupError(
-                f"{researcher!r} has no grant on {dataset!r}: `farpoint site grants` lists them"
-            )
+        with self._passing_holders(act):
+            if not self.acts.has_effect(act):
+                self._narrow(act, lambda: self.grants.revoke(dataset, researcher))
+            elif not self._resumed(act):
+                raise SetupError(
+                    f"{researcher!r} has no grant on {dataset!r}: `farpoint site grants` lists them"
+                )
 
     def set_cap(self, dataset: str, budgets: float) -> None:
         """Let all of a dataset's researchers together spend this many default budgets."""
@@ -255,11 +259,23 @@ class Steward:
         self.audit.accept_losses()
 
     def _narrow(self, act: Act, change: Callable[[], object]) -> None:
-        if not (self.acts.has_effect(act) and self._resumed(act)):
-            with self.acts.doing(act):
-                change()
-                outwait_cached_grants()
-        self.acts.finish(switches_only=True)
+        with self._passing_holders(act):
+            if not (self.acts.has_effect(act) and self._resumed(act)):
+                with self.acts.doing(act):
+                    change()
+                    outwait_cached_grants()
+            self.acts.finish(switches_only=True)
+
+    @contextlib.contextmanager
+    def _passing_holders(self, act: Act) -> Iterator[None]:
+        """A switch needs no lock. Its entry in the log does, and can follow."""
+        with hurrying() as hurry:
+            try:
+                yield
+            except OperationFailed:
+                if not (hurry.is_held_up and self.acts.has_effect(act)):
+                    raise
+                _log.warning("it has taken effect, and the next command or start will log it")
 
     def _resumed(self, act: Act) -> bool:
         """For a switch that is set already."""

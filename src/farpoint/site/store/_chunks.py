@@ -42,12 +42,6 @@ def read_chunks(descriptor: int, start: int, end: int) -> Iterator[tuple[int, me
         offset += CHUNK_BYTES
 
 
-def write_all(descriptor: int, offset: int, content: Chunk) -> None:
-    view, done = memoryview(content), 0
-    while done < len(view):
-        done += os.pwrite(descriptor, view[done:], offset + done)
-
-
 def bypass_cache(descriptor: int) -> None:
     """Use the disk itself from now on, where the file system can."""
     with contextlib.suppress(OSError):

@@ -18,9 +18,9 @@ from msgspec.structs import replace
 
 from farpoint import linux
 from farpoint.errors import ObjectLost, OperationFailed
-from farpoint.site.durable import opened
+from farpoint.site.durable import opened, write_all
 from farpoint.site.store._blocks import Run, bad_blocks, place
-from farpoint.site.store._chunks import CHUNK_BYTES, ZEROS, write_all
+from farpoint.site.store._chunks import CHUNK_BYTES, ZEROS
 from farpoint.site.store._manifest import Extent, Manifest
 
 Spans = Sequence[tuple[int, int]]

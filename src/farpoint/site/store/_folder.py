@@ -21,9 +21,9 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from farpoint.errors import SetupError
-from farpoint.site.durable import inode_of, make_directory, opened
+from farpoint.site.durable import inode_of, make_directory, opened, write_all
 from farpoint.site.locks import byte_lock
-from farpoint.site.store._chunks import Chunk, bypass_cache, write_all
+from farpoint.site.store._chunks import Chunk, bypass_cache
 
 FORMAT = "format-2"
 _EARLIER_FORMAT = "format-1"

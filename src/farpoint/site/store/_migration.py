@@ -23,9 +23,9 @@ import msgspec
 import xxhash
 
 from farpoint.errors import ObjectLost
-from farpoint.site.durable import make_directory, opened, sync_directory, touch_durably
+from farpoint.site.durable import make_directory, opened, sync_directory, touch_durably, write_all
 from farpoint.site.store._blocks import Checksummer, Run, place_fields
-from farpoint.site.store._chunks import raise_unless_damage, read_chunks, write_all
+from farpoint.site.store._chunks import raise_unless_damage, read_chunks
 from farpoint.site.store._entries import Entry
 from farpoint.site.store._folder import (
     KEY,

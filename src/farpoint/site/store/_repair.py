@@ -7,9 +7,9 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from farpoint.errors import FarpointError, ObjectLost
-from farpoint.site.durable import opened, sync_directory
+from farpoint.site.durable import opened, sync_directory, write_all
 from farpoint.site.store._blocks import Run
-from farpoint.site.store._chunks import CHUNK_BYTES, Chunk, is_zero, write_all
+from farpoint.site.store._chunks import CHUNK_BYTES, Chunk, is_zero
 from farpoint.site.store._copies import Copies
 from farpoint.site.store._folder import Folder
 from farpoint.site.store._manifest import Manifest

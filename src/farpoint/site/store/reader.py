@@ -15,9 +15,10 @@ import torch
 import xxhash
 
 from farpoint.errors import ObjectLost, OperationFailed
+from farpoint.site.durable import write_all
 from farpoint.site.store._blocks import ALIGNMENT_BYTES
 from farpoint.site.store._cache import SMALL_IMAGE_BYTES_MAX, Cache
-from farpoint.site.store._chunks import new_buffer, write_all
+from farpoint.site.store._chunks import new_buffer
 from farpoint.site.store._direct import Bypass
 from farpoint.site.store._manifest import Description, Extent
 from farpoint.site.store._pager import (
