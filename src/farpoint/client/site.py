@@ -27,6 +27,15 @@ _FIELD_BYTES = 2048
 
 
 @dataclass(frozen=True)
+class _Start:
+    """When a save or delete was called, before any upload or dial that may hold it up."""
+
+    at: float
+    lead_s: float | None
+    """That of the site's clock, if known. It jumps if ours stops, as a paused machine's may."""
+
+
+@dataclass(frozen=True)
 class SiteStatus:
     round_trip_s: float
     datasets: list[DatasetInfo]
@@ -91,7 +100,7 @@ class Site:
 
     def save(self, name: str, fields: Mapping[str, torch.Tensor], overwrite: bool = False) -> None:
         """Store tensors as a dataset of this researcher's. Returns once they are on disk."""
-        name = checked_name(name)
+        name, start = checked_name(name), self._start()
         if not 0 < len(fields) <= limits.FIELDS_MAX:
             raise errors.OperationFailed(f"a dataset has 1 to {limits.FIELDS_MAX} fields")
         place, storages, described = self.place(), [], {}
@@ -102,12 +111,12 @@ class Site:
             storages.append(storage)
             described[checked_name(field)] = ins.Field(storage.id, offset, layout)
         note = Note(size_bytes=_FIELD_BYTES * len(fields))
-        self._write(place, ins.Save(0, name, described, bool(overwrite)), storages, note)
+        self._write(place, ins.Save(0, name, described, bool(overwrite)), storages, note, start)
 
     def delete(self, name: str) -> None:
         """Delete a dataset that this researcher saved. Open pointers to it stay valid."""
-        name = checked_name(name)
-        self._write(self.place(), ins.Delete(0, name), (), issue.PLAIN)
+        name, start = checked_name(name), self._start()
+        self._write(self.place(), ins.Delete(0, name), (), issue.PLAIN, start)
 
     def manual_seed(self, seed: int) -> None:
         """Seed this site's generator, as `torch.manual_seed` would seed a GPU's."""
@@ -137,15 +146,25 @@ class Site:
         """The current stream, dialled on first use."""
         return self._streams.place()
 
+    def _start(self) -> _Start:
+        place = self._streams.current_place()
+        is_heard = place is not None and place.stream.caller.stamp
+        lead_s = place.stream.caller.clock_lead_s if place and is_heard else None
+        return _Start(self._courier.loop.now(), lead_s)
+
     def _write(
-        self, place: Place, write: ins.Save | ins.Delete, storages: Sequence[Storage], note: Note
+        self,
+        place: Place,
+        write: ins.Save | ins.Delete,
+        storages: Sequence[Storage],
+        note: Note,
+        start: _Start,
     ) -> None:
         """Only a caller that is still waiting asks again, so no dead one's write can land late."""
-        stream, now = place.stream, self._courier.loop.now
+        stream = place.stream
         if not stream.caller.stamp:
             issue.outcome(place, issue.request(place, ins.Mark))
-        # Once: the site's lead jumps if our clock stops, as a paused virtual machine's may.
-        began_at = now() + stream.caller.clock_lead_s
+        began_at = start.at + (stream.caller.clock_lead_s if start.lead_s is None else start.lead_s)
 
         def attempt(number: int) -> ins.Request:
             answered_on, answered_at = self._last_write
