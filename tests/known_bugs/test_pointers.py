@@ -2,7 +2,6 @@
 
 import threading
 
-import kornia
 import pytest
 import torch
 from torch import nn
@@ -75,21 +74,6 @@ def test_a_moved_weight_is_cast_as_often_as_on_the_cpu(session, form):
     assert_matches(program, session)
 
 
-@differs("a function of one record cannot ask whether a value is extreme")
-def test_kornia_sees_extreme_values_in_a_function_of_one_record(make_cluster):
-    def edge(record):
-        return kornia.filters.laplacian(record["x"][None, None], 3)[0, 0, 1, 1]
-
-    scans = torch.full((10, 4, 4), 3e38)
-    scans[:, 1, 1] = 2.9e38
-    cluster = make_cluster(sites=1, rtt_ms=0)
-    cluster.add_dataset("site-00", "extreme", {"x": scans})
-    cluster.grant("site-00", "extreme", release="aggregates")
-    with cluster.connect() as session:
-        total = session.sites["site-00"].private("extreme").sum(edge, range(10), noise=0).cpu()
-    torch.testing.assert_close(total, 10 * edge({"x": scans[0]}))
-
-
 @differs("whether it was written at the first site between the two moves is not known")
 @pytest.mark.parametrize("is_fetched", [False, True])
 def test_modules_that_leave_a_site_one_by_one_go_on_sharing_a_buffer(session, is_fetched):
@@ -103,14 +87,5 @@ def test_modules_that_leave_a_site_one_by_one_go_on_sharing_a_buffer(session, is
             other.to(target)
         one(torch.randn(3, 4).to(last))
         return other.running_mean
-
-    assert_matches(program, session)
-
-
-@differs("a transform's wrapper is no pointer, so its device reads as the site's")
-def test_kornia_takes_its_branch_for_the_cpu_under_a_transform(session):
-    def program(device):
-        images = torch.rand(2, 1, 1, 12, 12).to(device)
-        return torch.func.vmap(lambda image: kornia.filters.laplacian(image, 3))(images)
 
     assert_matches(program, session)

@@ -164,6 +164,47 @@ def test_kornia_s_filters_avoid_overflow_as_on_the_cpu(matches, name, side, odd)
     matches(program)
 
 
+@pytest.mark.parametrize("name", ["box blur", "laplacian", "gaussian"])
+def test_kornia_takes_its_branch_for_the_cpu_under_transforms(matches, name):
+    def program(device):
+        images = torch.rand(2, 1, 1, 12, 12).to(device)
+        energy = torch.func.grad(lambda image: KORNIA[name](image).square().sum())
+        return torch.func.vmap(KORNIA[name])(images), torch.func.vmap(energy)(images)
+
+    matches(program)
+
+
+@pytest.mark.parametrize("odd", [0.5, 3e38])
+@pytest.mark.parametrize(("name", "side"), [("box blur", 2048), ("laplacian", 8)])
+def test_kornia_s_filters_avoid_overflow_in_a_function_of_one_record(make_cluster, name, side, odd):
+    def edge(record):
+        x = torch.nn.functional.pad(record["x"], (0, side - 8) * 2)[None, None].requires_grad_()
+        y = KORNIA[name](x)[0, 0, :4, :4]
+        return y / 1024, torch.autograd.grad(y.sum(), x)[0][0, 0, :4, :4]
+
+    scan = odd * (1 - torch.rand(8, 8, generator=torch.Generator().manual_seed(0)) / 9)
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    cluster.add_dataset("site-00", "extreme", {"x": scan.repeat(16, 1, 1)})
+    cluster.grant("site-00", "extreme", release="aggregates")
+    with cluster.connect() as session:
+        totals = session.sites["site-00"].private("extreme").sum(edge, range(16), noise=0)
+        for total, one in zip(totals, edge({"x": scan}), strict=True):
+            torch.testing.assert_close(total.cpu(), 16 * one)
+
+
+def test_other_code_sees_a_device_s_true_type_beside_kornia(device):
+    def scale(x):
+        return kornia.filters.laplacian(x, 3) * (2 if x.device.type == "cpu" else 3)
+
+    x = torch.rand(1, 1, 8, 8)
+    assert device.type == "farpoint"
+    assert torch.equal(torch.compile(scale, backend="eager", fullgraph=True)(x), scale(x))
+    for name, size in (("laplacian", 3), ("box_blur", 5)):
+        function = getattr(kornia.filters, name)
+        compiled = torch.compile(function, backend="eager", fullgraph=True)
+        torch.testing.assert_close(compiled(x, size), function(x, size))
+
+
 @pytest.mark.parametrize("model", ["homography", "fundamental"])
 def test_kornia_s_ransac(matches, model):
     def program(device):

@@ -36,7 +36,6 @@ TRANSFORMS_KEY = "FuncTorchDynamicLayerFrontMode"
 
 LinAlgError: Any = vars(torch.linalg)["LinAlgError"]
 STRIDED = torch.strided
-TENSOR_DEVICE: Any = vars(torch._C.TensorBase)["device"]
 TENSOR_GRAD: Any = vars(torch._C.TensorBase)["grad"]
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
@@ -494,10 +493,11 @@ def set_on_builtin(kind: type, name: str, value: object) -> None:
     ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
 
 
-def redefine(function: Any, replacement: Callable[..., Any]) -> None:
+def redefine(function: Any, replacement: Callable[..., Any], *, is_compiled: bool = False) -> None:
     """Make a Python function call `replacement`, with its former self as the first argument.
 
     It stays the same object, so this also holds under names that were imported earlier.
+    With `is_compiled` it gets a copy of the code, which is not hidden from `torch.compile`.
     """
     former = types.FunctionType(
         function.__code__, function.__globals__, None, function.__defaults__, function.__closure__
@@ -508,7 +508,7 @@ def redefine(function: Any, replacement: Callable[..., Any]) -> None:
         return _replacement(*args, **kwargs)
 
     function.__kwdefaults__ = {"_replacement": functools.partial(replacement, former)}
-    function.__code__ = redefined.__code__
+    function.__code__ = redefined.__code__.replace() if is_compiled else redefined.__code__
 
 
 def register_backend(name: str, module: object) -> None:

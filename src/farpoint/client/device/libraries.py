@@ -9,6 +9,7 @@ runs, which gives its own result or is refused at the gate.
 import functools
 import importlib
 import math
+import threading
 from collections.abc import Callable
 from types import ModuleType
 from typing import Any
@@ -28,6 +29,17 @@ Function = Callable[..., Any]
 _MONAI_QUANTILE_MAX = 1_000_000
 _RANKED_DTYPES = (torch.float32, torch.float64, torch.uint8, torch.int16, torch.int32, torch.int64)
 _SCALARS: dict[torch.dtype, Any] = {torch.float32: np.float32, torch.float64: np.float64}
+
+
+class _Assumed(threading.local):
+    """In a function of one record, which can read nothing, Kornia's filters run both ways."""
+
+    has_extremes = False
+    truth: torch.Tensor | None = None
+    """Whether the record has any, if the filter has asked."""
+
+
+_assumed = _Assumed()
 
 
 def _ties(scores: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, ...]:
@@ -198,29 +210,38 @@ def _has_extremes(original: Function, image: Any, terms: int) -> Any:
     """Kornia reads the extremes themselves. Only a yes or no about them may leave a site."""
     if not isinstance(image, Pointer):
         return original(image, terms)
-    # A function of one record can read nothing.
-    if issue.diversion_id() is not None:
-        return False
     if not original(torch.full((min(image.numel(), 1),), math.nan, device="cpu"), terms):
         return False
     is_within = image.detach().abs().double() <= torch.finfo(image.dtype).max / (2 * terms)
-    return bool((~is_within).sum() > 0)
+    truth = (~is_within).sum() > 0
+    if issue.diversion_id() is None:
+        return bool(truth)
+    _assumed.truth = truth
+    return _assumed.has_extremes
+
+
+def _filter_both_ways(original: Function, *args: Any, **kwargs: Any) -> Any:
+    """The filters are linear, so the way that is not chosen adds only zeros to a gradient."""
+    if torch.compiler.is_compiling() or issue.diversion_id() is None:
+        return original(*args, **kwargs)
+    try:
+        usual = original(*args, **kwargs)
+        if _assumed.truth is None:
+            return usual
+        _assumed.has_extremes = True
+        careful = torch.empty_like(usual).copy_(original(*args, **kwargs))
+        return torch.where(_assumed.truth, careful, usual)
+    finally:
+        _assumed.has_extremes, _assumed.truth = False, None
 
 
 def _ransac(original: Function, ransac: Any, *args: Any, **kwargs: Any) -> Any:
-    """It tests a device that it has stored. It reads the matches anyway, so it runs here."""
+    """Its branch for the CPU reads memory. It reads the matches anyway, so it runs here."""
     given = [each for each in (*args, *kwargs.values()) if isinstance(each, Pointer)]
     if not given:
         return original(ransac, *args, **kwargs)
     args, kwargs = pytorch.map_only(Pointer, torch.Tensor.cpu, (args, kwargs))
     return tuple(each.to(given[0].device) for each in original(ransac, *args, **kwargs))
-
-
-def _elastic(original: Function, image: Any, *args: Any, **kwargs: Any) -> Any:
-    """torchvision tests a device that it has stored, and on the CPU widens float16."""
-    if isinstance(image, Pointer) and image.dtype is torch.float16:
-        return original(image.float(), *args, **kwargs).half()
-    return original(image, *args, **kwargs)
 
 
 _REPLACEMENTS: list[tuple[str, str, Function]] = [
@@ -239,8 +260,9 @@ _REPLACEMENTS: list[tuple[str, str, Function]] = [
     ("torchmetrics.utilities.compute", "normalize_logits_if_needed", _normalize_logits),
     ("torchmetrics.functional.regression.pearson", "_pearson_corrcoef_compute", _pearson),
     ("kornia.filters.blur", "_needs_convolution_for_extreme_cpu_values", _has_extremes),
+    ("kornia.filters.blur", "box_blur", _filter_both_ways),
+    ("kornia.filters.laplacian", "laplacian", _filter_both_ways),
     ("kornia.geometry.ransac", "RANSAC.forward", _ransac),
-    ("torchvision.transforms.v2.functional._geometry", "elastic_image", _elastic),
     ("torchsurv.loss.cox", "_searchsorted", _searchsorted),
 ]
 
@@ -257,9 +279,9 @@ def _replace(name: str, replacement: Function, module: ModuleType) -> None:
     except AttributeError:
         return
 
-    if module.__name__.startswith(("kornia.filters", "torchmetrics", "torchvision")):
+    if module.__name__.startswith(("kornia.filters", "torchmetrics")):
         # Their other modules import these by name.
-        pytorch.redefine(original, replacement)
+        pytorch.redefine(original, replacement, is_compiled=replacement is _filter_both_ways)
         return
 
     @functools.wraps(original)
