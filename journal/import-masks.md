@@ -14,4 +14,4 @@
 **Failed try.** Comparing the files' bit depths refused a 1-bit mask after an 8-bit one of 0 and 1, and missed 1 against 255 at one
 depth. The values are compared instead.
 
-**Cost.** Soft masks need `--units`. `import-other-forms.md` has what is still taken for a phantom.
+**Cost.** Soft masks need `--units`. `import-rules-of-structure.md` has what is still taken for a phantom.

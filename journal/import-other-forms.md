@@ -34,7 +34,7 @@ HECKTOR, autoPET, TotalSegmentator, ISIC, CheXpert, NIH, MedMNIST, TCIA). No scr
 **Tests.** `tests/importers/test_names_in_paths.py`, and the last ones in `test_appending.py`, `test_masks.py`, `test_table_doubts.py`
 and `test_stored_values.py`.
 
-**Failed tries.** The open ones are in `tests/known_bugs/test_imports.py`.
+**Failed tries.** `import-rules-of-structure.md` has the later fixes of these.
 
 - A second JPEG decoder (libjpeg) refused only 31 of 240 files with a hole of zeros. A run of zeros is no sign: a sound file had 2,563.
 - Suspecting every lone scan of few values refused a phantom that 9045a69's own tests resample, so up to three values pass, unless they

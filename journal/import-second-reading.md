@@ -12,7 +12,7 @@
 
 **Tests.** `tests/importers/test_repeated_arrays.py`, and the last ones in `test_table_doubts.py`, `test_names_in_paths.py` and `test_workers.py`.
 
-**Open**, in `tests/known_bugs/test_imports.py`. A median with an unknown title has a record's values, and refusing every id without a
+**Left open** until `import-rules-of-structure.md`. A median with an unknown title has a record's values, and refusing every id without a
 digit would refuse random ids. A bare surname as an array's name reads like `albumin`, and a list of allowed words would refuse
 ordinary `.npz` files.
 

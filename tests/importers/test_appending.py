@@ -157,7 +157,8 @@ def test_channels_keep_their_order(steward, imported, grown, scans, has_facts):
     for options in ({}, {"channels": {"scans": ["FLAIR", "T1"]}}):
         with pytest.raises(SetupError, match="order"):
             grown(scans, **options)
-    found = grown(scans, patterns={"scans": ["*_t1.nii", "*_flair.nii"]})
+    stated = {} if has_facts else {"channels": {"scans": ["T1", "FLAIR"]}}
+    found = grown(scans, patterns={"scans": ["*_t1.nii", "*_flair.nii"]}, **stated)
     assert corners(found["scans"]) == [[1, 2], [1, 2]]
     with pytest.raises(SetupError, match="order"):
         grown(scans, patterns={"scans": ["*flair*", "*t1*"]})
@@ -260,6 +261,7 @@ def test_units_that_the_dataset_did_not_keep_show_in_its_values(steward, importe
     write_series(scans / "a/pet", Units="BQML", RescaleSlope=3000, **pet)
     imported(scans, **options)
     forget_facts(steward)
+    options["channels"] = {"scans": ["CT", "PET"]}
     write_series(scans / "a/pet", Units="GML", RescaleSlope=1, **pet)
     with pytest.raises(SetupError, match=r"SUVbw.*units may differ"):
         grown(scans, **options)
@@ -270,3 +272,30 @@ def test_units_that_the_dataset_did_not_keep_show_in_its_values(steward, importe
 def test_a_few_rows_of_the_same_classes_are_other_patients(imported, grown, tmp_path):
     imported(**table_of(tmp_path / "t.csv", "012", "ill"))
     assert grown(**table_of(tmp_path / "t.csv", "201", "ill"))["x"].tolist() == [0, 1, 2, 2, 0, 1]
+
+
+def test_an_older_dataset_takes_no_swapped_channels(steward, imported, grown, scans):
+    write_nifti(scans / "p/t1.nii", VOLUME + 1)
+    write_nifti(scans / "p/flair.nii", VOLUME + 2)
+    right, swapped = ({"scans": each} for each in (["t1*", "flair*"], ["flair*", "t1*"]))
+    stated = {"scans": ["T1", "FLAIR"]}
+    imported(scans, patterns=right)
+    forget_facts(steward)
+    for options in ({}, {"channels": stated}):
+        with pytest.raises(SetupError, match="order"):
+            grown(scans, patterns=swapped, **options)
+    grown(scans, patterns=right, channels=stated)
+    assert corners(grown(scans, patterns=right)["scans"]) == [[1, 2]] * 3
+
+
+def test_numbered_channels_keep_their_order(imported, grown, tmp_path):
+    folder = tmp_path / "imagesTr"
+    for name in ("a_0000", "a_0001", "b_0000", "b_0001"):
+        write_nifti(folder / f"{name}.nii", VOLUME + int(name[-1]))
+    imported(folder, patterns={"scans": ["*_0001*", "*_0000*"]})
+    with pytest.raises(SetupError, match="order"):
+        grown(folder)
+    imported(folder)
+    assert corners(grown(folder)["scans"]) == [[0, 1]] * 4
+    with pytest.raises(SetupError, match="order"):
+        grown(folder, patterns={"scans": ["*_0001*", "*_0000*"]})

@@ -122,6 +122,22 @@ def test_a_mask_that_is_a_record_s_only_scan_is_never_blended(imported, scans, v
         imported(scans, spacing=(0.7,))
 
 
+@pytest.mark.parametrize(
+    "values",
+    [
+        ORGAN // 2 * 100,
+        np.where(ORGAN, 1, -100),
+        np.arange(400).repeat(64).reshape(20, 20, 64),
+    ],
+)
+def test_a_lone_mask_of_any_values_is_never_blended(imported, scans, values):
+    write_nifti(scans / "p.nii", values.astype(np.int16))
+    with pytest.raises(SetupError, match="--mask scans"):
+        imported(scans, spacing=(0.7,))
+    found = imported(scans, spacing=(0.7,), masks=["scans"])["scans"]
+    assert found.unique().tolist() == np.unique(values).tolist()
+
+
 def test_smoothed_edges_do_not_join_two_scales(imported, scans):
     write_picture(scans / "a.png", LESION)
     write_picture(scans / "b.png", np.arange(256, dtype=np.uint8).reshape(16, 16))

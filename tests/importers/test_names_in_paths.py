@@ -24,6 +24,7 @@ def test_a_record_named_after_the_pattern_never_vanishes(imported, scans, names)
         ("lung_001 bone_001 lung_002", "*lung*"),
         ("ct_lung_001 ct_bone_001_seg ct_lung_002", "*lung*"),
         ("ann_t1_3 ann_t2_4 bo_t1_5", "*t1*"),
+        ("isic_01 isic_01_superpixels isic_02", "isic_??.nii"),
         ("01T1 01T2 02T1", "*T1.nii"),
         ("image_p1_ct label_p1_ct image_p2_ct", "image*"),
     ],
@@ -137,7 +138,9 @@ def test_other_names_of_array_files_do_not(imported, tmp_path, name):
         imported(tmp_path / f"{name}.npy")
 
 
-@pytest.mark.parametrize("name", ["John Smith", "smith_john_1970", "patient_2", "p001", "A1234567"])
+@pytest.mark.parametrize(
+    "name", ["John Smith", "smith_john_1970", "patient_2", "p001", "A1234567", "smith", "ct_li"]
+)
 def test_an_array_named_after_a_patient_names_no_field(imported, tmp_path, name):
     np.savez(tmp_path / "a.npz", **{name: VOLUME})
     with pytest.raises(SetupError, match="identify somebody"):
@@ -163,3 +166,105 @@ def test_a_mask_of_the_other_side_is_refused(imported, scans, form):
 def test_a_mask_of_a_side_goes_with_a_scan_that_shows_it(imported, scans, names):
     write_all(scans, *names.split())
     assert corners(imported(scans)["masks"]) == [[2]]
+
+
+def test_the_steward_may_vouch_for_the_names_of_arrays(imported, tmp_path):
+    names = ["train_images", "input_ids", "arr_12", "troponin", "NT proBNP"]
+    np.savez(tmp_path / "a.npz", **dict.fromkeys(names, VOLUME))
+    with pytest.raises(SetupError, match="--match 'NT proBNP=NT proBNP' --match troponin=troponin"):
+        imported(tmp_path / "a.npz")
+    assert list(imported(tmp_path / "a.npz", patterns={e: [e] for e in names[3:]})) == names
+
+
+@pytest.mark.parametrize(
+    ("names", "cure"),
+    [
+        ("spring/ct autumn/mask", "autumn"),
+        ("images/spring/ct masks/autumn/mask", "*autumn*"),
+        ("p_spring_ct p_autumn_mask", "*autumn*"),
+        ("springScan/ct autumn_seg", "autumn*"),
+        ("baseline/ct Kontrolle/mask", "kontrolle"),
+        ("v1/ct baseline/mask", "baseline"),
+        ("A/ct B/seg", "b"),
+        ("ct_1 seg_2", "seg_2*"),
+        ("ct01 seg02", "seg02*"),
+        ("a1/ct a2/mask", "a2"),
+    ],
+)
+def test_a_mask_of_a_visit_by_any_name_needs_the_steward_s_word(imported, scans, names, cure):
+    write_all(scans / "p", *names.split())
+    fields = ("scans", scans), ("masks", scans)
+    if names == "ct01 seg02":
+        scan = {"scans": ["ct*"]}
+    else:
+        scan = {}
+        with pytest.raises(SetupError, match="visit"):
+            imported(scans)
+    with pytest.raises(SetupError, match="visit"):
+        imported(*fields, patterns={**scan, "masks": ["*seg*" if "seg" in names else "*mask*"]})
+    found = imported(*fields, patterns={**scan, "masks": [cure]})
+    assert (corners(found["scans"]), corners(found["masks"])) == ([[1]], [[2]])
+
+
+@pytest.mark.parametrize("patterns", ["", "t1* flair*"])
+def test_channels_of_visits_by_any_name_need_the_steward_s_word(imported, scans, patterns):
+    write_all(scans / "p", "spring/t1", "autumn/flair")
+    with pytest.raises(SetupError, match="visit"):
+        imported(scans, **scans_options(patterns))
+    assert corners(imported(scans, **scans_options("spring autumn"))["scans"]) == [[1, 2]]
+
+
+def test_a_mask_beside_a_series_of_another_visit_is_refused(imported, scans):
+    write_described(scans / "p/spring", "T1")
+    write_all(scans, "p/autumn/mask")
+    with pytest.raises(SetupError, match="visit"):
+        imported(scans)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "images/ct labels/liver",
+        "ct segmentations/adrenal_gland",
+        "spring/ct spring/adrenal_mask",
+        "spring/ct masks/mask",
+        "venous_ct liver_mask",
+        "raw/ct manual/mask",
+        "ses-01/anat/t1 ses-1/drawn/mask",
+        "anat/sub-1_acq-fast_T1w anat/sub-1_desc-stroke_mask",
+        "patient1_frame01 patient1_frame01_gt",
+        "scan_01_ct seg_1",
+    ],
+)
+def test_names_that_say_what_a_file_holds_are_no_visits(imported, scans, names):
+    write_all(scans / "sub-1", *names.split())
+    assert corners(imported(scans)["masks"]) == [[2]]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "ven p2_ven p3_art",
+        "ven p3_art",
+        "ct_ven_ann ct_art_bo",
+        "2020_ven_ann 2021_ven_bo 2020_art_cy",
+        "north_ven_1 north_ven_2 south_ven_3 south_art_1",
+        "case_venous case_2_arterial",
+        "venous_1 venous_2 arterial_3",
+    ],
+)
+def test_a_file_that_may_be_a_record_is_never_passed_over(imported, scans, names):
+    write_all(scans, *names.split())
+    with pytest.raises(SetupError, match=r"--match picks no scan .*art"):
+        imported(scans, **scans_options("*ven*"))
+    found = imported(scans, each_scan=True, **scans_options("*ven*"))
+    assert len(found["scans"]) == names.count("ven")
+
+
+@pytest.mark.parametrize(
+    "names",
+    ["venous_1 arterial_1 venous_2", "a_venous a_arterial b_venous", "a_ven_x a_art_x b_ven_y"],
+)
+def test_a_pattern_may_be_part_of_a_word(imported, scans, names):
+    write_all(scans, *names.split())
+    assert corners(imported(scans, **scans_options("*ven*"))["scans"]) == [[1], [3]]

@@ -215,3 +215,33 @@ def test_signs_that_happen_to_add_up_are_no_summary(read):
     signs = [1, -1, 1, -1, 1, -1, 1, 1, 1, 1]
     rows = (f"{name * 2},{sign}\n" for name, sign in zip("ghijklmopq", signs, strict=True))
     assert read("id,label\n" + "".join(rows)) == signs
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,label\np1,50\np2,61\np3,47\nMediana,50\np4,30\n",
+        "id,label\n1,50\n2,61\n3,47\n中央値,50\n4,30\n",
+        "id,label\nA-1,50\nB-2,61\nA-3,47\nMediana 2020,50\nB-4,30\n",
+        "PatNr,label\n11,50\n12,61\n13,47\nOdchylenie,7\n14,30\n",
+        "id,kg,cm,label\nann,90,160,50\nbo,71,181,61\ncy,55,172,47\nMediana,71,172,50\n",
+        "kg,cm,label\n90,160,50\n71,181,61\n55,172,47\n90,181,61\n",
+    ],
+)
+def test_a_summary_of_any_title_is_known_by_its_id_or_its_values(read, text):
+    with pytest.raises(SetupError, match=r"line 5.*summary"):
+        read(text)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_ids_and_values_are_no_summaries(read, seed):
+    random = np.random.default_rng(seed)
+    ids = ["".join(random.choice([*"0123456789ghjkpqwxyz"], 6)) for _ in range(60)]
+    values = random.integers(0, [2, 5, 90], (60, 3))
+    rows = "".join(f"{name},{a},{b},{c}\n" for name, (a, b, c) in zip(ids, values, strict=True))
+    assert read(f"id,sex,stage,label\nzz,0,0,0\n{rows}")[1:] == values[:, 2].tolist()
+
+
+@pytest.mark.parametrize("signs", [[1, -1, 1, -1, 1, -1, 1, 1], [-1, 1, -1, 1, -1, 1, -1, -1]])
+def test_a_last_sign_that_is_the_sum_of_the_others_is_no_summary(read, signs):
+    assert read("label\n" + "\n".join(map(str, signs))) == signs

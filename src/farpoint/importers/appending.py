@@ -40,8 +40,8 @@ def gather_more(
         if old is not None:
             _check_fitting(name, old, new)
             _check_meaning(name, old, new)
-            _check_order(name, old, fields[name], sources)
             require_agreement(name, dict(old.facts), fields[name].facts, name in sources.channels)
+        _check_order(name, old or FieldDescription(), fields[name], sources)
     return {name: _joined(fields[name], descriptions.get(name)) for name in stored}
 
 
@@ -53,16 +53,25 @@ def _joined(field: Field, old: FieldDescription | None) -> Field:
 
 
 def _check_order(name: str, old: FieldDescription, new: Field, sources: Sources) -> None:
-    """Channels with no names were ordered by --match, and the layout's order may be another."""
-    names = new.description.channels or ()
-    if old.channels or name in sources.patterns or not names or new.scans_a_record < 2:
+    """Where a dataset kept neither its channels' names nor their sources, only the steward knows.
+
+    Such channels may have been ordered by --match, and the layout's order may be another.
+    """
+    if old.channels or new.scans_a_record < 2:
         return
-    kept = dict(old.facts)
+    kept, has_patterns = dict(old.facts), name in sources.patterns
     keys = [f"source of scan {at}" for at in range(new.scans_a_record)]
-    if not all(key in kept and kept[key] == new.facts.get(key) for key in keys):
+    if has_patterns:
+        # Sources that both have were compared, and one channel has only one place left.
+        unknown = [key for key in keys if key not in kept or key not in new.facts]
+        is_known = len(unknown) < 2 or name in sources.channels
+    else:
+        is_known = all(kept.get(key) == new.facts.get(key, "") for key in keys)
+    if not is_known:
         raise SetupError(
-            f"the new {name!r} have the channels {_text(names)}, but the dataset's may be in "
-            "another order: give --match once for each channel, as for its import"
+            f"the dataset does not name the channels of {name!r}, so the new ones could be in its "
+            "order or in another: look up how it was imported, state that order with --channels "
+            f"{name}=A,B and give --match once for each channel, in the same order"
         )
 
 

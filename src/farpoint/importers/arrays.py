@@ -15,7 +15,7 @@ import torch
 
 from farpoint.errors import SetupError
 from farpoint.importers.field import Field
-from farpoint.importers.field_names import require_no_identifier, require_plain_words
+from farpoint.importers.field_names import require_plain_array_names, require_plain_file_name
 from farpoint.importers.grid import Array
 from farpoint.importers.masks import require_whole
 from farpoint.importers.options import Sources
@@ -40,9 +40,10 @@ def read_arrays(sources: Sources, known: Collection[str] = ()) -> list[tuple[str
     named: list[tuple[str, Field]] = []
     for name, path in sources.paths:
         arrays = _arrays_in(path)
-        check = require_plain_words if path.suffix.lower() == ".npy" else require_no_identifier
-        for key in () if name else sorted(arrays.keys() - {*known, *sources.fields_named()}):
-            check(key, path)
+        unstated = [] if name else sorted(arrays.keys() - {*known, *sources.fields_named()})
+        if unstated and path.suffix.lower() == ".npy":
+            require_plain_file_name(path.stem, path)
+        require_plain_array_names(unstated, path)
         keys = list(arrays)
         for pattern in sources.patterns.get(name or "", ()):
             keys = fnmatch.filter(keys, pattern)

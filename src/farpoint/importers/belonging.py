@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from farpoint.errors import SetupError
-from farpoint.importers.file_names import split_name
+from farpoint.importers.file_names import is_content_word, split_name
 from farpoint.importers.scan import scan_name
 
 _WILDCARD = re.compile(r"[*?]|\[.*?\]")
@@ -27,6 +27,10 @@ _VISIT = re.compile(
     rf"|(?<=/)(?:(?P<phase>pre|post|before|after)|(?P<version>v[0-9]+)|(?P<when>{_YEAR}))(?=/))"
 )
 _REGISTERED = re.compile(r"(?<![a-z])(co-?)?registered", re.IGNORECASE)
+_ENTITY = re.compile(r"(?<=[_/])(?!ses-)[a-z]+-[a-zA-Z0-9]+(?=_)")
+"""In BIDS, only `ses` names a visit."""
+_PHASES = ("pre", "post", "before", "after")
+"""Of a contrast agent, between the scans of one visit."""
 _SIDE = re.compile(r"(?<![a-z])(left|right)(?![a-z])")
 _WITHIN_A_VISIT = ("run", "phase")
 """Scans of one visit may differ in these, but a mask is drawn on one of them."""
@@ -80,12 +84,6 @@ def require_one_patient(members: Sequence[Member], records: Collection[str]) -> 
                 "move it, or correct its name"
             )
     scans = [each for each in members if not each.is_mask]
-    for mask in (each for each in nested if each.is_mask and not each.patterns):
-        if scans and all(any(map(_are_siblings, _names(mask), _names(each))) for each in scans):
-            raise SetupError(
-                f"{mask.path} and {scans[0].path} are numbered differently, so they may be of two "
-                "patients or visits: give each record its own files, or pick the mask with --match"
-            )
     paths = {each.path for each in members}
     for mask in (each for each in nested if each.is_mask and not each.is_apart):
         place = mask.inside.parent
@@ -143,43 +141,150 @@ def _sides(names: Sequence[str]) -> set[str]:
     return {*_SIDE.findall("/".join(names).lower())}
 
 
-def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str, str]]) -> None:
+def require_agreeing_names(members: Sequence[Member]) -> None:
+    """Any word may name a visit, so two paths must not each have one that the other lacks.
+
+    Words that say what a file holds are left out. A word that their list lacks costs the steward
+    an option, and never pairs two visits. Between DICOM series, the headers decide.
+    """
+    scans: list[Member] = []
+    for each in sorted(members, key=lambda each: each.is_mask):
+        others = [] if each.is_apart else [e for e in scans if not (e.study and each.study)]
+        clashes = [(clash, scan) for scan in others if (clash := _clash(each, scan))]
+        if clashes and not (each.is_mask and len(clashes) < len(scans)):
+            (own, other), scan = clashes[0]
+            raise SetupError(
+                f"{each.path} has {own!r} in its path where {scan.path} has {other!r}, so they "
+                "could be of one visit, or of two visits or patients: give each record its own "
+                f"files, or if they belong together, name them alike or have {own!r} in a --match "
+                f"pattern for {each.field!r}"
+            )
+        if not each.is_mask:
+            scans.append(each)
+
+
+def _clash(member: Member, scan: Member) -> tuple[str, str] | None:
+    """A word of each that the other lacks, or for a mask, a number of each."""
+    own, other = _marks(member, scan), _marks(scan, member)
+    asked = {word for each in member.patterns for word in _words(_WILDCARD.sub(" ", each))}
+    if not member.is_mask:
+        asked |= {*_words(member.field)} - {"scans"}
+    for is_number in (False, True) if member.is_mask else (False,):
+        ours, theirs = (
+            [
+                word
+                for name in one
+                for word in name
+                if word.isdigit() == is_number and word not in flat
+            ]
+            for one, flat in ((own, {*itertools.chain(*other)}), (other, {*itertools.chain(*own)}))
+        )
+        # A pattern that picks a scan by its name vouches for all of it, as for `t1_mprage_sag`.
+        vouched = {
+            word
+            for name in own
+            if any(
+                each.startswith(part) and not (member.is_mask and is_content_word(part))
+                for each in name
+                for part in asked
+            )
+            for word in name
+        }
+        ours = [each for each in ours if each not in vouched and not is_content_word(each)]
+        theirs = [each for each in theirs if not is_content_word(each)]
+        if not member.is_mask:
+            ours = [each for each in ours if each not in _PHASES]
+        if ours and theirs:
+            return ours[0], theirs[0]
+    return None
+
+
+def _marks(member: Member, other: Member) -> list[list[str]]:
+    """The words of each name below the record's own, less those that were compared as visits."""
+    record, *names = member.inside.parts or ("",)
+    if names and member.inside.name == member.path.name:
+        # A series' folders have no bearing on the name of another file.
+        names[-1] = "" if other.study or member.study else scan_name(names[-1])
+    text = "/".join(["", *names, ""])
+    if not record.isdecimal():
+        text = re.sub(rf"(?<![^\W_]){re.escape(record)}(?![^\W_])", " ", text, flags=re.IGNORECASE)
+    text = _ENTITY.sub(" ", text) if record.startswith("sub-") else text
+    text = re.sub("(?<=[a-z]{2})(?=[A-Z][a-z])", " ", text).lower()
+    compared = _visit(other.inside)
+
+    def unless_compared(found: re.Match[str]) -> str:
+        return " " if _visit(Path(f"a/{found[0]}/a")).keys() & compared.keys() else found[0]
+
+    return list(map(_words, _VISIT.sub(unless_compared, text).split("/")))
+
+
+def _words(text: str) -> list[str]:
+    """A number stands apart from its letters and without its zeros, except as in `t1`."""
+    words = []
+    for word in re.findall(r"[^\W_]+", text.lower()):
+        words += [word] if is_content_word(word) else re.findall("[0-9]+|[^0-9]+", word)
+    return [each.lstrip("0") or "0" if each.isdigit() else each for each in words]
+
+
+def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str]]) -> None:
     """Each loose file that no pattern picks must be of a record in which one does pick a file.
 
-    `matched` has each picked file's name, its record's, and the pattern.
+    `matched` has each picked file's name and the pattern. A record may be named before what the
+    pattern picks or after it, so both must agree unless the picked files show which it is.
     """
-    starts, ends = {owner.lower() for _, owner, _ in matched}, set()
-    around = {(pattern, *_around(pattern, name.lower())) for name, _, pattern in matched}
-    uses = collections.Counter((pattern, head) for pattern, head, _ in around)
-    for pattern, head, tail in around:
-        # In `ct_lung_001`, it is what follows the pattern that tells the records apart.
-        is_numbered = len(around) == 1 and tail[-1:].isdigit() and not re.search("[0-9]", head)
-        if tail and (not head or uses[pattern, head] > 1 or is_numbered):
-            ends |= {tail, split_name(tail)[0] or tail}
+    by_pattern = collections.defaultdict(set)
+    for name, pattern in matched:
+        by_pattern[pattern].add(_around(pattern, name.lower()))
+    known: set[tuple[str, str]] = set()
+    for pattern, around in by_pattern.items():
+        heads, tails = ({*each} for each in zip(*around, strict=True))
+        if around == {("", "")} and not _WILDCARD.search(pattern.rstrip("*")):
+            # It asks for one file by its whole name.
+            return
+        # After a record's name, a converter may put the number of the series.
+        if len(heads) == len(around) > 1 and len({re.sub("[0-9]+", "", e) for e in tails}) == 1:
+            known |= {(head, "") for head in heads}
+        elif len(heads) == 1 < len(tails):
+            known |= {("", tail) for tail in tails}
         else:
-            starts.add(head)
-    # A pattern that is a whole name leaves nothing to tell records apart by.
-    for path in () if "" in starts else unmatched:
+            known |= around
+    known |= {(head, split_name(tail)[0]) for head, tail in known}
+    is_one_record = known == {("", "")}
+    known |= {(split_name(name.lower())[0], "") for name, _ in matched}
+    known.discard(("", ""))
+    is_numbered = any(re.match(r"[\W_]*[0-9]", each) for each in by_pattern)
+    for path in unmatched:
         name = scan_name(path.name).lower()
         owner, _ = split_name(name)
-        tails = {owner[found.end() :] for found in _BOUNDARY.finditer(owner)}
+        tails = {owner[found.end() :] for found in _BOUNDARY.finditer(owner)} | {"", name, owner}
         joined = re.fullmatch("(.*?[0-9])([a-z].*)", name)
-        heads = [joined[1]] if joined and split_name(joined[2])[1] is not None else []
-        if not (starts & {*heads, *_heads(name), owner} or ends & {name, owner, *tails}):
+        heads = {joined[1]} if joined and split_name(joined[2])[1] is not None else set()
+        # `case_2_ct` is not of the record `case`.
+        heads |= {
+            head
+            for head in _heads(name)
+            if is_numbered or not re.match(r"[-_. ][0-9]+[-_. ]", name[len(head) :])
+        }
+        is_known = not known.isdisjoint(itertools.product({"", owner, *heads}, tails))
+        if not (is_known or (is_one_record and re.fullmatch(r"[^\W\d_]*", owner))):
             raise SetupError(
-                f"--match picks no scan of the record of {path}: correct --match, move that "
-                "record out, or give --each-scan if only the files that match are wanted"
+                f"--match picks no scan of the record of {path}, unless that is a further file of "
+                "another record: correct --match, give each record a folder, move that file out, "
+                "or give --each-scan if only the files that match are wanted"
             )
 
 
 def _around(pattern: str, name: str) -> tuple[str, str]:
-    """What a file's name has before and after the pattern's first plain text."""
+    """What a file's name has before the pattern's first plain text, and after the word of it."""
     parts = _WILDCARD.split(scan_name(pattern.lower().rstrip("*.")))
     literal = next(filter(None, parts), "")
     if not literal or literal not in name:
-        return name, ""
+        return split_name(name)[0] or name, ""
     head, _, tail = name.partition(literal) if parts[0] else name.rpartition(literal)
-    return head.rstrip(_SEPARATORS), tail.lstrip(_SEPARATORS)
+    if literal[-1].isalnum():
+        tail = re.sub("^[a-z]+", "", tail)
+    head = head.rstrip(_SEPARATORS)
+    return split_name(head)[0] or head, tail.lstrip(_SEPARATORS)
 
 
 def _heads(name: str) -> list[str]:

@@ -97,6 +97,8 @@ def _source(kind: str | None, pattern: str) -> str | None:
     """A usual channel's name, by the files or else the pattern, or a checksum of the pattern."""
     if kind and is_usual_channel(kind):
         return kind
+    if kind and kind.isdigit() and not pattern:
+        return _pattern_checksum(kind)
     usual = [each for each in map(channel_named, words_in(pattern)) if is_usual_channel(each)]
     return usual[0] if len(usual) == 1 else _pattern_checksum(pattern)
 

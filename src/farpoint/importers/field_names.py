@@ -1,6 +1,12 @@
-"""Keeps a patient's name or number from becoming a field's name, which researchers see."""
+"""Keeps a patient's name or number from becoming a field's name, which researchers see.
+
+Nothing tells `smith` from `albumin`, so a name that only a file gives must be of listed words.
+A word that the list lacks costs the steward an option, and never shows a name.
+"""
 
 import re
+import shlex
+from collections.abc import Iterable
 from pathlib import Path
 
 from farpoint.errors import SetupError
@@ -17,46 +23,45 @@ _PLAIN = re.compile(
     r"|chest|brain|head|lung|liver|heart|kidney|breast|prostate|skin|knee|abdomen"
     r"|train|training|test|testing|val|valid|validation|split|fold|all|new|old|more|extra|first"
     r"|second|big|large|small|full|raw|final|norm|normali[sz]ed|scaled|resized|cropped|clean"
-    r"|(pre)?processed|onehot|binary)s?"
+    r"|id|idx|index|indice|token|attention|length|count|size|shape|type|code|flag|level|rate|year"
+    r"|day|month|spacing|affine|bbox|bboxe|keypoint|position|offset|logit|prob|probability|latent"
+    r"|sequence|waveform|spectrogram|video|clip|audio|text|view|channel|modality|depth|noise|noisy"
+    r"|mean|std|eval|dev|source|domain|cohort|condition|disease|severity|mortality|smoker|smoking"
+    r"|pulse|pressure|temperature|glucose|cholesterol|creatinine|albumin|ha?emoglobin|biomarker"
+    r"|measurement|(pre)?processed|onehot|binary)s?"
 )
 _LETTER = re.compile(r"[a-z]|[xy]s|[xy](train|test|val)|(train|test|val)[xy]")
 _SIZE = re.compile(r"[0-9]|[1-4]d|28|32|64|96|128|224|256|512")
-_IDENTIFIER = re.compile(
-    r"(?<![a-z])(pat|patient|participant|sub|subj|subject|case|mrn|id)[-_ ]?[0-9]"
-    r"|^p[-_ ]?[0-9]{3}|[0-9]{5}|(19|20)[0-9]{2}[-_.][01][0-9]|[a-z]\^[a-z]"
-    r"|[^\W\d][ ,_]+[^\W\d]+[ ,_]+(19|20)[0-9]{2}",
-    re.IGNORECASE,
-)
+_UNNAMED = re.compile("arr_[0-9]{1,2}")
+"""As NumPy calls the arrays that it is given without names."""
 
 
-def require_plain_words(name: str, path: Path) -> None:
-    """A file is often named after its patient, so only listed words pass."""
-    words = re.split(r"[-_. ]+|(?<=[a-z])(?=[A-Z])", name)
-    # Single letters alone could be initials, and a number alone a patient's.
-    if (
-        sum(len(each) == 1 for each in words) > 1
-        or not all(map(_is_plain, words))
-        or name.isdigit()
-    ):
+def require_plain_file_name(name: str, path: Path) -> None:
+    if not _is_plain(name):
         raise SetupError(
             f"researchers would see the name of {path} as its field's, and it could identify "
             "somebody: name the field, as in scans=PATH"
         )
 
 
-def require_no_identifier(name: str, path: Path) -> None:
-    """An array in a file is mostly named for what it holds, so only likely identifiers stop it."""
-    words = re.split("[ ,]+", name)
-    is_person = len(words) > 1 and all(each.istitle() and not _is_plain(each) for each in words)
-    if is_person or _IDENTIFIER.search(name):
+def require_plain_array_names(names: Iterable[str], path: Path) -> None:
+    if doubtful := [each for each in names if not (_is_plain(each) or _UNNAMED.fullmatch(each))]:
+        options = " ".join(f"--match {shlex.quote(f'{each}={each}')}" for each in doubtful)
         raise SetupError(
-            f"researchers would see {name!r} in {path} as a field's name, and it could identify "
-            "somebody: stack the records along axis 0 of one array, or name the field, as in "
-            "scans=PATH --match NAME"
+            f"researchers would see {doubtful[0]!r} in {path} as a field's name, and it could "
+            "identify somebody: if each array is a patient's, stack them along axis 0 of one "
+            f"array. If the names only say what the arrays hold, add {options:.400}"
         )
 
 
-def _is_plain(word: str) -> bool:
+def _is_plain(name: str) -> bool:
+    words = re.split(r"[-_. ]+|(?<=[a-z])(?=[A-Z])", name)
+    # Single letters alone could be initials, and a number alone a patient's.
+    is_short = sum(len(each) == 1 for each in words) > 1 or name.isdigit()
+    return not is_short and all(map(_is_plain_word, words))
+
+
+def _is_plain_word(word: str) -> bool:
     word = word.lower()
     numbered = re.fullmatch("([xy]|[a-z]{3,})[0-9]", word)
     bare = numbered[1] if numbered else word

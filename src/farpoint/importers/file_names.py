@@ -22,6 +22,16 @@ _WORDS = "|".join([_MASK_WORDS, _PLAIN_WORDS, *_CHANNELS])
 _ENDING = re.compile(rf"(?:^|[-_. ])({_WORDS})$", re.IGNORECASE)
 _BEGINNING = re.compile(rf"({_MASK_WORDS}|{_PLAIN_WORDS})[-_. ]?([0-9].*)", re.IGNORECASE)
 _MASK_WORD = re.compile(rf"{_MASK_WORDS}(Tr|Ts)?", re.IGNORECASE)
+_CONTENT = re.compile(
+    rf"({_WORDS}|data|file|serie|dicom|dcm|nifti|nii|nrrd|png|jpe?g|tiff?|gz|anat|func|perf|fmap"
+    r"|raw|orig|original|(pre)?processed|resampled|cropped|(co)?registered|reg|norm|normali[sz]ed"
+    r"|input|output|target|ground|groundtruth|manual|auto|expert|consensus|rater|reader|contour"
+    r"|rtstruct|structure|binary|vol|photo|picture|xray|us|suv|cta|mra|dti|dce|contrast|mprage"
+    r"|[ft]?se|gre|epi|stir|fs"
+    r"|ax|axial|tra|sag|sagittal|cor|coronal|[234]d|mm|left|right|whole|body|organ|lesion|tumou?r"
+    r"|nodule|vessel|bone|[gcp]tv[a-z]?|head|neck|brain|chest|thorax|lung|heart|breast|abdomen"
+    r"|liver|spleen|pancreas|kidney|pelvis|prostate|spine|knee|skin)s?(tr|ts)?"
+)
 _BIDS_SUBJECT = re.compile(r"(sub-[a-zA-Z0-9]+)(_[a-z]+-[a-zA-Z0-9]+)+")
 
 
@@ -43,6 +53,11 @@ def split_name(file_name: str) -> tuple[str, str | None]:
 
 def is_mask_word(word: str) -> bool:
     return bool(_MASK_WORD.fullmatch(word))
+
+
+def is_content_word(word: str) -> bool:
+    """Whether it says what a file holds, and so not whose it is or when it was made."""
+    return bool(_CONTENT.fullmatch(word))
 
 
 def names_a_mask(field: str) -> bool:

@@ -51,6 +51,8 @@ class Fit:
     """The steward says that it is no mask."""
     has_units: bool = False
     """A mask with units, such as probabilities, may have fractions."""
+    has_mask: bool = False
+    """Another field is known to be the mask."""
 
 
 def channels_of(scan: Scan, colour: str | None, frames: int | None) -> int:
@@ -144,8 +146,8 @@ def _values(placed: Placed, fit: Fit) -> Array:
 
 def _check_no_mask(values: Array, scan: Scan, fit: Fit) -> None:
     field = fit.field
-    is_alone = field == "scans" and len(values) == fit.shape[0]
-    if masks.looks_like_a_mask(values) and not (is_alone and masks.may_be_a_phantom(values)):
+    is_the_scan = field == "scans" and fit.has_mask and len(values) == fit.shape[0]
+    if masks.looks_like_a_mask(values) and not (is_the_scan and masks.may_be_a_phantom(values)):
         raise SetupError(
             f"{scan.path} looks like a mask, whose classes --spacing would blend: give --mask "
             f"{field}, or if it is none, its --modality, such as {field}=MR"

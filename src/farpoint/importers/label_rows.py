@@ -96,13 +96,14 @@ def _require_no_summary(table: Table, ids: Sequence[int], columns: Sequence[int]
         rows = [row for at, row in enumerate(table.rows) if column in ids or at not in named]
         at = summary_among([row.cells[column] for row in rows], column in ids) if rows else None
         if at is not None:
-            cure = f"remove the row, or if it is one, rename {rows[at].cells[column]!r}"
-            raise table.refuse(rows[at], f"this is a summary, not a record: {cure}")
+            title = rows[at].cells[column]
+            cure = f"remove the row, or if it is one, rename {title!r} like the others"
+            raise table.refuse(rows[at], f"this is a summary by its title, not a record: {cure}")
     at = summary_by_value([row.cells for row in table.rows], ids[0] if ids else 0)
     if at is not None and at not in named:
         raise table.refuse(
             table.rows[at],
-            "this is the total or the mean of other rows, as in a summary: remove the row, or if "
+            "this is a total or a statistic of other rows, as in a summary: remove the row, or if "
             "it is a record, move it among the others and give it a numbered id",
         )
 

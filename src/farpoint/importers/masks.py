@@ -14,6 +14,8 @@ _CLASSES_MAX = 256
 _FEW_CLASSES = 8
 _SMALL_CLASS_MAX = 16
 _PHANTOM_VALUES_MAX = 3
+_AIR_HU = (-3024, -1000)
+"""With the values that scanners give to what is outside their view."""
 _GREYS_MIN = 32
 _FLAT_SHARE_MIN = 0.75
 _SAMPLE_VOXELS = 1 << 16
@@ -28,19 +30,29 @@ def require_whole(values: Array, path: Path, field: str) -> None:
 
 
 def looks_like_a_mask(values: Array) -> bool:
-    """Few whole values, in flat regions. A measurement has noise."""
-    sample = values.flat[:: max(values.size // _SAMPLE_VOXELS, 1)]
-    # Some masks have -1 for what is to be ignored.
-    if values.dtype.kind == "c" or len(np.unique(sample)) > _CLASSES_MAX or values.min() < -1:
+    """Few whole values, or whole values in flat regions. A measurement has noise."""
+    if values.dtype.kind == "c":
         return False
+    step = max(values.size // _SAMPLE_VOXELS, 1)
+    sample = values.flat[:-1:step]
+    if len(np.unique(sample)) > _CLASSES_MAX:
+        # An atlas, or numbered cells. A scan may be flat where it is clipped.
+        inner = (sample > sample.min()) & (sample < sample.max())
+        is_flat = (sample == values.flat[1::step])[inner].mean() > _FLAT_SHARE_MIN
+        return bool(is_flat and sample.min() >= -1 and _are_whole(sample))
     found = np.unique(values)
-    if not (1 < len(found) <= _CLASSES_MAX and np.allclose(found, np.rint(found), atol=0.05)):
+    # Other negative values may mark what is to be ignored.
+    if len(found) < 2 or not _are_whole(found) or _AIR_HU[0] <= found[0] <= _AIR_HU[1]:
         return False
     if len(found) <= _FEW_CLASSES:
         return True
     axes = (np.moveaxis(values, at, 0) for at in range(1, values.ndim) if values.shape[at] > 1)
     same = [(each[1:] == each[:-1])[each[1:] != found[0]] for each in axes]
     return bool(np.concatenate(same).mean() > _FLAT_SHARE_MIN)
+
+
+def _are_whole(values: Array) -> bool:
+    return np.allclose(values, np.rint(values), rtol=0, atol=0.05)
 
 
 def may_be_a_phantom(values: Array) -> bool:

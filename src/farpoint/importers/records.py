@@ -88,6 +88,7 @@ def find_records(sources: Sources) -> list[ScanField]:
         belonging.require_one_patient(members, names)
         belonging.require_one_visit(members)
         belonging.require_one_side(members)
+        belonging.require_agreeing_names(members)
     return fields
 
 
@@ -101,7 +102,7 @@ def _fields_in(folder: Path, given_name: str | None, sources: Sources) -> list[S
     found, unmatched = find_scans(folder, patterns)
     parts = _parts(found, folder, patterns, sources.each_scan)
     if not sources.each_scan:
-        picks = [(e.name, e.owner, patterns[at]) for e in parts for at in e.found.patterns]
+        picks = [(e.name, patterns[at]) for e in parts for at in e.found.patterns]
         belonging.require_a_match(unmatched, picks)
     masks = [each for each in parts if each.kind == MASK]
     images = [each for each in parts if each.kind != MASK]

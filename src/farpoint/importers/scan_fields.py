@@ -28,14 +28,17 @@ _Records = Sequence[Sequence[Placed]]
 
 def read_scans(sources: Sources) -> tuple[list[tuple[str, Field]], Sequence[Record]]:
     found = find_records(sources)
+    has_mask = any(each.is_mask for each in found)
     fields = [
-        (each.name, _field(each, placed, sources, each is found[0]))
+        (each.name, _field(each, placed, sources, each is found[0], has_mask))
         for each, placed in zip(found, aligned(found, sources), strict=True)
     ]
     return fields, found[0].records
 
 
-def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool) -> Field:
+def _field(
+    found: ScanField, records: _Records, sources: Sources, is_first: bool, has_mask: bool
+) -> Field:
     name = found.name
     description = _describe(found, records, sources)
     if stated := sources.channels.get(name):
@@ -62,6 +65,7 @@ def _field(found: ScanField, records: _Records, sources: Sources, is_first: bool
         frames,
         is_measured=name in sources.modalities,
         has_units=name in sources.units,
+        has_mask=has_mask,
     )
 
     scales = masks.Scales(name, fit.classes is not None) if found.is_mask else None

@@ -3,6 +3,7 @@
 import collections
 import decimal
 import itertools
+import math
 import re
 import statistics
 from collections.abc import Iterator, Sequence
@@ -22,6 +23,10 @@ _AT_THE_END = re.compile(
 _TITLE = re.compile(r"(total|mean|median|average|sum) ")
 _CATEGORIES = {"n", "all", "missing"}
 _NUMBER = re.compile(r"[+-]?[0-9]{1,18}([.,][0-9]{1,18})?")
+_WORD = re.compile(r"[^\W\d_]+")
+_GAPS = ("", "-", "?", ".", "na", "n/a", "#n/a", "nan", "null", "none", "unknown")
+_REGULAR_SHARE = 0.9
+_CHANCE_MAX = decimal.Decimal("0.001")
 _TERMS_MIN = 3
 _HEXADECIMAL = re.compile(r"[a-f-]{6,}")
 
@@ -40,6 +45,9 @@ def summary_among(cells: Sequence[str], are_ids: bool) -> int | None:
         own -= _CATEGORIES
     if others and any(map(_AT_THE_END.fullmatch, own)) and len(others) not in like_ids(texts):
         return len(others)
+    is_like_ids = are_ids or len({*texts}) == len(texts) > _TERMS_MIN
+    if is_like_ids and (odd := _odd_id(texts, are_ids)) is not None:
+        return odd
     # In any language: words that follow a run of numbered ids.
     is_numbered = [_is_numbered(text) for text in texts]
     count = sum(is_numbered)
@@ -47,9 +55,32 @@ def summary_among(cells: Sequence[str], are_ids: bool) -> int | None:
     return count if are_ids and is_tail else None
 
 
+def _odd_id(texts: Sequence[str], are_ids: bool) -> int | None:
+    """In any language: words among ids that are numbered to a pattern, as random ids are not."""
+    numbered = [each for each in texts if _is_numbered(each)]
+    forms = collections.Counter(map(_form, numbered))
+    is_regular = sum(count for _, count in forms.most_common(2)) >= _REGULAR_SHARE * len(numbered)
+    if not (is_regular and len(forms) < len(numbered) >= len(texts) / 2):
+        return None
+    words = collections.Counter(word for each in texts for word in {*_WORD.findall(each)})
+    for at, text in enumerate(texts):
+        if not _is_numbered(text):
+            if are_ids or text not in _GAPS:
+                return at
+        elif forms[_form(text)] == 1 and " " in text:
+            own = _WORD.findall(text)
+            if any(len(each) > 2 for each in own) and all(words[each] == 1 for each in own):
+                return at
+    return None
+
+
+def _form(text: str) -> str:
+    return re.sub("[0-9]+", "0", _WORD.sub("a", text))
+
+
 def like_ids(cells: Sequence[str]) -> set[int]:
     """The places of those that have letters and numbers in the same pattern as another."""
-    forms = [re.sub("[0-9]+", "0", re.sub(r"[^\W\d_]+", "a", each)) for each in cells]
+    forms = list(map(_form, cells))
     uses = collections.Counter(forms)
     return {
         at
@@ -59,7 +90,7 @@ def like_ids(cells: Sequence[str]) -> set[int]:
 
 
 def summary_by_value(rows: Sequence[Sequence[str]], titles: int) -> int | None:
-    """A row that is a total or a mean in every column of numbers. `titles` is a column's place."""
+    """A row that is one statistic of others in all columns of numbers. `titles` is a column."""
     columns = [
         [decimal.Decimal(cell.replace(",", ".")) for cell in column]
         for column in zip(*rows, strict=True)
@@ -68,11 +99,33 @@ def summary_by_value(rows: Sequence[Sequence[str]], titles: int) -> int | None:
     for at in (len(rows) - 1, 0) if len(rows) > _TERMS_MIN else ():
         if _sums_up(columns, at):
             return at
+    if len(rows) > _TERMS_MIN and _ends_with_a_statistic(columns):
+        return len(rows) - 1
     titled = _first_titles([row[titles] for row in rows])
     for at, stop in sorted({*_outstanding(columns)}) if titled else ():
         if at in titled and _sums_up([column[:stop] for column in columns], at):
             return at
     return None
+
+
+def _ends_with_a_statistic(columns: Sequence[list[decimal.Decimal]]) -> bool:
+    """A record may be the median of a column or two, but hardly of many with many values."""
+    *above, last = [*zip(*columns, strict=True)] or [()]
+    varied = [(column[-1], column[:-1]) for column in columns if len({*column[:-1]}) > 1]
+    chance = math.prod(
+        max(
+            _step(own) / (max(others) - min(others) + _step(own)),
+            decimal.Decimal(others.count(own) - 1) / len(others),
+        )
+        for own, others in varied
+    )
+    if len(varied) < 2 or chance > _CHANCE_MAX or last in above:
+        return False
+    measures = (statistics.median, statistics.mean, statistics.stdev, statistics.pstdev, min, max)
+    return any(
+        all(abs(own - measure(others)) <= _step(own) / 2 for own, others in varied)
+        for measure in measures
+    )
 
 
 def _first_titles(cells: Sequence[str]) -> set[int]:
@@ -102,6 +155,8 @@ def _sums_up(columns: Sequence[list[decimal.Decimal]], at: int) -> bool:
     terms = sum(sum(map(bool, others)) for own, others in pairs if own)
     is_finer = any(_step(own) < min(map(_step, others)) for own, others in pairs)
     is_total = all(abs(own - sum(others)) <= abs(own) / 10**9 for own, others in pairs)
+    # Signs that cancel often add up to a value that a record has too.
+    is_total &= not all(own in others for own, others in pairs)
     is_mean = all(
         abs(own - statistics.mean(others)) <= max(_step(own) / 2, abs(own) / 10**9)
         for own, others in pairs

@@ -2,6 +2,8 @@
 
 import functools
 import math
+import re
+import warnings
 from typing import Any
 
 import numpy as np
@@ -11,6 +13,7 @@ from pydicom.encaps import generate_frames
 from pydicom.pixels.processing import apply_color_lut, apply_modality_lut
 
 from farpoint.importers import units
+from farpoint.importers.formats import jpeg
 from farpoint.importers.grid import Array
 from farpoint.importers.scan import Meaning
 
@@ -19,7 +22,9 @@ _TISSUE_HU = (-1000, 3071)
 _SUV_UNITS = {"LBM": "SUVlbm", "LBMJAMES128": "SUVlbm", "LBMJANMA": "SUVlbm", "IBW": "SUVibw"}
 _PICTURE_MODALITIES = ("DX", "IO", "MG", "PX", "RF", "US", "XA")
 """Their values fill the bits that are stored, so 12 bits and 14 are different scales."""
-_START_OF_SCAN, _START_OF_TILE, _END_OF_IMAGE = b"\xff\xda", b"\xff\x90", b"\xff\xd9"
+_START_OF_TILE, _END_OF_IMAGE = b"\xff\x90", b"\xff\xd9"
+_RLE_LENGTHS = re.compile(r"RLE segment.* ([0-9]+) vs\. ([0-9]+) bytes")
+_RLE_PADDING_MAX = 2
 _tag = functools.cache(pydicom.tag.Tag)
 
 
@@ -54,26 +59,39 @@ def stored_frames(dataset: pydicom.Dataset) -> Array:
     """[frames, rows, columns, samples], with colours as RGB."""
     syntax = dataset.file_meta.TransferSyntaxUID
     is_jpeg_2000 = syntax in uid.JPEG2000TransferSyntaxes
-    if is_jpeg_2000 or syntax in (*uid.JPEGTransferSyntaxes, *uid.JPEGLSTransferSyntaxes):
-        # The decoders make up the rest of a frame that was cut short.
-        count = int(_value(dataset, "NumberOfFrames") or 1)
-        start = _START_OF_TILE if is_jpeg_2000 else _START_OF_SCAN
-        for frame in generate_frames(dataset.PixelData, number_of_frames=count):
-            if frame.rfind(_END_OF_IMAGE) < frame.rfind(start):
-                raise ValueError("its JPEG data is cut short")
-    elif (_value(dataset, "HighBit") or 0) >= (_value(dataset, "BitsStored") or math.inf):
-        return _from_high_bits(dataset)
+    if not (is_jpeg_2000 or syntax in (*uid.JPEGTransferSyntaxes, *uid.JPEGLSTransferSyntaxes)):
+        is_high = (_value(dataset, "HighBit") or 0) >= (_value(dataset, "BitsStored") or math.inf)
+        return _from_high_bits(dataset) if is_high else _decoded(dataset)
     if syntax == uid.JPEGBaseline8Bit:
         # Decoders round differently. This is the one that reads JPEG files too.
         dataset.pixel_array_options(decoding_plugin="pillow")
-    return dataset.pixel_array.reshape(-1, dataset.Rows, dataset.Columns, dataset.SamplesPerPixel)
+    # First, since a damaged header that this refuses can crash the decoders that check.
+    values = _decoded(dataset)
+    # It makes up the rest of a frame that is damaged or cut short.
+    for frame in generate_frames(dataset.PixelData, number_of_frames=len(values)):
+        if not is_jpeg_2000:
+            jpeg.require_sound(frame)
+        elif frame.rfind(_END_OF_IMAGE) < frame.rfind(_START_OF_TILE):
+            raise ValueError("its JPEG data is cut short")
+    return values
+
+
+def _decoded(dataset: pydicom.Dataset) -> Array:
+    """Of RLE data that is too long, pydicom only warns. A writer's padding adds a byte or two."""
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        values = dataset.pixel_array
+    for lengths in filter(None, (_RLE_LENGTHS.search(str(each.message)) for each in caught)):
+        if int(lengths[1]) > int(lengths[2]) + _RLE_PADDING_MAX:
+            raise ValueError("its RLE data is damaged, since it has more values than pixels")
+    return values.reshape(-1, dataset.Rows, dataset.Columns, dataset.SamplesPerPixel)
 
 
 def _from_high_bits(dataset: pydicom.Dataset) -> Array:
     """Writers that lower BitsStored often leave HighBit, so the values must show which is meant."""
     bits, shift = dataset.BitsStored, dataset.HighBit + 1 - dataset.BitsStored
     dataset.pixel_array_options(correct_unused_bits=False)
-    words = dataset.pixel_array.reshape(-1, dataset.Rows, dataset.Columns, dataset.SamplesPerPixel)
+    words = _decoded(dataset)
     least = -(1 << bits - 1) if dataset.PixelRepresentation else 0
     fitting = [
         values

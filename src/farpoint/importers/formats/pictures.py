@@ -10,6 +10,7 @@ from PIL import ExifTags, Image, ImageOps, ImageSequence
 
 from farpoint.errors import SetupError
 from farpoint.importers import units
+from farpoint.importers.formats import jpeg
 from farpoint.importers.grid import Array, Grid
 from farpoint.importers.reading import reading
 from farpoint.importers.scan import Meaning, Scan
@@ -20,7 +21,6 @@ _SIGNED = 2
 _UNSIGNED = 1
 _WHITE_IS_ZERO = 0
 _PNG_METADATA = re.compile(b"eXIf|tEXt|zTXt|iTXt")
-_START_OF_SCAN, _END_OF_IMAGE = b"\xff\xda", b"\xff\xd9"
 
 
 def read_picture(path: Path) -> Scan:
@@ -103,9 +103,9 @@ def _read(path: Path, is_colour: bool | None) -> Array:
 
 
 def _verify(page: Image.Image, path: Path) -> None:
-    """The decoders make up the end of JPEG data, and stop short of deflate's checksum."""
+    """The decoders make up what JPEG data lacks, and stop short of deflate's checksum."""
     if page.format in ("JPEG", "MPO"):
-        _check_jpeg(path.read_bytes())
+        jpeg.require_sound(path.read_bytes())
     codec = page.info.get("compression")
     if codec in ("jpeg", "tiff_adobe_deflate", "tiff_deflate"):
         tags, tag = page.getexif(), ExifTags.Base
@@ -114,17 +114,10 @@ def _verify(page: Image.Image, path: Path) -> None:
         with path.open("rb") as file:
             for start, size in zip(starts, sizes, strict=True):
                 file.seek(start)
-                (_check_jpeg if codec == "jpeg" else zlib.decompress)(file.read(size))
-
-
-def _check_jpeg(content: bytes) -> None:
-    # Past the header's segments, which may hold a thumbnail with markers of its own.
-    at = 2
-    while (at := content.find(b"\xff", at)) >= 0 and content[at : at + 2] != _START_OF_SCAN:
-        is_filler = content[at + 1 : at + 2] in (b"\xff", b"\x00")
-        at += 1 if is_filler else 2 + int.from_bytes(content[at + 2 : at + 4], "big")
-    if at < 0 or content.find(_END_OF_IMAGE, at) < 0:
-        raise ValueError("its JPEG data is cut short")
+                if codec == "jpeg":
+                    jpeg.require_sound(file.read(size), tags.get(tag.JPEGTables, b""))
+                else:
+                    zlib.decompress(file.read(size))
 
 
 def _page(page: Image.Image, is_colour: bool | None, path: Path) -> Array:
