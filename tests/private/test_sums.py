@@ -280,3 +280,18 @@ def test_a_function_may_read_a_save(clinic):
     terms = {"clip": 1, "noise": 1, "key": clinic.last_key()}
     expected = sum_on_one_machine(lambda r: r["x"] * weights, fields, range(ROWS), **terms)
     assert torch.equal(found, expected)
+
+
+@pytest.mark.parametrize("draws", [True, False])
+def test_a_sum_that_fails_before_it_draws_poisons_the_generator(clinic, draws):
+    data = clinic.open(scans(8), epsilon=AMPLE)
+    clinic.site.manual_seed(7)
+    failed = torch.ones(8, device=clinic.device)[torch.arange(8) + 1]
+    dropout = nn.Dropout().train(draws)
+    total = data.sum(lambda record: dropout(record["x"] * failed), range(ROWS), clip=1, noise=1)
+    later = torch.rand(3, device=clinic.device)
+    for each in (total, later) if draws else (total,):
+        with pytest.raises(fp.OperationFailed):
+            each.cpu()
+    if not draws:
+        assert_same_bits(later, torch.rand(3, generator=torch.Generator().manual_seed(7)))

@@ -1,9 +1,12 @@
 """Saves and deletes of one name from several sessions, some of them held up on the way."""
 
 import pytest
+import torch
 
 import farpoint as fp
 from farpoint.client.transport import issue
+from farpoint.site.store._order import Timing, WriteOrder
+from farpoint.wire import limits
 from tests.simulation.client import Died
 from tests.simulation.scenes import next_kernel_takes, ones
 
@@ -101,3 +104,36 @@ def test_a_sessions_own_writes_take_one_round_trip_each(world, ada, monkeypatch)
     for write in ("save", "save", "delete", "save"):
         WRITES[write](ada.site("a"), x)
     assert len(requests) == 4
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_a_sessions_first_write_counts_its_wait_for_the_connection(world, ada, write):
+    save(ada, 1)
+    late = world.connect("ada#2")
+    world.cut("ada#2", "a", 6)
+    world.after(4, lambda: save(ada, 2))
+    with pytest.raises(fp.OperationFailed, match="another session"):
+        WRITES[write](late.site("a"), torch.ones(4))
+    assert saved(ada) == 2
+
+
+def test_a_save_counts_its_wait_for_its_own_upload(world, ada):
+    world.patch(limits, "UPLOAD_PIECE_BYTES", 1024)
+    world.patch(limits, "CREDIT_BYTES", 2048)
+    save(ada, 1)
+    successor = world.connect("ada#2")
+    world.cut("ada", "a", 6)
+    world.after(4, lambda: save(successor, 2))
+    with pytest.raises(fp.OperationFailed, match="another session"):
+        ada.site("a").save("w", {"x": torch.ones(4096)}, overwrite=True)
+    assert saved(successor) == 2
+
+
+def test_writes_that_each_began_just_before_the_last_do_not_go_back_far(tmp_path):
+    order = WriteOrder(tmp_path / "state" / "run")
+    (tmp_path / "state").mkdir()
+    for received_at, began_at in ((11, 10), (12, 9.6)):
+        order.check("w", Timing(received_at, received_at, began_at))
+        order.note("w", Timing(received_at, received_at, began_at))
+    with pytest.raises(fp.OperationFailed, match="another session"):
+        order.check("w", Timing(13, 13, 9.2))

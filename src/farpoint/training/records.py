@@ -36,6 +36,8 @@ class Pin(NamedTuple):
     """None if a checkpoint of release 0.1.0 gave only the number of records."""
     record_ids: Sequence[Sequence[int]]
     """Ascending half-open ranges."""
+    appends: Sequence[Sequence[int | str]] | None = None
+    """Those that added some of them. None if an earlier release's checkpoint did not say."""
 
     @property
     def size(self) -> int:
@@ -43,6 +45,24 @@ class Pin(NamedTuple):
 
     def ids(self) -> Tensor:
         return torch.cat([torch.arange(*span) for span in [(0, 0), *self.record_ids]])
+
+    def holds_in(self, now: "Pin") -> bool:
+        """Whether the rows of `now` begin with what is left of these records.
+
+        A site that was restored from a backup may lack an append, or have undone a withdrawal.
+        """
+        ids = now.ids()
+        is_none_new = bool(torch.isin(ids[ids < self._end], self.ids(), assume_unique=True).all())
+        are_appends_same = self.appends in (None, self.with_appends_of(now).appends)
+        return self.import_id == now.import_id and is_none_new and are_appends_same
+
+    def with_appends_of(self, now: "Pin") -> "Pin":
+        appends = [list(each) for each in now.appends or () if int(each[0]) < self._end]
+        return self._replace(appends=appends)
+
+    @property
+    def _end(self) -> int:
+        return self.record_ids[-1][1] if self.record_ids else 0
 
 
 class Reader:
@@ -104,7 +124,10 @@ class Records:
         selection = replace(self.selection, rows=self.chosen, where=self.condition)
         records = Records(self.site, selection, self.pin, is_private=self._is_private)
         if records.pin != self.pin:
-            raise fp.SetupError(f"{self.title} was imported again during this run: start another")
+            raise fp.SetupError(
+                f"{self.title} was imported again during this run, or restored from an older "
+                "backup: start another"
+            )
         records.check_cohort_stays()
         return records
 
@@ -185,8 +208,8 @@ class Records:
                     self.title,
                     pin.size,
                 )
-            return pin._replace(import_id=now.import_id)
-        return pin if pin.import_id == now.import_id else now
+            return pin._replace(import_id=now.import_id).with_appends_of(now)
+        return pin.with_appends_of(now) if pin.holds_in(now) else now
 
     def _chosen(self, size: int) -> Tensor | None:
         given = self.selection.rows
@@ -243,4 +266,5 @@ def _first(fields: Mapping[str, Tensor], count: int) -> dict[str, Tensor]:
 
 
 def _pin_of(info: Any) -> Pin:
-    return Pin(info.import_id, [list(span) for span in info.record_ids])
+    pin = Pin(info.import_id, [list(span) for span in info.record_ids], info.appends)
+    return pin.with_appends_of(pin)

@@ -88,6 +88,8 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     """Under a private grant."""
     is_lost: bool = False
     """The site's disks lack it, so it has no fields, and opening it raises `ObjectLost`."""
+    appends: list[tuple[int, str]] = []
+    """The first id and a random token of each, since a restored site gives ids out again."""
 
 
 class Usage(msgspec.Struct, frozen=True):

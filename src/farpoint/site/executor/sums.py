@@ -116,7 +116,7 @@ class Sums:
     ) -> Waiting[None]:
         """Answers once the sum is charged. `Awaited` and `NoRoomYet` come before that."""
         labels: list[Label] = []
-        is_answered = False
+        is_answered, job = False, None
         try:
             cells = self._interpreter.ready(self._heap.cells, [request.dataset, *request.captured])
             labels = [cell.label for cell in cells]
@@ -132,6 +132,8 @@ class Sums:
         except Exception as error:
             failure = self._interpreter.failure_of(error, "a sum over records", labels)
             self._heap.blank(self._heap.cells, request.result).failure = failure
+            if job is None and _draws(request, definitions):
+                self._interpreter.generator.failure = self._interpreter.generator.failure or failure
             if not is_answered:
                 reply(Answer(request.request, failure))
 
@@ -258,6 +260,11 @@ class Sums:
         yield self._call.done
         outcome: T = self._call.result()
         return outcome
+
+
+def _draws(request: ins.Sum, definitions: Mapping[int, Defined]) -> bool:
+    used = (definitions.get(call.definition) for call in request.calls)
+    return any(defined.random for defined in used if defined)
 
 
 def _runnables(request: ins.Sum, definitions: Mapping[int, Defined]) -> dict[int, Runnable]:

@@ -341,6 +341,7 @@ class Gate:
             info,
             import_id=dataset.version,
             record_ids=ids,
+            appends=dataset.appends,
             revision=dataset.revision,
             is_lost=dataset.is_lost,
         )

@@ -40,9 +40,18 @@ class Description(msgspec.Struct, frozen=True):
         return not self.fields
 
     @property
+    def appends(self) -> list[tuple[int, str]]:
+        """The first id and the token of each."""
+        batches = self.records.batches
+        return [(each.start, each.token) for each in batches if 0 < each.start < self.records.added]
+
+    @property
     def revision(self) -> str:
-        """Names exactly these records of this version."""
-        return f"{self.version}-{self.records.added}-{self.records.count}"
+        """Names exactly these records of this version, even at a site that was restored since."""
+        counts = f"{self.version}-{self.records.added}-{self.records.count}"
+        if not any(changes := (self.appends, self.records.withdrawn)):
+            return counts
+        return f"{counts}-{xxhash.xxh3_64_hexdigest(msgspec.json.encode(changes))}"
 
     def with_records(self, records: Records) -> "Description":
         count = records.count
@@ -63,7 +72,7 @@ class Description(msgspec.Struct, frozen=True):
                 return earlier
         raise ObjectLost(
             f"that revision of dataset {self.name!r} is gone, because the steward has withdrawn "
-            "some of its records or replaced it: open the dataset without a revision"
+            "some of its records, or replaced or restored it: open the dataset without a revision"
         )
 
 

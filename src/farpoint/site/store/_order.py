@@ -9,6 +9,7 @@ later. No delay on the way changes that time.
 The notes need no syncing: no request outlives the site's run.
 """
 
+import math
 import struct
 from pathlib import Path
 from typing import NamedTuple
@@ -42,10 +43,9 @@ class WriteOrder:
         self._folder = run_dir / "written"
 
     def check(self, name: str, timing: Timing | None) -> None:
-        path = self._folder / key_of(name)
-        if timing is None or not path.exists():
+        if timing is None:
             return
-        last_began_at, last_received_at = _NOTE.unpack(path.read_bytes())
+        last_began_at, last_received_at = self._last(name)
         # First, since a client that has heard little may also be far out in its idea of the time.
         if last_received_at > timing.stamp:
             raise StaleStamp
@@ -59,6 +59,12 @@ class WriteOrder:
         if timing is not None:
             make_directory(self._folder, self._folder.parents[1])
             staged = self._folder / f"{key_of(name)}.new"
-            began_at = min(timing.received_at, timing.began_at)
+            # Or writes that each began a little before the last could go back any distance.
+            began_at = max(min(timing.received_at, timing.began_at), self._last(name)[0])
             staged.write_bytes(_NOTE.pack(began_at, timing.received_at))
             staged.replace(self._folder / key_of(name))
+
+    def _last(self, name: str) -> tuple[float, float]:
+        """When the latest call to write it began, and when its last write was received."""
+        path = self._folder / key_of(name)
+        return _NOTE.unpack(path.read_bytes()) if path.exists() else (-math.inf, -math.inf)
