@@ -214,9 +214,16 @@ def test_channels_of_visits_by_any_name_need_the_steward_s_word(imported, scans,
     assert corners(imported(scans, **scans_options("spring autumn"))["scans"]) == [[1, 2]]
 
 
-def test_a_mask_beside_a_series_of_another_visit_is_refused(imported, scans):
+@pytest.mark.parametrize("mask", ["autumn/mask", "autumn_mask"])
+def test_a_mask_beside_a_series_of_another_visit_is_refused(imported, scans, mask):
     write_described(scans / "p/spring", "T1")
-    write_all(scans, "p/autumn/mask")
+    write_all(scans / "p", mask)
+    with pytest.raises(SetupError, match="visit"):
+        imported(("scans", scans), ("masks", scans))
+
+
+def test_a_scan_that_names_no_visit_excuses_no_mask(imported, scans):
+    write_all(scans / "p", "spring/t1", "flair", "autumn/mask")
     with pytest.raises(SetupError, match="visit"):
         imported(scans)
 

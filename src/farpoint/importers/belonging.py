@@ -150,9 +150,13 @@ def require_agreeing_names(members: Sequence[Member]) -> None:
     scans: list[Member] = []
     for each in sorted(members, key=lambda each: each.is_mask):
         others = [] if each.is_apart else [e for e in scans if not (e.study and each.study)]
-        clashes = [(clash, scan) for scan in others if (clash := _clash(each, scan))]
-        if clashes and not (each.is_mask and len(clashes) < len(scans)):
-            (own, other), scan = clashes[0]
+        for scan in others:
+            if not (clash := _clash(each, scan)):
+                continue
+            own, other = clash
+            # A mask may be drawn on any of the scans.
+            if each.is_mask and any(own in name for e in scans for name in _marks(e, each)):
+                continue
             raise SetupError(
                 f"{each.path} has {own!r} in its path where {scan.path} has {other!r}, so they "
                 "could be of one visit, or of two visits or patients: give each record its own "
@@ -166,45 +170,35 @@ def require_agreeing_names(members: Sequence[Member]) -> None:
 def _clash(member: Member, scan: Member) -> tuple[str, str] | None:
     """A word of each that the other lacks, or for a mask, a number of each."""
     own, other = _marks(member, scan), _marks(scan, member)
+    our_words, their_words = [*itertools.chain(*own)], [*itertools.chain(*other)]
+    excused = {*their_words, *_vouched(member, own), *(() if member.is_mask else _PHASES)}
+    ours = [each for each in our_words if each not in excused and not is_content_word(each)]
+    theirs = [each for each in their_words if each not in our_words and not is_content_word(each)]
+    kinds = (str.isalpha, str.isdigit) if member.is_mask else (str.isalpha,)
+    pairs = itertools.product(kinds, ours, theirs)
+    return next(((one, two) for is_kind, one, two in pairs if is_kind(one) and is_kind(two)), None)
+
+
+def _vouched(member: Member, names: Sequence[Sequence[str]]) -> list[str]:
+    """A pattern that picks by a name vouches for all its words, as `*t1*` does for `t1_vibe`."""
     asked = {word for each in member.patterns for word in _words(_WILDCARD.sub(" ", each))}
-    if not member.is_mask:
-        asked |= {*_words(member.field)} - {"scans"}
-    for is_number in (False, True) if member.is_mask else (False,):
-        ours, theirs = (
-            [
-                word
-                for name in one
-                for word in name
-                if word.isdigit() == is_number and word not in flat
-            ]
-            for one, flat in ((own, {*itertools.chain(*other)}), (other, {*itertools.chain(*own)}))
-        )
-        # A pattern that picks a scan by its name vouches for all of it, as for `t1_mprage_sag`.
-        vouched = {
-            word
-            for name in own
-            if any(
-                each.startswith(part) and not (member.is_mask and is_content_word(part))
-                for each in name
-                for part in asked
-            )
-            for word in name
-        }
-        ours = [each for each in ours if each not in vouched and not is_content_word(each)]
-        theirs = [each for each in theirs if not is_content_word(each)]
-        if not member.is_mask:
-            ours = [each for each in ours if each not in _PHASES]
-        if ours and theirs:
-            return ours[0], theirs[0]
-    return None
+    if member.is_mask:
+        asked = {each for each in asked if not is_content_word(each)}
+    elif member.field != "scans":
+        asked |= {*_words(member.field)}
+    stems = tuple(each for each in asked if not each.isdigit())
+    picked = (name for name in names if any(e in asked or e.startswith(stems) for e in name))
+    return [*itertools.chain(*picked)]
 
 
 def _marks(member: Member, other: Member) -> list[list[str]]:
     """The words of each name below the record's own, less those that were compared as visits."""
     record, *names = member.inside.parts or ("",)
     if names and member.inside.name == member.path.name:
-        # A series' folders have no bearing on the name of another file.
-        names[-1] = "" if other.study or member.study else scan_name(names[-1])
+        names[-1] = scan_name(names[-1])
+        if other.study:
+            # The numbers in a series' folders have no bearing on those in a file's name.
+            names[-1] = re.sub(r"(?<![tT])[0-9]+", " ", names[-1])
     text = "/".join(["", *names, ""])
     if not record.isdecimal():
         text = re.sub(rf"(?<![^\W_]){re.escape(record)}(?![^\W_])", " ", text, flags=re.IGNORECASE)
