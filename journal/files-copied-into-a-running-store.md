@@ -19,6 +19,8 @@ a change. A lone file of format 1 goes likewise. Erasing from a save waits for a
 
 **Cost.** A commit makes and removes one empty file, with no sync. A backup that is newer than the catalogue needs a restart.
 
-**Still open: a copy that stalls.** If an old manifest is erased before its segment arrives with a new time, that segment cannot be told from one
-of a newer backup, whose manifest is still to come. So it stays until a restart or for an hour: 24 of 85 random copies with a stall, and none of 82 without.
-Erasing it sooner would destroy a restore. Remembering the erased manifest's segments has not been tried. `tests/known_bugs/test_store.py` shows it.
+**A copy that stalls.** If an old manifest was erased before its segment arrived with a new time, that segment could not be told from one
+of a newer backup. It stayed until a restart or for an hour: in 24 of 85 random copies with a stall, which the author ran. The catalogue now
+remembers an import's superseded segments, and a save's if they are absent when their manifest goes. It also remembers that a head of format 1
+came without its data. Such a file goes as soon as it appears. The keeper also looks again if a file came while it was erasing. That costs one
+key for each superseded segment of an import.

@@ -17,5 +17,15 @@ with this release found it, or if it was there when the steward claimed its stor
 
 **Cost.** A backup of an earlier release that is newer than the catalogue needs `site claim`. No commit has a further sync.
 
-**Open.** That site cannot tell whose they are, though none has a grant. Earlier releases signed nothing, so the first start believes such files if they were copied in before it. Refusing them would
-refuse every dataset of release 0.1, which has no catalogue, and a commit of 0.2's that was cut short.
+**The first start.** Earlier releases signed nothing, so it believed unsigned files that had been copied in before it. The author found that
+while reading. Release 0.1 has no catalogue, but both have an audit log. Such a change is now believed (`store/_unsigned.py`) if:
+
+- it is of the version that the catalogue has;
+- the log has a write of that name from that time or later, or has the name and no store holds an earlier version; or
+- it is in each of two or more stores, and does not replace an import that the log shows.
+
+Any other is refused like a signed stranger's, and stays where it is. Setting it aside was not chosen, since no withdrawal would reach it.
+A log that is old or unreadable can cost one `site claim`.
+
+**Open.** Some cases have no witness: a site whose log shows no dataset, and a new name or a save that was copied into every store. A new
+name has no grant.

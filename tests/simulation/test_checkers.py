@@ -10,7 +10,7 @@ from farpoint.site.executor.interpreter import Interpreter
 from farpoint.site.executor.requests import Requests
 from farpoint.site.executor.session import Session
 from farpoint.site.memory.reservations import Reservation
-from farpoint.site.store import _copies
+from farpoint.site.store import _files
 from farpoint.site.store._folder import Incoming
 from farpoint.site.store._order import WriteOrder
 from tests.simulation import checkers
@@ -63,7 +63,7 @@ def a_skipped_draw_leaves_the_generator_alone(patch):
 
 
 def a_directory_is_not_synced(patch):
-    patch(_copies, "sync_directory", lambda path: None)
+    patch(_files, "sync_directory", lambda path: None)
 
 
 def a_file_is_not_synced(patch):

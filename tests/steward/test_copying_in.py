@@ -1,8 +1,10 @@
 """Files that are copied into the store of a running site destroy nothing, and leave nothing."""
 
+import contextlib
 import itertools
 import re
 import shutil
+import sqlite3
 import threading
 import time
 
@@ -14,7 +16,7 @@ from farpoint.errors import ObjectLost
 from farpoint.site.catalogue import Embedded
 from farpoint.site.folders import Folders
 from farpoint.site.store import _copies, _repair
-from tests.steward.helpers import config_in
+from tests.steward.helpers import config_in, restore
 from tests.steward.test_folders import OURS, is_whole, released_site, site_in, start
 from tests.steward.test_unfinished_erasures import VALUES, save, steward
 from tests.store import first_release, test_migration
@@ -229,3 +231,86 @@ def test_a_withdrawal_reaches_a_save_that_is_being_copied_to_a_new_disk(
     steward.store.restore()
     withdrawing.join()
     assert found == [[]] and not files_holding(tmp_path, VALUES[1])
+
+
+def names_at(config):
+    return [each.name for each in start(config).store.list()]
+
+
+@pytest.mark.parametrize("stores", [1, 2])
+@pytest.mark.parametrize("releases", [("format 1", "format 2"), ("format 2", "format 1")], ids=str)
+def test_the_first_start_believes_no_unsigned_file_of_another_sites(tmp_path, releases, stores):
+    ours, alone = (released_site(tmp_path / name, releases[0]) for name in ("ours", "alone"))
+    del ours.stores[stores:]
+    theirs, own = released_site(tmp_path / "theirs", releases[1]).stores[0], files(*ours.stores)
+    [layout] = theirs.glob("format-*")
+    shutil.copytree(layout, ours.stores[0] / layout.name)
+    expected = {(each.name, each.version) for each in start(alone).store.list()}
+    for _ in range(2):
+        found = {(each.name, each.version) for each in start(ours).store.list()}
+        assert found <= expected if releases[0] == "format 1" else found == expected
+    left = {path.name for path in files(*ours.stores)}
+    assert all(path.name in left for path in own if path.suffix == ".data")
+
+
+@pytest.mark.parametrize("log", ["old", "empty", "damaged", "old, with one store"])
+def test_the_first_start_does_without_a_current_log(tmp_path, log):
+    config, whole = (released_site(tmp_path / name, "format 1") for name in ("site", "whole"))
+    if log == "empty":
+        restore([config.state], ["empty"])
+    else:
+        with contextlib.closing(sqlite3.connect(config.state / "audit.sqlite")) as connection:
+            connection.executescript("DELETE FROM entries WHERE number > 1")
+    if log == "damaged":
+        (config.state / "audit.sqlite").write_bytes(b"?" * 8192)
+    elif log == "old, with one store":
+        config.stores.pop()
+        assert names_at(config) == ["chest"]
+    if log in ("damaged", "old, with one store"):
+        Embedded.claim(config, config.stores[0])
+    assert names_at(config) == names_at(whole)
+
+
+@pytest.mark.parametrize("owner", [None, "ada"])
+@pytest.mark.parametrize("change", ["overwrite", "delete"])
+@pytest.mark.parametrize("order", [1, -1])
+def test_erased_records_that_a_stalling_copy_brings_back_go_when_it_ends(
+    tmp_path, order, change, owner
+):
+    Folders(config := config_in(tmp_path)).create()
+    site, disk = start(config), config.stores[0]
+    site.store.save("chest", {"x": OURS}, owner=owner)
+    backup = {path: path.read_bytes() for path in files(disk)}
+    if change == "delete":
+        site.store.delete("chest", owner=owner)
+    else:
+        site.store.save("chest", {"x": -OURS}, owner=owner, overwrite=True)
+    for path in sorted(backup, key=lambda each: each.suffix)[::order]:
+        time.sleep(0.05)
+        path.write_bytes(backup[path])
+        site.store.erase_again(path.parent.name, site.acts.purge)
+    assert not files_holding(tmp_path, OURS)
+
+
+def test_withdrawn_records_in_format_1_that_come_after_their_head_go_at_once(tmp_path):
+    config, backup = (released_site(tmp_path / name, "format 1") for name in ("site", "backup"))
+    (site := start(config)).withdraw("chest", [3])
+    paths = [each for each in files(backup.stores[0]) if _copies.key_of("chest") in each.parts]
+    paths.sort(key=lambda path: path.suffix == ".data")
+    bring(paths, backup.stores[0], config.stores[0], site.store, shutil.copyfile)
+    assert not files_holding(tmp_path / "site", first_release.CHEST["scans"][3])
+
+
+def test_a_save_that_was_lost_at_a_withdrawal_is_checked_when_it_returns(steward, tmp_path):
+    key, disks = _copies.key_of("copy"), config_in(tmp_path).stores
+    save(steward, "copy", slice(4))
+    steward.store.recover()
+    backup = {path: path.read_bytes() for path in files(disks[0]) if key in path.parts}
+    for path in files(*disks):
+        if key in path.parts:
+            path.unlink()
+    steward.withdraw("chest", [1])
+    for path, content in backup.items():
+        path.write_bytes(content)
+    steward.store.erase_again(key, steward.acts.purge)
+    assert not files_holding(tmp_path, VALUES[1])

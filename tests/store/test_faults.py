@@ -8,6 +8,7 @@ import pytest
 import torch
 
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed
+from tests.catalogue.helpers import fail_in
 from tests.store.helpers import (
     data_files,
     exit_code,
@@ -112,6 +113,16 @@ def test_a_full_disk_at_any_point_gives_an_error_and_keeps_the_old_version(tmp_p
         if next(calls) <= step:
             break
     assert refusals > 15
+
+
+def test_a_catalogue_that_cannot_grow_keeps_the_old_version(store, tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    store.save("d", version(0), owner="ada")
+    fail_in(monkeypatch, "posix_fallocate", [tmp_path], errno.ENOSPC)
+    with pytest.raises(OperationFailed, match="No space left"):
+        for number in range(1, 5000):
+            store.save("d", version(number), owner="ada", overwrite=True)
+    assert read_version(store) == number - 1
 
 
 @pytest.mark.parametrize("step", range(0, 24, 5))

@@ -6,7 +6,7 @@ import pytest
 import torch
 
 from farpoint.errors import LeaseExpired, QuotaExceeded
-from farpoint.site.store import _copies
+from farpoint.site.store import _files
 from tests.store.helpers import exit_code, files, start_process, store_on
 
 MB = 10**6
@@ -43,7 +43,7 @@ def test_a_save_reads_no_other_datasets_manifest(folders, tmp_path, monkeypatch)
     store.recover()
     for number in range(5):
         store.save(str(number), megabytes(0), owner="ada")
-    monkeypatch.setattr(_copies, "decode", lambda content: pytest.fail("read a manifest"))
+    monkeypatch.setattr(_files, "decode", lambda content: pytest.fail("read a manifest"))
     store.save("new", megabytes(0), owner="ada")
     assert store.list_for("bob", []) == []
 

@@ -36,6 +36,7 @@ _HOME = "catalogue/home"
 _SIGNATURES = "catalogue/signature/"
 """Each that the site has had, since a move or a new name changes it."""
 _UNSIGNED = "catalogue/unsigned"
+_SLACK_BYTES = 32 * 1024
 _Failures = dict[Mirror, OSError]
 _log = logging.getLogger(__name__)
 
@@ -96,12 +97,13 @@ class Embedded:
                     return True
         return False
 
-    def vouches_for(self, change: bytes, signature: str) -> bool:
+    def vouches_for(self, change: bytes, signature: str, attests: Callable[[], bool]) -> bool:
         if not self._site or signature == self.signature or self.get(_SIGNATURES + signature):
             return True
+        if self._site.has_claimed(change):
+            return True
         unsigned = self.get(_UNSIGNED)
-        is_earlier = not signature and (unsigned is None or change in unsigned)
-        return is_earlier or self._site.has_claimed(change)
+        return not signature and (attests() if unsigned is None else change in unsigned)
 
     def vouch_for_unsigned(self, changes: Callable[[], list[bytes]]) -> None:
         if self._site and self.get(_UNSIGNED) is None:
@@ -151,6 +153,13 @@ class Embedded:
                 self._commit(transaction.changes, failures, any_copy or urgent, urgent)
                 self._take_down(notices, failures)
             return result
+
+    def make_room(self, size_bytes: int) -> None:
+        with self._writers_turn() as failures:
+            if self._catch_up(failures):
+                self._commit({}, failures, any_copy=False, urgent=False, starts_epoch=True)
+            self._reserve(size_bytes + _SLACK_BYTES, failures, urgent=False)
+            self._require(failures, any_copy=False)
 
     def settle(self) -> None:
         # A commit of its own, so that a copy which is away now cannot later pass for an ancestor.
@@ -332,10 +341,7 @@ class Embedded:
     ) -> None:
         has_caught_up = self._catch_up(failures)
         undo = {key: self._state.get(key) for key in changes}
-        size_bytes = len(msgspec.msgpack.encode(changes))
-        for mirror in self._working(failures):
-            with _noting({} if urgent else failures, mirror):
-                self._on_disk(mirror, failures, partial(mirror.reserve, size_bytes))
+        self._reserve(len(msgspec.msgpack.encode(changes)), failures, urgent)
         self._require(failures, any_copy)
         self._append(changes, failures, has_caught_up or starts_epoch)
         if failures and not any_copy:
@@ -348,6 +354,11 @@ class Embedded:
             )
         self._reported = set(failures)
         self._compact(failures)
+
+    def _reserve(self, size_bytes: int, failures: _Failures, urgent: bool) -> None:
+        for mirror in self._working(failures):
+            with _noting({} if urgent else failures, mirror):
+                self._on_disk(mirror, failures, partial(mirror.reserve, size_bytes))
 
     def _catch_up(self, failures: _Failures) -> bool:
         """Rewrite the mirrors that are old, empty or damaged, and say if there were any."""

@@ -80,6 +80,9 @@ class Catalogue(View, Protocol):
         it writes must not depend on what that one may change.
         """
 
+    def make_room(self, size_bytes: int) -> None:
+        """Raise `OperationFailed` now, if a change of that size and the next few would."""
+
     def settle(self) -> None:
         """Return once every copy has on disk all that has been read so far.
 
@@ -94,13 +97,13 @@ class Catalogue(View, Protocol):
 
     def is_stopping(self) -> bool: ...
 
-    def vouches_for(self, change: bytes, signature: str) -> bool:
+    def vouches_for(self, change: bytes, signature: str, attests: Callable[[], bool]) -> bool:
         """Whether a change that a store has, and this does not, is the site's own."""
 
     def vouch_for_unsigned(self, changes: Callable[[], list[bytes]]) -> None:
-        """Earlier releases signed nothing, so it vouches for any such change until the first call.
+        """Earlier releases signed nothing, so until the first call it goes by `attests`.
 
-        Afterwards it still does for these, which that start could not take in.
+        Afterwards it vouches only for these, which that start could not take in.
         """
 
     def admit(self, folder: Path) -> None:

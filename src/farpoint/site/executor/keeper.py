@@ -3,6 +3,7 @@
 Both read every researcher's records, so they run in no process that serves a session.
 """
 
+import functools
 import os
 import socket
 import threading
@@ -15,6 +16,7 @@ from farpoint.site.catalogue import Catalogue, Embedded
 from farpoint.site.policy.acts import Acts
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.grants import Grants
+from farpoint.site.policy.logged_writes import logged_writes
 from farpoint.site.policy.recovery import recover_policy, recover_records
 from farpoint.site.store import Scrubber, Store
 from farpoint.wire import frames
@@ -22,7 +24,13 @@ from farpoint.wire import frames
 
 def open_store(config: SiteConfig, catalogue: Catalogue) -> Store:
     return Store(
-        config.stores, config.run_dir, catalogue, config.researcher_disk_bytes, config.cache_bytes
+        config.stores,
+        config.run_dir,
+        catalogue,
+        config.researcher_disk_bytes,
+        config.cache_bytes,
+        log=functools.partial(logged_writes, config.state),
+        is_serving=True,
     )
 
 

@@ -24,6 +24,7 @@ from farpoint.site.catalogue import Catalogue, Transaction
 from farpoint.site.catalogue.interface import Changes
 from farpoint.site.policy.database import Database
 
+FILE_NAME = "audit.sqlite"
 RELEASE = "release"
 TEXT_CHARACTERS_MAX = 2_000
 _LOSS = "loss"
@@ -102,7 +103,7 @@ class _Totals:
 
 class Chain:
     def __init__(self, state: Path, catalogue: Catalogue) -> None:
-        self._database = Database(state / "audit.sqlite", _SCHEMA, catalogue.admit)
+        self._database = Database(state / FILE_NAME, _SCHEMA, catalogue.admit)
         self._old_anchor = state / "audit.anchor"
         self._catalogue = catalogue
 

@@ -57,9 +57,11 @@ class Steward:
     @functools.cached_property
     def store(self) -> "Store":
         # Imported late: revoking and the stop switch must not wait for PyTorch to load.
+        from farpoint.site.policy.logged_writes import logged_writes
         from farpoint.site.store import Store
 
-        return Store(self._config.stores, self._config.run_dir, self.catalogue)
+        log = functools.partial(logged_writes, self._config.state)
+        return Store(self._config.stores, self._config.run_dir, self.catalogue, log=log)
 
     def add_dataset(
         self,

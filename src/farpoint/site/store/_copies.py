@@ -11,7 +11,8 @@
   or the catalogue has.
 - Nothing is removed because something else is absent: a store that is being restored gets its
   files in any order. A segment that no manifest names goes only once the dataset is known to be
-  whole without it, or deleted, and its own manifest cannot be still on its way.
+  whole without it, or deleted, and its own manifest cannot be still on its way. The catalogue
+  remembers the segments of an older manifest that went before they came.
 - A mark that is newer than the entry is believed only if `_changes` expects it, and the catalogue
   vouches for it. Each is signed, so that a start can tell another site's from ours.
 
@@ -20,12 +21,13 @@ taken first, is held while a whole segment is copied, so listing datasets never 
 """
 
 import contextlib
+import dataclasses
 import functools
 import hashlib
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -33,24 +35,29 @@ from msgspec.structs import replace
 
 from farpoint.errors import LeaseExpired, ObjectLost, OperationFailed
 from farpoint.site.catalogue import Catalogue
-from farpoint.site.durable import sync_directory, touch_durably
+from farpoint.site.durable import sync_directory
 from farpoint.site.folders import change_name
 from farpoint.site.store import _migration
 from farpoint.site.store._changes import Changes
-from farpoint.site.store._chunks import raise_unless_damage
-from farpoint.site.store._entries import Entry, all_entries, read_entry, write_entry
+from farpoint.site.store._entries import (
+    Entry,
+    all_entries,
+    is_superseded,
+    make_room_for,
+    read_entry,
+    set_superseded,
+    write_entry,
+)
 from farpoint.site.store._erasure import (
     Spans,
     can_rescue,
     cut,
-    punch_holes,
     spans_of,
-    zero_stranded,
 )
+from farpoint.site.store._files import Files, generation_of, read_manifest
 from farpoint.site.store._folder import (
     KEY,
     MARK,
-    SEGMENT_FILE,
     Folder,
     Incoming,
     deletion_name,
@@ -59,9 +66,9 @@ from farpoint.site.store._folder import (
     pending_name,
     segment_name,
 )
-from farpoint.site.store._manifest import BESIDE, Description, Extent, Manifest, decode, encode
+from farpoint.site.store._manifest import BESIDE, Description, Manifest, encode
 from farpoint.site.store._records import Records
-from farpoint.site.store._segment import Segment
+from farpoint.site.store._unsigned import LoggedWrite, is_attested
 from farpoint.site.store._writer import SegmentWriter
 
 _LOCK_DIGITS = 15
@@ -79,6 +86,11 @@ class Disks:
     folders: Sequence[Folder]
     catalogue: Catalogue
     changes: Changes
+    logged_writes: Callable[[], Mapping[str, LoggedWrite]] = dict
+    """By the dataset's key."""
+
+    def readable(self) -> "Disks":
+        return dataclasses.replace(self, folders=list(filter(Folder.is_readable, self.folders)))
 
     def every_dataset(self) -> list["Copies"]:
         """Deleted ones too, in the order of their keys."""
@@ -95,7 +107,7 @@ class Disks:
         """Those that a first start must leave to a later look."""
         if not (datasets := self.every_dataset()):
             return [_NEW_NAMES]
-        return [change for copies in datasets for change in copies.changes_ahead()]
+        return [change for copies in datasets for change in copies.attested_changes()]
 
     def _keys_in_folders(self) -> set[str]:
         keys: set[str] = set()
@@ -104,14 +116,12 @@ class Disks:
         return set(filter(KEY.fullmatch, keys))
 
 
-class Copies:
+class Copies(Files):
     def __init__(self, disks: Disks, key: str) -> None:
-        self.key = key
-        self.folders = disks.folders
+        super().__init__(disks.folders, key)
         self._catalogue = disks.catalogue
         self._changes = disks.changes
-        self._directories = [folder.datasets / key for folder in disks.folders]
-        self._earlier = [folder.earlier / "datasets" / key for folder in disks.folders]
+        self._logged_writes = disks.logged_writes
 
     def manifest_lock(self) -> contextlib.AbstractContextManager[None]:
         return self._lock(1)
@@ -135,24 +145,6 @@ class Copies:
     def entry(self) -> Entry | None:
         return read_entry(self._catalogue, self.key)
 
-    def paths_of(self, segment: str) -> list[Path]:
-        return [directory / segment_name(segment) for directory in self._directories]
-
-    def has_data(self) -> bool:
-        directories = (*self._directories, *self._earlier)
-        return any(name.endswith(".data") for each in directories for name in names_in(each))
-
-    def fingerprint(self) -> int:
-        """It changes with any of the files."""
-        found = []
-        for directory in (*self._directories, *self._earlier):
-            # A disk that fails is reported to those who need it.
-            with contextlib.suppress(OSError):
-                for name in names_in(directory):
-                    status = (directory / name).stat()
-                    found.append((directory, name, status.st_size, status.st_ctime_ns))
-        return hash(frozenset(found))
-
     def may_hold_erased(self) -> bool:
         """Whether a backup could have brought back bytes that must go. It takes no lock."""
         if (entry := self.entry()) is None:
@@ -161,18 +153,35 @@ class Copies:
             return self.has_data()
         is_earlier = any(map(Path.exists, self._earlier))
         others = self._all_but(_files_of(manifest))
-        return bool(manifest.holes or manifest.stranded or others or is_earlier)
+        return bool(manifest.holes or manifest.stranded or others or is_earlier or entry.was_lost)
 
     def newest(self) -> Manifest | None:
         """The newest manifest in the folders, unless a deletion is newer. It changes nothing."""
         self._require_own(mark := self._newest_mark())
         return self._manifest_of(mark)
 
-    def changes_ahead(self) -> list[bytes]:
-        """Those that the catalogue has yet to hear of."""
-        found = _generation_of(self._newest_mark())
-        earlier = _migration.newest_generation(self.folders, self.key)
-        return [change_name(self.key, each) for each in (found, earlier) if self._is_ahead(each)]
+    def confirmed(self) -> tuple[Manifest | None] | None:
+        """What `settle` would give, if that is certain without a lock or the other folders.
+
+        It is while the folders agree with the catalogue, and no commit has left its note.
+        """
+        entry, manifest = self.entry(), self.newest()
+        if self._changes.are_expected(self.key) or self._generations_ahead():
+            return None
+        if entry is None or entry.version is None:
+            return (None,)
+        is_same = manifest and Entry.of(manifest) == replace(entry, was_lost=False)
+        return (manifest,) if is_same else None
+
+    def attested_changes(self) -> list[bytes]:
+        """Those of an earlier release of this site's that the catalogue has yet to hear of."""
+        found = filter(self._is_attested, self._generations_ahead())
+        return [change_name(self.key, each) for each in found]
+
+    def note_lost(self) -> None:
+        """Needs the manifest lock."""
+        if (entry := self.entry()) and entry.owner is not None and not entry.was_lost:
+            write_entry(self._catalogue, self.key, replace(entry, was_lost=True), urgent=True)
 
     def settle(self, sweeps: bool = False) -> Manifest | None:
         """The truth, once every folder and the catalogue have it. Needs the manifest lock.
@@ -183,13 +192,13 @@ class Copies:
         self._migrate()
         # Once, since a newer one may arrive at any moment.
         mark = self._newest_mark()
-        if self._is_ahead(_generation_of(mark)):
+        if self._is_ahead(generation_of(mark)):
             if not self._changes.are_expected(self.key):
-                raise self._not_ours(_generation_of(mark))
+                raise self._not_ours(generation_of(mark))
             self._require_own(mark)
             self._changes.begin(self.key)
         manifest = self._settle(mark, sweeps)
-        if self._changes.are_expected(self.key) and not self.changes_ahead():
+        if self._changes.are_expected(self.key) and not self._generations_ahead():
             self._changes.end(self.key)
         return manifest
 
@@ -198,6 +207,8 @@ class Copies:
     ) -> Manifest:
         """Make this manifest, with one new and synced segment, the truth. Needs its lock."""
         manifest = self._signed(manifest, self._next_generation())
+        # Once it is published, the old version cannot stay.
+        make_room_for(self._catalogue, Entry.of(manifest))
         self._publish(manifest, segment, data, wanted)
         self._confirm(Entry.of(manifest), "written")
         # It is durable. The next look at this dataset removes whatever this could not.
@@ -241,35 +252,39 @@ class Copies:
         self._tidy(manifest, sweeps=False, is_synced=True)
         return manifest
 
-    def punch_holes(self, manifest: Manifest) -> None:
-        """Needs the manifest lock."""
-        regions: dict[str, list[tuple[int, int]]] = {}
-        for segment, offset, size_bytes in manifest.holes:
-            regions.setdefault(segment, []).append((offset, size_bytes))
-        for segment, found in regions.items():
-            for path in self.paths_of(segment):
-                punch_holes(path, found)
-        zero_stranded(manifest, self.paths_of)
-
     def _is_ahead(self, generation: int) -> bool:
         return generation > (entry.generation if (entry := self.entry()) else 0)
+
+    def _generations_ahead(self) -> list[int]:
+        earlier = _migration.newest_generation(self.folders, self.key)
+        return list(filter(self._is_ahead, (generation_of(self._newest_mark()), earlier)))
+
+    def _is_attested(self, generation: int) -> bool:
+        """A site whose log shows no dataset has nothing to tell by."""
+        entry, logged = self.entry(), self._logged_writes()
+        paths = (each / manifest_name(generation) for each in self._directories)
+        if not logged or (entry and any(_is_of(entry, read_manifest(each)) for each in paths)):
+            return True
+        return is_attested(generation, self._marks(), logged.get(self.key))
 
     def _signed(self, manifest: Manifest, generation: int) -> Manifest:
         return replace(manifest, generation=generation, signature=self._catalogue.signature)
 
     def _require_own(self, mark: str | None) -> None:
-        if mark and self._is_ahead(generation := _generation_of(mark)):
+        if mark and self._is_ahead(generation := generation_of(mark)):
             manifest = self._manifest_of(mark)
             signature = manifest.signature if manifest else "".join(mark.split(".")[1:-1])
             self._require_vouched(generation, signature)
 
     def _require_vouched(self, generation: int, signature: str = "") -> None:
         vouches_for = functools.partial(self._catalogue.vouches_for, signature=signature)
-        if not self._is_ahead(generation) or vouches_for(change_name(self.key, generation)):
+        attests = functools.partial(self._is_attested, generation)
+        change = change_name(self.key, generation)
+        if not self._is_ahead(generation) or vouches_for(change, attests=attests):
             return
         # Such a site waits for that data until it has some of its own. A new name has no grants.
         is_own = any(each.is_signed for each in all_entries(self._catalogue).values())
-        if self.entry() or is_own or not vouches_for(_NEW_NAMES):
+        if self.entry() or is_own or not vouches_for(_NEW_NAMES, attests=bool):
             raise self._not_ours(generation)
 
     def _not_ours(self, generation: int) -> ObjectLost:
@@ -281,7 +296,7 @@ class Copies:
         )
 
     def _settle(self, mark: str | None, sweeps: bool) -> Manifest | None:
-        entry, generation = self.entry(), _generation_of(mark)
+        entry, generation = self.entry(), generation_of(mark)
         if entry and entry.version is None and entry.generation >= generation:
             self._mark_deleted(entry.generation, sweeps)
             return None
@@ -317,18 +332,6 @@ class Copies:
             self._catch_up(Entry.of(manifest))
         return manifest
 
-    def _manifest_of(self, mark: str | None) -> Manifest | None:
-        if mark is None or mark.endswith(".deleted"):
-            return None
-        readable = filter(None, (_read_manifest(each / mark) for each in self._directories))
-        if first := next(readable, None):
-            # An erasure that was repeated on old folders has the same name, and another segment.
-            return first if self._is_whole(first) else next(filter(self._is_whole, readable), first)
-        raise ObjectLost(
-            "every copy of the dataset's manifest is damaged: "
-            "ask the steward to restore it from a backup or to delete it"
-        )
-
     def _withdraw(self, manifest: Manifest, records: Records) -> Manifest:
         """Carry out those of the catalogue's withdrawals that the manifest lacks."""
         old = manifest.description
@@ -343,12 +346,6 @@ class Copies:
         }
         return self.erase(manifest, spans, old.with_records(records))
 
-    def _read(self, manifest: Manifest, extent: Extent) -> bytes:
-        paths, content = self.paths_of(extent.run.segment), bytearray(extent.end - extent.start)
-        segment = Segment(manifest.description.name, paths, lambda *_: None)
-        segment.read(extent.run, extent.start, memoryview(content))
-        return bytes(content)
-
     def _migrate(self) -> None:
         if not any(map(Path.exists, self._earlier)):
             return
@@ -358,10 +355,15 @@ class Copies:
             self._changes.begin(self.key)
 
         entry = self.entry()
+        if entry and any(
+            _migration.generations_in(each) and not any(each.glob("*.data"))
+            for each in self._earlier
+        ):
+            self._remember([self._earlier_data])
         try:
             _migration.migrate(self.folders, self.key, entry, begin)
         except _migration.Unreadable as error:
-            if error.generation > _generation_of(self._newest_mark()):
+            if error.generation > generation_of(self._newest_mark()):
                 # So that its owner's listing shows it as lost meanwhile.
                 if error.entry and entry is None:
                     self._catch_up(error.entry)
@@ -379,18 +381,6 @@ class Copies:
             write_entry(self._catalogue, self.key, entry)
         except OperationFailed as error:
             _log.error("%s", str(error))
-
-    def _spread(self, manifest: Manifest) -> None:
-        name = manifest_name(manifest.generation)
-        for folder, directory in zip(self.folders, self._directories, strict=True):
-            if _read_manifest(directory / name) != manifest:
-                _log.warning("repairing %s", directory / name)
-                # First, since nothing will show later that this folder was old.
-                self._sync()
-                self.punch_holes(manifest)
-                with folder.staged(encode(manifest)) as staged:
-                    staged.move_to(directory / name)
-                sync_directory(directory)
 
     def _publish(
         self, manifest: Manifest, segment: str, data: Sequence[Incoming], wanted: Callable[[], bool]
@@ -411,13 +401,9 @@ class Copies:
                 self._roll_back(mark, segment)
                 raise
 
-    def _newest_mark(self) -> str | None:
-        names = (name for directory in self._directories for name in names_in(directory))
-        return max(filter(MARK.fullmatch, names), default=None)
-
     def _next_generation(self) -> int:
         entry = self.entry()
-        newest = max(_generation_of(self._newest_mark()), entry.generation if entry else 0)
+        newest = max(generation_of(self._newest_mark()), entry.generation if entry else 0)
         # The clock only breaks ties with a disk that was away and holds a mark unseen here.
         return max(newest + _GENERATION_GAP, time.time_ns())
 
@@ -427,43 +413,19 @@ class Copies:
             self._sync()
             self._remove(stale, is_durable=True)
 
-    def _touch_all(self, name: str) -> None:
-        for folder, directory in zip(self.folders, self._directories, strict=True):
-            touch_durably(directory / name, folder.root)
-
-    def _move_all(self, files: Sequence[Incoming], name: str) -> None:
-        for file, directory in zip(files, self._directories, strict=True):
-            file.move_to(directory / name)
-        self._sync()
-
-    def _roll_back(self, mark: str, segment: str) -> None:
-        """Take back a commit that nobody can have seen, because the locks are still held."""
-        try:
-            for directory in self._directories:
-                if (directory / mark).exists():
-                    (directory / mark).unlink()
-                    sync_directory(directory)
-        except OSError as error:
-            raise OperationFailed(
-                f"a disk failed while the save was being committed ({error.strerror}): "
-                "the dataset is wholly the old version or wholly the new one"
-            ) from error
-        for directory in self._directories:
-            with contextlib.suppress(OSError):
-                (directory / segment_name(segment)).unlink(missing_ok=True)
-                (directory / pending_name(segment)).unlink(missing_ok=True)
-                directory.rmdir()
-
     def _tidy(self, manifest: Manifest, sweeps: bool, is_synced: bool = False) -> None:
         """An older manifest goes last, as the sign that there may be holes left to punch."""
         is_final = functools.partial(self._is_final, manifest)
+        has_erased = manifest.description.records.withdrawals or manifest.description.erased
+        is_spent = has_erased and is_superseded(self._catalogue, self._earlier_data)
         for directory in self._earlier:
             # From a backup in format 1 whose head came first, or never will.
             path = directory / segment_name(manifest.description.version)
             is_alone = list(filter(_migration.is_own, names_in(directory))) == [path.name]
-            if is_alone and (sweeps or _has_waited(path)) and is_final():
+            if is_alone and (sweeps or _has_waited(path) or is_spent) and is_final():
                 path.unlink(missing_ok=True)
                 sync_directory(directory)
+                self._remember([self._earlier_data], False)
         if stale := self._stale(manifest.generation, _files_of(manifest), sweeps, is_final):
             if not is_synced:
                 self._sync()
@@ -478,53 +440,41 @@ class Copies:
             return []
         marks = [path for path in files if MARK.fullmatch(path.name)]
         others = [path for path in files if path not in marks] if is_final() else []
-        unnamed = [path for path in others if sweeps or _has_waited(path, generation)]
+        unnamed = [
+            path
+            for path in others
+            if sweeps or _has_waited(path, generation) or is_superseded(self._catalogue, path.name)
+        ]
         # A newer mark may have arrived since this one was found.
-        older = [path for path in marks if _generation_of(path.name) <= generation]
+        older = [path for path in marks if generation_of(path.name) <= generation]
+        self._remember(self._may_return(generation, kept))
         return [*self._superseded(generation, kept), *unnamed, *older]
+
+    def _may_return(self, generation: int, kept: set[str]) -> Iterator[str]:
+        """The superseded segments of imports, and those of saves that have yet to arrive.
+
+        Saves are replaced too often for the catalogue to remember all of theirs.
+        """
+        for path, old in self._older_manifests(generation, kept):
+            for name in set(map(segment_name, old.segments)) - kept:
+                if old.description.owner is None or not path.with_name(name).exists():
+                    yield name
+
+    @property
+    def _earlier_data(self) -> str:
+        """Stands for a data file of format 1 whose head has come and gone."""
+        return f"format-1/{self.key}"
+
+    def _remember(self, files: Iterable[str], is_superseded: bool = True) -> None:
+        # Erasing cannot wait for room, and such a file also goes at a start or after an hour.
+        with contextlib.suppress(OperationFailed):
+            set_superseded(self._catalogue, files, is_superseded)
 
     def _is_final(self, manifest: Manifest) -> bool:
         """Whether nothing of the dataset can be still to come."""
         entry = self.entry()
         is_behind = entry is not None and entry.generation > manifest.generation
         return not is_behind and self._is_whole(manifest)
-
-    def _is_whole(self, manifest: Manifest) -> bool:
-        return all(any(map(Path.exists, self.paths_of(each))) for each in manifest.segments)
-
-    def _superseded(self, generation: int, kept: set[str]) -> list[Path]:
-        """The files of the segments that only older manifests name."""
-        files = self._all_but(kept)
-        marks = (p for p in files if p.suffix == ".manifest" and int(p.stem) < generation)
-        named = {each for old in filter(None, map(_read_manifest, marks)) for each in old.segments}
-        return [path for path in files if path.stem in named]
-
-    def _remove_uncommitted(self) -> None:
-        """What a crash left of a name's first commit."""
-        files = self._all_but(set())
-        pending = {path.stem for path in files if path.suffix == ".pending"}
-        for suffix in (".data", ".pending"):
-            left = [path for path in files if path.stem in pending and path.suffix == suffix]
-            self._remove(left, is_durable=True)
-
-    def _all_but(self, kept: set[str]) -> list[Path]:
-        return [
-            directory / name
-            for directory in self._directories
-            for name in names_in(directory)
-            if name not in kept and (MARK.fullmatch(name) or SEGMENT_FILE.fullmatch(name))
-        ]
-
-    def _remove(self, paths: Sequence[Path], is_durable: bool) -> None:
-        for path in paths:
-            path.unlink(missing_ok=True)
-        if paths and is_durable:
-            self._sync()
-
-    def _sync(self) -> None:
-        for directory in self._directories:
-            with contextlib.suppress(FileNotFoundError):
-                sync_directory(directory)
 
 
 def key_of(name: str) -> str:
@@ -537,10 +487,6 @@ def key_of(name: str) -> str:
 
 def _files_of(manifest: Manifest) -> set[str]:
     return {manifest_name(manifest.generation), *map(segment_name, manifest.segments)}
-
-
-def _generation_of(mark: str | None) -> int:
-    return int((mark or "0")[:20])
 
 
 def _has_waited(path: Path, generation: int = 0) -> bool:
@@ -562,12 +508,3 @@ def _old_disks(entry: Entry) -> ObjectLost:
         f"{entry.name!r}: the steward must put back a current copy of any one store, or else "
         "the dataset must be deleted, or saved or imported again"
     )
-
-
-def _read_manifest(path: Path) -> Manifest | None:
-    try:
-        manifest = decode(path.read_bytes())
-    except OSError as error:
-        raise_unless_damage(error)
-        return None
-    return manifest if manifest and manifest.generation == int(path.stem) else None

@@ -1,5 +1,7 @@
 """What the catalogue holds for each dataset: enough to tell that every store folder is old."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from farpoint.site.catalogue import Catalogue
@@ -7,6 +9,7 @@ from farpoint.site.store._manifest import Description, Manifest
 from farpoint.site.store._records import Records
 
 _PREFIX = "store/"
+_SUPERSEDED = "superseded/"
 
 
 class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -18,6 +21,8 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     records: Records = Records()
     """A withdrawal counts once it is here. The manifest follows."""
     is_signed: bool = False
+    was_lost: bool = False
+    """Of a save that erasures could not look into, so that its files are checked if they return."""
 
     @classmethod
     def of(cls, manifest: Manifest) -> "Entry":
@@ -43,6 +48,25 @@ def write_entry(catalogue: Catalogue, key: str, entry: Entry, *, urgent: bool = 
     catalogue.update(lambda transaction: transaction.put(_PREFIX + key, encoded), urgent=urgent)
 
 
+def make_room_for(catalogue: Catalogue, entry: Entry) -> None:
+    catalogue.make_room(len(msgspec.msgpack.encode(entry)))
+
+
 def all_entries(catalogue: Catalogue) -> dict[str, Entry]:
     found = catalogue.scan(_PREFIX).items()
     return {key.removeprefix(_PREFIX): _decode(encoded) for key, encoded in found}
+
+
+def is_superseded(catalogue: Catalogue, file: str) -> bool:
+    """It outlasts the manifest that named the file."""
+    return catalogue.get(_SUPERSEDED + file) is not None
+
+
+def set_superseded(catalogue: Catalogue, files: Iterable[str], is_so: bool = True) -> None:
+    changes = {
+        _SUPERSEDED + each: b"true" if is_so else None
+        for each in files
+        if is_superseded(catalogue, each) != is_so
+    }
+    if changes:
+        catalogue.update(lambda transaction: transaction.changes.update(changes), any_copy=True)

@@ -101,6 +101,14 @@ class Folder:
             with byte_lock(descriptor, number):
                 yield
 
+    def is_readable(self) -> bool:
+        try:
+            self._admit(self.root.parent)
+            names_in(self.datasets)
+        except OSError:
+            return False
+        return True
+
     def incoming(self, name: str | None = None) -> contextlib.closing[Incoming]:
         with self.lock(_INCOMING_LOCK):
             make_directory(self._incoming, self.root)

@@ -81,8 +81,12 @@ def is_own(name: str) -> bool:
 
 
 def newest_generation(folders: Sequence[Folder], key: str) -> int:
-    names = (name for folder in folders for name in names_in(folder.earlier / "datasets" / key))
-    return int(max(filter(_MARK.fullmatch, names), default="0")[:20])
+    found = (generations_in(folder.earlier / "datasets" / key) for folder in folders)
+    return max(set().union(*found), default=0)
+
+
+def generations_in(directory: Path) -> set[int]:
+    return {int(name[:20]) for name in names_in(directory) if _MARK.fullmatch(name)}
 
 
 def migrate(

@@ -2,6 +2,7 @@
 
 import builtins
 import contextlib
+import functools
 import logging
 import secrets
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -33,6 +34,8 @@ from farpoint.site.store._manifest import (
 )
 from farpoint.site.store._order import Timing, WriteOrder
 from farpoint.site.store._quota import Quota
+from farpoint.site.store._reading import Unlocked, listed, reading
+from farpoint.site.store._unsigned import Log
 from farpoint.site.store._writer import SegmentWriter, Writer
 from farpoint.wire.descriptions import FieldDescription, checked
 from farpoint.wire.layout import Layout
@@ -54,13 +57,19 @@ class Store:
         catalogue: Catalogue,
         researcher_disk_bytes: int | None = None,
         cache_bytes: int = 0,
+        *,
+        log: Log = dict,
+        is_serving: bool = False,
     ) -> None:
+        """One that `is_serving` belongs to a running site, whose start has seen every folder."""
+        self._is_serving = is_serving
         # Sorted, so that every process takes the folders' locks in one order.
         paths = sorted({folder.resolve() for folder in folders})
         if not paths or len(paths) != len(folders):
             raise SetupError("a store needs at least one folder, and each folder only once")
         admitted = [Folder(path, catalogue.admit) for path in paths]
-        self._disks = Disks(admitted, catalogue, Changes(run_dir))
+        by_key = functools.cache(lambda: {key_of(name): each for name, each in log().items()})
+        self._disks = Disks(admitted, catalogue, Changes(run_dir), by_key)
         self._index = Index(run_dir)
         self._quota = Quota(self._disks, self._index, researcher_disk_bytes)
         self._order = WriteOrder(run_dir)
@@ -221,16 +230,22 @@ class Store:
         from farpoint.site.store.reader import FieldReader, Stored
 
         copies = self._copies(name)
-        with _disk_errors("open", name):
-            _repair.restore(copies, self._current(copies, name))
-            with copies.manifest_lock():
-                if (manifest := copies.settle()) is None:
-                    raise self.unavailable(name)
-                found, segments = manifest.description, _repair.segments_of(copies, manifest)
-                if found.owner is not None:
-                    # Pointers to a save outlive its replacement or deletion.
-                    for segment in segments.values():
-                        segment.hold()
+        with _disk_errors("open", name), contextlib.ExitStack() as stack:
+            with self._reading(copies) as unlocked:
+                manifest = unlocked.manifest if unlocked else copies.settle()
+            if unlocked:
+                copies = unlocked.copies
+            elif manifest:
+                _repair.restore(copies, manifest)
+                stack.enter_context(copies.manifest_lock())
+                manifest = copies.settle()
+            if manifest is None:
+                raise self.unavailable(name)
+            found, segments = manifest.description, _repair.segments_of(copies, manifest)
+            if found.owner is not None:
+                # Pointers to a save outlive its replacement or deletion.
+                for segment in segments.values():
+                    segment.hold()
         found = found if revision is None else found.as_of(revision)
         erased = set(found.erased)
         readers = {
@@ -281,6 +296,7 @@ class Store:
         """`tidy` for a start, which believes the site's own changes beyond the catalogue."""
         with self._disks.changes.starting():
             found = self.tidy()
+        self._is_serving = True
         # The next start tries again.
         with contextlib.suppress(OSError, OperationFailed):
             self._disks.catalogue.vouch_for_unsigned(self._disks.changes_to_come)
@@ -294,6 +310,8 @@ class Store:
         for folder in self._disks.folders:
             try:
                 folder.sweep_incoming()
+            except OperationFailed as error:
+                raise SetupError(f"cannot use the store {folder.root.parent}: {error}") from error
             except OSError as error:
                 raise SetupError(
                     f"cannot use the store {folder.root.parent} ({error.strerror}): mend its disk "
@@ -323,23 +341,33 @@ class Store:
 
     def fingerprints(self) -> dict[str, int]:
         """By each dataset's key, a number that changes with its files."""
-        return {copies.key: copies.fingerprint() for copies in self._disks.every_dataset()}
+        return {
+            each.key: _fingerprint(each.sizes_and_times()) for each in self._disks.every_dataset()
+        }
 
     def erase_again(self, key: str, purge: Callable[[Iterable[Description]], None]) -> int:
         """Erase what an older backup has brought back of a dataset. It gives the new fingerprint.
 
-        The catalogue does not say which fields a save has lost, so `purge` gets one that is older.
+        The catalogue does not say which fields a save has lost, so `purge` gets one that is older,
+        or that was lost meanwhile.
         """
         copies = Copies(self._disks, key)
+        before = copies.sizes_and_times()
         with _logging_errors(copies):
             if copies.may_hold_erased():
                 with copies.manifest_lock():
                     if manifest := copies.settle():
                         copies.punch_holes(manifest)
                     entry = copies.entry()
-                if manifest and entry and manifest.generation < entry.generation:
+                if (
+                    manifest
+                    and entry
+                    and (manifest.generation < entry.generation or entry.was_lost)
+                ):
                     purge([manifest.description])
-        return copies.fingerprint()
+        after = copies.sizes_and_times()
+        # A file that has come or grown meanwhile has not been seen to.
+        return _fingerprint(after if after.keys() <= before.keys() else before)
 
     def restore(self) -> None:
         """Copy to each folder every segment that it lacks."""
@@ -372,7 +400,8 @@ class Store:
         """Like `list`, for an owner's saves and those of `names` that exist."""
         with _disk_errors("list", "the store"):
             named = {copies.key: copies for copies in map(self._copies, names)}
-            owned = {each.key: each for each in self._disks.perhaps_of(owner)}
+            disks = self._disks.readable() if self._is_serving else self._disks
+            owned = {each.key: Copies(self._disks, each.key) for each in disks.perhaps_of(owner)}
             found = self._describe_all((owned | named).values())
         return [each for each in found if each.owner == owner or key_of(each.name) in named]
 
@@ -410,20 +439,32 @@ class Store:
         found = []
         for copies in datasets:
             tolerated = (OSError, FarpointError) if is_thorough else ()
-            with _logging_errors(copies, tolerated), copies.manifest_lock():
-                if description := _listed(copies, is_thorough):
+            turn = copies.manifest_lock() if is_thorough else self._reading(copies)
+            with _logging_errors(copies, tolerated), turn as unlocked:
+                if unlocked:
+                    found += [unlocked.manifest.description] if unlocked.manifest else []
+                elif description := listed(copies, is_thorough):
                     found.append(description)
+                    if is_thorough and description.is_lost:
+                        copies.note_lost()
         return sorted(found, key=lambda description: description.name)
 
     def _copies(self, name: str) -> Copies:
         return Copies(self._disks, key_of(name))
 
+    def _reading(self, copies: Copies) -> contextlib.AbstractContextManager[Unlocked | None]:
+        return reading(self._disks, copies.key, self._is_serving)
+
     def _current(self, copies: Copies, name: str) -> Manifest:
-        with copies.manifest_lock():
-            manifest = copies.settle()
+        with self._reading(copies) as unlocked:
+            manifest = unlocked.manifest if unlocked else copies.settle()
         if manifest is None:
             raise self.unavailable(name)
         return manifest
+
+
+def _fingerprint(files: Mapping[tuple[Path, int], int]) -> int:
+    return hash(frozenset(files.items()))
 
 
 def _description(
@@ -439,28 +480,6 @@ def _description(
     description = Description(name, secrets.token_hex(16), owner, provenance, fields, described)
     check(description)
     return with_ids(description, is_named)
-
-
-def _listed(copies: Copies, is_thorough: bool) -> Description | None:
-    """No trouble keeps a dataset that the catalogue has out of a listing, not even a full disk."""
-    try:
-        if (manifest := copies.settle(sweeps=is_thorough)) and is_thorough:
-            copies.punch_holes(manifest)
-        return manifest.description if manifest else None
-    except (OSError, ObjectLost, OperationFailed) as error:
-        _log.error("dataset %s: %s", copies.key, str(error))
-        is_lost = isinstance(error, ObjectLost)
-        if not is_lost and copies.entry() is None:
-            raise
-    if (entry := copies.entry()) is None or entry.version is None:
-        return None
-    with contextlib.suppress(OSError, ObjectLost):
-        found = None if is_lost else copies.newest()
-        if found and found.description.version == entry.version:
-            if entry.owner is None:
-                return found.description.with_records(entry.records)
-            return found.description
-    return entry.as_lost()
 
 
 def _standing(copies: Copies) -> tuple[bool, str | None, Description | None]:
