@@ -299,3 +299,13 @@ def test_numbered_channels_keep_their_order(imported, grown, tmp_path):
     assert corners(grown(folder)["scans"]) == [[0, 1]] * 4
     with pytest.raises(SetupError, match="order"):
         grown(folder, patterns={"scans": ["*_0001*", "*_0000*"]})
+
+
+def test_an_append_rounds_no_whole_number_unasked(imported, grown, tmp_path):
+    imported(**table_of(tmp_path / "t.csv", ["3"], "seen"))
+    more = table_of(tmp_path / "u.csv", ["16777217"], "seen")
+    with pytest.raises(SetupError, match="would round"):
+        grown(**more)
+    assert grown(**more, dtypes={"x": "float32"})["x"].tolist() == [3, 16777216]
+    imported(**table_of(tmp_path / "t.csv", ["3"], "seen"), dtypes={"x": "float64"})
+    assert grown(**more)["x"].tolist() == [3, 16777217]

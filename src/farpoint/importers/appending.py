@@ -94,6 +94,7 @@ def _fitted_alike(sources: Sources, stored: Mapping[str, Layout], known: _Descri
     sources = dataclasses.replace(
         sources,
         dtypes={**{name: layout.dtype for name, layout in stored.items()}, **sources.dtypes},
+        inherited=stored.keys() - sources.dtypes.keys(),
         classes={**classes, **sources.classes},
         masks={*sources.masks, *(name for name, each in known.items() if each.is_mask)},
     )

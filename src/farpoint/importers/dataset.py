@@ -38,7 +38,9 @@ def gather(sources: Sources, required: Sequence[str] | None = None) -> dict[str,
     if sources.labels:
         classes = {**sources.labels.classes, **sources.classes}
         labels = dataclasses.replace(sources.labels, classes=classes)
-        named += read_labels(labels, records, sources.dtypes, sources.non_finite).items()
+        named += read_labels(
+            labels, records, sources.dtypes, sources.non_finite, sources.inherited
+        ).items()
     fields: dict[str, Field] = {}
     for name, field in named:
         if name in fields:

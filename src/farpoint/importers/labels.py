@@ -4,7 +4,7 @@ import dataclasses
 import decimal
 import itertools
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 import torch
@@ -34,10 +34,12 @@ def read_labels(
     records: Sequence[Record | str] | int | None,
     dtypes: Mapping[str, str] | None = None,
     missing: Mapping[str, float] | None = None,
+    inherited: Collection[str] = (),
 ) -> dict[str, Field]:
     """`records` are those of the scans, or an array's count, or None if each row is one.
 
     `missing` has what stands in for a field's empty cells, which are otherwise refused.
+    The types of `inherited` fields are a dataset's, so they do not allow whole numbers to round.
     """
     if labels.decimal_mark not in (None, ".", ","):
         raise SetupError(f"--decimal-mark is {labels.decimal_mark!r}: give '.' or ','")
@@ -52,10 +54,11 @@ def read_labels(
         stated = (dtypes or {}).get(field)
         is_class = field in labels.classes or (field == "labels" and len(each) == 1)
         dtype = DTYPES[stated] if stated else torch.int64 if is_class else torch.float32
+        may_round = bool(stated) and field not in inherited
         vectors = []
         for column in each:
             numbers = _numbers(table, rows, column, labels, field, (missing or {}).get(field))
-            vectors.append(_vector(table, rows, numbers, field, dtype, bool(stated)))
+            vectors.append(_vector(table, rows, numbers, field, dtype, may_round))
         channels = tuple(table.header[at] for at in each) if len(each) > 1 else None
         made = _field(table.path, torch.stack(vectors, 1).squeeze(1), dtype, channels, names)
         parts = [tuple(map(fold, each)) for each in class_parts(labels.classes.get(field, ()))]
@@ -97,7 +100,7 @@ def _vector(
     numbers: Sequence[decimal.Decimal],
     field: str,
     dtype: torch.dtype,
-    is_stated: bool,
+    may_round: bool,
 ) -> torch.Tensor:
     is_real = dtype.is_floating_point or dtype.is_complex
     for row, number in zip(rows, numbers, strict=True):
@@ -105,9 +108,11 @@ def _vector(
         if not (is_real or is_whole):
             cure = f"correct it, or give --dtype {field}=float32, at every site"
             raise table.refuse(row, f"{number} is not a whole number: {cure}")
-        if is_real and is_whole and not is_stated and abs(number) > _FLOAT32_WHOLE_MAX:
-            cure = f"give --dtype {field}=int64 or float64, at every site"
-            raise table.refuse(row, f"float32 would round {number}: {cure}")
+        is_rounded = dtype == torch.float32 and is_whole and abs(number) > _FLOAT32_WHOLE_MAX
+        if is_rounded and not may_round:
+            cure = f"import it with --dtype {field}=int64 or float64, at every site"
+            allow = f"or give --dtype {field}=float32 if rounding is meant"
+            raise table.refuse(row, f"float32 would round {number}: {cure}, {allow}")
     exact = torch.float64 if is_real else torch.int64
     return torch.tensor(list(map(float if is_real else int, numbers)), dtype=exact)
 

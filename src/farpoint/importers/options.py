@@ -51,6 +51,8 @@ class Sources:
     non_finite: Mapping[str, float] = dataclasses.field(default_factory=dict)
     """What replaces a value that is not finite. NaN here keeps them as they are."""
     frames: int | None = None
+    inherited: Collection[str] = ()
+    """The fields whose type in `dtypes` is a dataset's, and not the steward's word."""
 
     def __post_init__(self) -> None:
         size = self.size
