@@ -19,17 +19,7 @@ None of these had a script.
 
 Tests: `test_libraries.py`, `test_generators.py`, `test_moves.py`, `test_autocast.py`.
 
-## Open, in `tests/known_bugs/test_pointers.py`
+## Fixed later
 
-- **`torch.default_generator`.** A prototype patched the C type, and did restore and seed the sites. But that object is how code names
-  the CPU's generator alone: the trainer, the reference model and MONAI's `DataLoader` do. With the patch, making a loader erased the
-  sites' own seeds, and a loader for each epoch repeated the noise. Raising would refuse the same programs.
-- **Threads that outlive a restore.** A pool's worker cannot be told from a thread that drives a site of its own. Undoing its draws
-  would give that thread's checkpoints other masks.
-- **A reference to a buffer from outside.** Giving buffers identity, as parameters have, would turn one tensor of class weights, given
-  to a loss at each site, into a pointer to the last. Reads of a CPU tensor cannot be intercepted, so nothing can raise.
-- **Other code that tests for the CPU.** Answering `"cpu"` everywhere would send PyTorch's and the program's own memory accesses to pointers.
-- **Autocast of a weight moved with `copy=True`, moved for each use, or fetched as a view.** `_to_copy` gets the same arguments with
-  and without `copy=True`. Sharing one cast among a leaf's copies would give stale values for a true copy that was changed since,
-  which is worse than other last bits. The CPU's own cache is in C++.
-- **Kornia's check in a function of one record**, which may read no value.
+See `pointers-default-generator.md`, `pointers-buffers-left-behind.md`, `pointers-cpu-branches.md` and `pointers-autocast-cache.md`.
+Each also says what is still open, in `tests/known_bugs/test_pointers.py`, and why.

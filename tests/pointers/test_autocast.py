@@ -162,6 +162,45 @@ def test_a_moved_tensor_is_cast_as_often_as_on_the_cpu(session, matches, form):
     matches(program)
 
 
+USES = {
+    "copied view": lambda x, at: [x.t().to(at, copy=True).requires_grad_()] * 3,
+    "copied view, not last": lambda x, at: (
+        [x.t().to(at, copy=True, dtype=None).requires_grad_()] * 3
+    ),
+    "uncopied view": lambda x, at: [x.t().to(at, copy=False).requires_grad_()] * 3,
+    "fetched view": lambda x, at: [x.to(at).t().cpu().requires_grad_()] * 3,
+    "copied leaf": lambda x, at: [x.requires_grad_().to(at, copy=True)] * 3,
+    "moved for each use": lambda x, at: [x.requires_grad_().to(at) for _ in range(3)],
+    "copied for each use": lambda x, at: [x.requires_grad_().to(at, copy=True) for _ in range(3)],
+    "copied by position": lambda x, at: [
+        x.requires_grad_().to(at, None, False, True) for _ in "abc"
+    ],
+}
+
+
+@pytest.mark.parametrize("form", USES)
+def test_moves_and_copies_are_cast_as_often_as_on_the_cpu(matches, form):
+    def program(device):
+        given = torch.randn(8, 8)
+        uses = USES[form](given, device)
+        with torch.autocast("cpu"):
+            product = uses[0] @ uses[1] @ uses[2]
+        leaf = given if given.requires_grad else uses[0]
+        return torch.autograd.grad(product.float().square().sum(), leaf)
+
+    matches(program)
+
+
+def test_a_fetched_view_is_written_to_as_any_view(matches):
+    def program(device):
+        with torch.no_grad():
+            fetched = torch.randn(4, 4).to(device).t().cpu()
+        weight = torch.randn(4, requires_grad=True)
+        return fetched.add_(1), torch.autograd.grad((fetched * weight).sum(), weight)
+
+    matches(program)
+
+
 def test_a_module_moves_inside_a_block_that_has_cast_its_weights(session, matches):
     def program(device):
         other = device if device.type == "cpu" else session.sites["site-01"].device
