@@ -78,6 +78,16 @@ def test_a_constant_stays_an_ordinary_tensor_and_keeps_nothing_at_the_site(clust
     assert torch.compile(lambda x: x + 1, backend="eager")(weight).tolist() == [3, 5]
 
 
+def test_a_plan_skips_the_python_of_a_module_with_such_a_constant(device):
+    weight = torch.tensor([1.0, 2.0])
+    loss = nn.CrossEntropyLoss(weight, reduction="sum").to(device)
+    scores, labels = torch.ones(1, 2, device=device), torch.tensor([1], device=device)
+    step = fp.plan(lambda: loss(scores, labels))
+    first = [step().item() for _ in range(8)][-1]
+    weight.mul_(2)
+    assert step.skips and step().item() == 2 * first
+
+
 def test_a_write_to_the_reference_reaches_the_module(matches):
     def program(device):
         weight, one, other = torch.ones(2), nn.BatchNorm1d(4), nn.BatchNorm1d(4)

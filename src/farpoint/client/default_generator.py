@@ -11,7 +11,7 @@ from typing import Any
 
 import torch
 
-from farpoint.client import generators, pytorch
+from farpoint.client import generators, patching
 
 _SEEDING_SITES_ITSELF = "torch.random"
 _REWINDING = "monai.data.dataloader"
@@ -38,7 +38,7 @@ def _cover(name: str, covering: Callable[..., Any]) -> None:
         # Farpoint's own code names this generator when it means the CPU's alone.
         return result if caller.startswith("farpoint.") else covering(caller, result, *args)
 
-    pytorch.set_on_builtin(torch.Generator, name, method)
+    patching.set_on_builtin(torch.Generator, name, method)
 
 
 def _seed(caller: str, result: Any, *_: Any) -> Any:

@@ -1,24 +1,18 @@
 """The private and experimental PyTorch names that the client relies on."""
 
 import contextlib
-import ctypes
 import functools
-import gc
 import importlib
-import itertools
 import logging
-import sys
 import threading
-import types
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
 import torch
-from torch.utils import _pytree, backend_registration
+from torch.utils import _pytree
 
-from farpoint import errors, native
-from farpoint.client import engine
+from farpoint import errors
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES
 
@@ -488,188 +482,6 @@ def dispatch_directly(kind: type, handlers: dict[int, Any]) -> None:
         return _find_dispatch_rule(overload, asking)
 
     _rules.find_torch_dispatch_rule = find_handler
-
-
-def replace_builtin(name: str, replacement: Callable[..., Any]) -> None:
-    """Replace a function of `torch`. TorchScript goes on calling the operation of that name."""
-    setattr(torch, name, functools.wraps(getattr(torch, name))(replacement))
-    torch.jit._builtins._register_builtin(replacement, f"aten::{name}")
-
-
-def set_on_builtin(kind: type, name: str, value: object) -> None:
-    """Set an attribute of a type that is written in C, which `setattr` refuses."""
-    (table,) = gc.get_referents(vars(kind))
-    table[name] = value
-    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
-
-
-def redefine(function: Any, replacement: Callable[..., Any], *, is_compiled: bool = False) -> None:
-    """Make a Python function call `replacement`, with its former self as the first argument.
-
-    It stays the same object, so this also holds under names that were imported earlier.
-    With `is_compiled` it gets a copy of the code, which is not hidden from `torch.compile`.
-    """
-    former = types.FunctionType(
-        function.__code__, function.__globals__, None, function.__defaults__, function.__closure__
-    )
-    former.__kwdefaults__ = function.__kwdefaults__
-
-    def redefined(*args: Any, _replacement: Any, **kwargs: Any) -> Any:
-        return _replacement(*args, **kwargs)
-
-    function.__kwdefaults__ = {"_replacement": functools.partial(replacement, former)}
-    function.__code__ = redefined.__code__.replace() if is_compiled else redefined.__code__
-
-
-def register_backend(name: str, module: object) -> None:
-    """Make `name` a device type."""
-    native.load(native.DEVICE_GUARD)  # First, since a registration cannot be taken back.
-    _keep_the_default_accelerator()
-    _start_autograd_without_threads()
-    methods = {"type_": lambda self: _C._autograd.DeviceType.PrivateUse1}
-    guard = type("Guard", (_C._acc.DeviceGuard,), methods)()
-    backend_registration._setup_privateuseone_for_python_backend(name, module, None, guard)
-    engine.answer_natively(DEVICE_NUMBER)
-    autograd: Any = torch.autograd
-    autograd._engine_run_backward = engine.on_the_calling_thread(autograd._engine_run_backward)
-    _tune_linear_cross_entropy_as_on_the_cpu(name)
-    _interpolate_as_on_the_cpu(name)
-    _average_weights_as_on_the_cpu(name)
-    _sum_norms_as_on_the_cpu(name)
-    _refuse_storages(name)
-    _refuse_script_files(name)
-
-
-def hide_from_the_compiler(package: str) -> None:
-    """`torch.compile` then runs the package's functions, and all that they call, as they are."""
-    frames = _C._dynamo.eval_frame
-    skipping = frames._FrameExecStrategy(frames._FrameAction.SKIP, frames._FrameAction.SKIP)
-    modules = [each for name, each in sys.modules.copy().items() if name.startswith(package)]
-    pending = [value for each in modules if each for value in vars(each).values()]
-    while pending:
-        value = pending.pop()
-        if type(value) is types.CodeType:
-            frames.set_code_exec_strategy(value, skipping)
-            pending += value.co_consts
-        elif type(value) in (staticmethod, type(_library)):  # The second is a cached function.
-            pending.append(value.__wrapped__)
-        elif type(value) is types.FunctionType:
-            is_own = str(value.__globals__.get("__name__")).startswith(package)
-            pending.append(value.__code__ if is_own else vars(value).get("__wrapped__"))
-        elif isinstance(value, type) and value.__module__.startswith(package):
-            pending += [each for each in vars(value).values() if not isinstance(each, type)]
-
-
-def import_what_dispatch_needs() -> None:
-    """The first operation would, for half a second and under a lock that a second one waits for.
-
-    A signal's handler that used a pointer then would hang, and one that raised could break SymPy.
-    """
-    if torch.distributed.is_available():
-        importlib.import_module("torch.distributed.tensor")
-
-
-def _start_autograd_without_threads() -> None:
-    """The first backward pass starts one for each device, after which no forked child has any."""
-    with plain_dispatch(), no_function_modes(), inference_mode(False), torch.enable_grad():
-        torch.ones((), device="cpu", requires_grad=True).backward()
-
-
-def _refuse_script_files(name: str) -> None:
-    """`torch.jit.load` would make empty tensors, and leave their values behind."""
-
-    def validate(original: Any, map_location: Any = None) -> Any:
-        device = original(map_location)
-        if device is not None and device.type == name:
-            raise errors.OperationFailed(
-                "a TorchScript file cannot be loaded at a site: load it on the CPU, and move it"
-            )
-        return device
-
-    redefine(importlib.import_module("torch.jit._serialization").validate_map_location, validate)
-
-
-def _refuse_storages(name: str) -> None:
-    """PyTorch would call the device's allocator, which is null."""
-    create = torch.UntypedStorage.__new__
-
-    def create_elsewhere(kind: Any, *args: Any, **options: Any) -> Any:
-        if str(options.get("device")).partition(":")[0] == name:
-            raise errors.OperationFailed(
-                "a site's storages have no memory in this process: make a tensor, and move that"
-            )
-        return create(kind, *args, **options)
-
-    torch.UntypedStorage.__new__ = staticmethod(create_elsewhere)  # type: ignore[assignment]
-
-
-def _interpolate_as_on_the_cpu(name: str) -> None:
-    """With deterministic algorithms on, `interpolate` sends all other devices to this function."""
-    module: Any = importlib.import_module("torch._decomp.decompositions")
-    decomposed = module._upsample_linear_vec
-
-    def upsample(image: torch.Tensor, *args: Any) -> Any:
-        kernel = _C._nn.upsample_bilinear2d if image.dim() == 4 else _C._nn.upsample_trilinear3d
-        return (kernel if image.device.type == name else decomposed)(image, *args)
-
-    module._upsample_linear_vec = upsample
-
-
-def _keep_the_default_accelerator() -> None:
-    """`get_device_module` and `init_process_group` would look for the new backend, and fail."""
-    accelerator, find = _C._get_accelerator(), torch.get_device_module
-    default = find()
-
-    @functools.wraps(find)
-    def find_module(device: torch.device | str | None = None) -> Any:
-        return default if device is None else find(device)
-
-    vars(torch)["get_device_module"] = find_module
-    _C._get_accelerator = lambda *args, **kwargs: accelerator
-
-
-def _average_weights_as_on_the_cpu(name: str) -> None:
-    """`AveragedModel` has another formula for devices with `foreach` kernels."""
-    module: Any = importlib.import_module("torch.optim.swa_utils")
-    others = [each for each in module._get_foreach_kernels_supported_devices() if each != name]
-    module._get_foreach_kernels_supported_devices = others.copy
-
-
-def _sum_norms_as_on_the_cpu(name: str) -> None:
-    """Clipping groups the gradients by device, which changes the order in which it adds norms."""
-    module: Any = importlib.import_module("torch.nn.utils.clip_grad")
-    group = module._group_tensors_by_device_and_dtype
-
-    def group_neighbours(lists: Any, *args: Any, **kwargs: Any) -> Any:
-        groups = group(lists, *args, **kwargs)
-        devices = {device for device, _ in groups}
-        if len(devices) < 2 or all(device.type != name for device in devices):
-            return groups
-        [given] = lists
-        dtypes = list(dict.fromkeys(each.dtype for each in given))
-        if len(dtypes) > 1:
-            samples = [torch.empty(0, dtype=dtype, device="cpu") for dtype in dtypes]
-            dtypes = [dtype for _, dtype in group([samples])]
-        ordered = sorted(given, key=lambda each: dtypes.index(each.dtype))
-        runs = itertools.groupby(ordered, lambda each: (each.device, each.dtype))
-        # Its callers read only the device from a key.
-        return {(key[0], at): ([list(run)], []) for at, (key, run) in enumerate(runs)}
-
-    module._group_tensors_by_device_and_dtype = group_neighbours
-
-
-def _tune_linear_cross_entropy_as_on_the_cpu(name: str) -> None:
-    """It picks its precision by device. Older releases lack it."""
-    options: Any = getattr(torch.nn, "LinearCrossEntropyOptions", None)
-    if options is None:
-        return
-    adjust = options._adjust
-
-    def adjust_as_on_the_cpu(*args: Any, device: torch.device | None = None, **kwargs: Any) -> Any:
-        is_ours = device is not None and device.type == name
-        return adjust(*args, device=torch.device("cpu") if is_ours else device, **kwargs)
-
-    options._adjust = adjust_as_on_the_cpu
 
 
 def report_node_hooks(note: Callable[[dict[int, Any]], None]) -> None:

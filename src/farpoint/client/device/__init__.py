@@ -1,5 +1,6 @@
 """A site as a PyTorch device.
 
-`backend` registers it. `autocast`, `composites` and `derivatives`, with `facades`, keep the CPU's
-bits. `modules` adapts `Module.to`, and `libraries` a few functions of MONAI and TorchSurv.
+`backend` and `registration` register it. `autocast`, `composites`, `derivatives` and `formulas`,
+with `facades`, keep the CPU's bits. `modules` and `buffers` adapt `Module.to`, and `libraries` and
+`cpu_branches` some code of other libraries.
 """

@@ -10,9 +10,10 @@ from typing import Any
 import torch
 
 from farpoint import errors
-from farpoint.client import pytorch
+from farpoint.client import patching, pytorch
 from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.dispatch import crossings
+from farpoint.client.dispatch.crossings import Call
 
 _ONE_MACHINE = ("cpu", DEVICE_TYPE)
 _LOWERED = frozenset(
@@ -70,15 +71,15 @@ def _is_weight(value: torch.Tensor) -> bool:
     if value.dtype is not torch.float32 or not value.requires_grad or pytorch.is_view(value):
         return False
     if value.is_leaf:
-        return value not in crossings.views
+        return id(value) not in crossings.moved_views
     leaf = pytorch.leaf_copied_to(value)
-    is_moved = crossings.calls.get(value) in (crossings.Call.MOVE, crossings.Call.UNKNOWN)
+    is_moved = any(id(value) in crossings.made_by[call] for call in (Call.MOVE, Call.UNKNOWN))
     return leaf is not None and is_moved and _is_weight(leaf)
 
 
 def _first_move(weight: torch.Tensor) -> torch.Tensor:
     """All moves of a leaf are one tensor on the CPU, so at a site they share the first's cast."""
-    if weight.is_leaf or crossings.calls.get(weight) is not crossings.Call.MOVE:
+    if weight.is_leaf or id(weight) not in crossings.made_by[Call.MOVE]:
         return weight
     if weight.retains_grad or any(getattr(weight, name) for name in pytorch.TENSOR_HOOKS):
         return weight
@@ -182,7 +183,7 @@ def _link_switches() -> None:
         "get_autocast_dtype": on_the_cpu(torch.get_autocast_dtype),
         "set_autocast_dtype": on_the_cpu(torch.set_autocast_dtype),
     }.items():
-        pytorch.replace_builtin(name, replacement)
+        patching.replace_builtin(name, replacement)
     set_enabled(DEVICE_TYPE, torch.is_autocast_enabled("cpu"))
 
 
@@ -196,5 +197,5 @@ def register_kernels() -> None:
             pytorch.AUTOCAST_KEY, overload, functools.partial(_refuse, overload)
         )
     for function in pytorch.input_casts():
-        pytorch.redefine(function, _cast_inputs)
+        patching.redefine(function, _cast_inputs)
     _link_switches()

@@ -16,6 +16,7 @@ from farpoint.client.device import (
     libraries,
     modules,
     node_hooks,
+    registration,
 )
 from farpoint.client.dispatch import dispatch, repeats, special
 from farpoint.client.pointer import Pointer, handlers, location_of, point_at
@@ -82,7 +83,7 @@ def register() -> None:
     """Called at the first `connect`, never on import: it breaks CUDA backward in this process."""
     Pointer.handler_for = staticmethod(dispatch.handler_for)
     pytorch.dispatch_directly(Pointer, handlers)
-    pytorch.register_backend(devices.DEVICE_TYPE, Backend())
+    registration.register_backend(devices.DEVICE_TYPE, Backend())
     actors.watch()
     default_generator.cover_the_sites()
     repeats.start()
@@ -94,5 +95,5 @@ def register() -> None:
     libraries.adapt_on_import()
     cpu_branches.adapt_on_import()
     node_hooks.watch()
-    pytorch.hide_from_the_compiler("farpoint.client")
-    pytorch.import_what_dispatch_needs()
+    registration.hide_from_the_compiler("farpoint.client")
+    registration.import_what_dispatch_needs()

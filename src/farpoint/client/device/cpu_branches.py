@@ -11,7 +11,7 @@ from typing import Any
 import torch
 import wrapt
 
-from farpoint.client import pytorch
+from farpoint.client import patching
 from farpoint.client.devices import DEVICE_TYPE
 
 _LIBRARIES = ("kornia", "torchvision")
@@ -27,7 +27,7 @@ def adapt_on_import() -> None:
 
 def _adapt(library: ModuleType) -> None:
     """Not before, since it makes every reading of a device's type slower."""
-    pytorch.set_on_builtin(torch.device, "type", property(_type))
+    patching.set_on_builtin(torch.device, "type", property(_type))
 
 
 def _type(device: torch.device) -> Any:

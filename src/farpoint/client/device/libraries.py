@@ -19,7 +19,7 @@ import torch
 import wrapt
 
 from farpoint import errors
-from farpoint.client import pytorch
+from farpoint.client import patching, pytorch
 from farpoint.client.device import facades
 from farpoint.client.pointer import Pointer
 from farpoint.client.transport import issue
@@ -281,7 +281,7 @@ def _replace(name: str, replacement: Function, module: ModuleType) -> None:
 
     if module.__name__.startswith(("kornia.filters", "torchmetrics")):
         # Their other modules import these by name.
-        pytorch.redefine(original, replacement, is_compiled=replacement is _filter_both_ways)
+        patching.redefine(original, replacement, is_compiled=replacement is _filter_both_ways)
         return
 
     @functools.wraps(original)

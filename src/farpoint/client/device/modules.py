@@ -12,12 +12,11 @@ from dataclasses import dataclass
 from typing import Any
 
 import torch
-import wrapt
 from torch import Tensor, nn
 from torch.utils.weak import WeakIdKeyDictionary
 
 from farpoint import errors
-from farpoint.client import pytorch
+from farpoint.client import patching, pytorch
 from farpoint.client.device import autocast, buffers
 from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.pointer import OWN_ATTRIBUTES, Pointer, attributes_of, point_at
@@ -31,8 +30,8 @@ _departed: Any = WeakIdKeyDictionary()
 
 def keep_parameters_when_moving() -> None:
     pytorch.wrap_module_conversions(_convert)
-    pytorch.redefine(nn.Parameter.__new__, _new_parameter)
-    wrapt.wrap_function_wrapper(nn.Module, "load_state_dict", _load_state)
+    patching.redefine(nn.Parameter.__new__, _new_parameter)
+    nn.Module.load_state_dict = _comparing(nn.Module.load_state_dict)  # type: ignore[method-assign]
 
 
 def _convert(apply: Callable[..., Any], module: nn.Module, change: Any, recurse: bool) -> Any:
@@ -61,10 +60,14 @@ def _new_parameter(original: Any, cls: type, data: Any = None, requires_grad: bo
         return original(cls, data, requires_grad)
 
 
-def _load_state(load: Any, module: nn.Module, args: Any, kwargs: Any) -> Any:
-    result = load(*args, **kwargs)
-    buffers.compare_loaded(_buffers_of(module))
-    return result
+def _comparing(load: Any) -> Any:
+    @functools.wraps(load)
+    def load_state_dict(module: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
+        result = load(module, *args, **kwargs)
+        buffers.compare_loaded(_buffers_of(module))
+        return result
+
+    return load_state_dict
 
 
 def _buffers_of(module: nn.Module) -> list[Any]:

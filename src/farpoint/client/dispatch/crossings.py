@@ -8,11 +8,10 @@ import dis
 import enum
 import functools
 import sys
+import weakref
 from types import CodeType, FrameType
-from typing import Any
 
 import torch
-from torch.utils.weak import WeakIdKeyDictionary
 
 from farpoint.client import pytorch
 
@@ -26,25 +25,27 @@ class Call(enum.Enum):
     UNKNOWN = enum.auto()
 
 
-calls: Any = WeakIdKeyDictionary()
-"""What made each copy of a float32 tensor that needs a gradient."""
-views: Any = WeakIdKeyDictionary()
-"""The moved views."""
+_Tensors = weakref.WeakValueDictionary[int, torch.Tensor]
+"""By id."""
+
+moved_views: _Tensors = weakref.WeakValueDictionary()
+made_by: dict[Call, _Tensors] = {call: weakref.WeakValueDictionary() for call in Call}
+"""The copies of float32 tensors that need a gradient."""
 
 
 def noted(source: torch.Tensor, moved: torch.Tensor) -> torch.Tensor:
     """`moved` has the source's type and layout."""
-    is_view = pytorch.is_view(source) or source in views
+    is_view = pytorch.is_view(source) or id(source) in moved_views
     if source.dtype is not torch.float32 or not (is_view or source.requires_grad):
         return moved
     call = _current_call()
     if source.requires_grad:
-        calls[moved] = call
+        made_by[call][id(moved)] = moved
     if is_view and call is not Call.COPY:
         # The CPU's own autocast can be told in no other way.
         if moved.is_cpu and call is Call.MOVE and not source.requires_grad:
             return pytorch.tracked_view(moved)
-        views[moved] = None
+        moved_views[id(moved)] = moved
     return moved
 
 
