@@ -14,3 +14,8 @@ that finds two spellings does not guess: it asks for both, or for an id.
 
 **Cost.** Commit 9045a69 did not note which records had names. So one of its array imports needs `--partial-map` once it is mixed
 with named records.
+
+**Later.** A tester of the operator's tools appended `p003_ct` beside `p003`, in `operator-patient_appended_under_an_ending_survives_withdrawal`,
+and it outlived `withdraw p003`. The map now also compares whose scan a name says it is, and a series that is named by its UID gets a second row
+with its patient's ID. An append refuses a bare name beside one with an ending. Two endings, as of a later visit, pass, and a withdrawal then
+asks for both. `tests/steward/test_record_map.py` shows these.

@@ -18,6 +18,8 @@ import farpoint as fp
 from farpoint import cli
 from farpoint.config import load_site_config, write_site_config
 from farpoint.site import folders
+from farpoint.site.memory.ledger import SLOTS
+from farpoint.site.policy import sweeps
 from farpoint.site.store._copies import key_of
 from tests.catalogue.helpers import fail_in
 from tests.catalogue.test_unknown_age import zero_start
@@ -109,6 +111,25 @@ def use_the_sites_own_settings(scene):
         folder.mkdir()
     assert not scene.command("claim", made.state, *made.stores, config=copy)
     assert not scene.command("datasets", config=copy)
+
+
+@cures('"These stores are in use with the state in ..."')
+def read_a_backup_and_move_state(scene):
+    scene.stop()
+    settings, copy = load_site_config(scene.path), scene.root / "backup.toml"
+    for name in ("backup", "moved"):
+        shutil.copytree(scene.state, scene.root / name, ignore=shutil.ignore_patterns("run"))
+    scene.carry_on()
+    write_site_config(backup := replace(settings, state=scene.root / "backup"), copy)
+    assert "are in use with the state in" in scene.command("audit", config=copy)
+    (empty := scene.root / "empty").mkdir()
+    write_site_config(replace(backup, stores=[empty]), copy)
+    assert not scene.command("audit", config=copy)
+    scene.stop()
+    write_site_config(replace(settings, state=scene.root / "moved"), scene.path)
+    scene.sees("are in use with the state in")
+    scene.state.rename(scene.root / "former")
+    scene.carry_on()
 
 
 @cures('"... does not exist"')
@@ -400,6 +421,17 @@ def withdraw_with_a_damaged_save(scene, cure):
             flip_byte(*store.glob(f"*/datasets/{key_of('copy')}/*.manifest"))
 
     withdraw_in_spite_of(scene, "cannot be read, so it may still hold them", damage, cure)
+
+
+@cures("A session in a long kernel may still have them in memory")
+def withdraw_once_the_kernel_has_ended(scene):
+    def compute(patch):
+        patch.setattr(sweeps, "WAIT_S_MAX", 0.1)
+        marks.append(sweeps.SweepMark(scene.state / "run", SLOTS - 2))
+        marks[0].move_to(0)
+
+    marks = []
+    withdraw_in_spite_of(scene, "in a long kernel", compute, lambda: marks[0].move_to(1 << 40))
 
 
 @cures("A save cannot be read, so it may still hold the records")

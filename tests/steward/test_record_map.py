@@ -16,7 +16,7 @@ from farpoint import cli
 from farpoint.cli import datasets, records
 from farpoint.errors import OperationFailed
 from farpoint.site.policy.steward import Steward
-from tests.importers.exports import write_picture
+from tests.importers.exports import write_picture, write_series
 from tests.steward.helpers import FOLDERS, back_up, restore, steward_in
 from tests.store import second_release
 from tests.store.helpers import files_holding
@@ -113,6 +113,39 @@ def test_a_withdrawal_does_not_guess_whether_two_spellings_are_one_patient(site)
     assert "both" in site("withdraw d p1 --yes", 1)
     site("withdraw d p1 P1 Zoë a/1 --yes")
     assert left() == [[[[5]]]]
+
+
+@pytest.mark.parametrize(
+    "names", [("p3", "p3_ct"), ("p3_image", "p3"), ("p3/ct", "p3_ct")], ids=str
+)
+def test_a_patient_is_not_appended_again_under_an_ending(site, names):
+    for folder, name in zip(("old", "new"), names, strict=True):
+        for each in (name, name.replace("p3", folder)):
+            write_picture(Path(f"{folder}/{each}.png"), np.zeros((1, 1), np.uint8))
+    site("import d v=old")
+    assert "already has 'p3" in site("import d v=new --append", 1)
+
+
+def test_a_withdrawal_takes_all_of_a_patients_scans_or_none(site):
+    for value, name in enumerate(("old/p3_ct", "old/p4_ct", "new/p3_image", "new/p5_image")):
+        write_picture(Path(f"{name}.png"), np.full((1, 1), value, np.uint8))
+    site("import d v=old --each-scan")
+    site("import d v=new --each-scan --append")
+    assert "such as 'p3_ct'" in site("withdraw d p3 --yes", 1)
+    assert "both" in site("withdraw d p3_ct --yes", 1)
+    site("withdraw d p3_ct p3_image --yes")
+    assert left() == [[[[1]]], [[[3]]]]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_loose_series_is_known_by_its_patient(site, order):
+    for at, patient in enumerate(("p3", "p4")):
+        write_series(Path("folders", patient), PatientID=patient, SeriesInstanceUID=f"1.{at}")
+    for at, patient in enumerate(("p3", "p5")):
+        write_series(Path("loose"), prefix=patient, PatientID=patient, SeriesInstanceUID=f"2.{at}")
+    first, second = ("folders", "loose")[::order]
+    site(f"import d v={first}")
+    assert "already has" in site(f"import d v={second} --append", 1)
 
 
 def test_rows_without_ids_are_known_by_an_older_map_too(site):

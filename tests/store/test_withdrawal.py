@@ -379,9 +379,8 @@ def test_a_pointer_to_one_field_of_a_save_keeps_no_record_of_another(cluster, si
         site.save(f"{name}/split", {"mean": x.mean(0)}, overwrite=True)
     assert open_files_holding(cluster, values[7])
     cluster.withdraw(SITE, name, [7])
+    assert not open_files_holding(cluster, values[7])
     assert is_lost(opened["with"])
-    while open_files_holding(cluster, values[7]):
-        time.sleep(0.1)
     assert has_sum_of(opened["without"], values[30:])
     assert torch.equal(opened["mean"].cpu(), values.mean(0))
 

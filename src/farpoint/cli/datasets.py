@@ -195,13 +195,14 @@ def _import_with_progress(
         if overwrite and not (append or yes) and _granted(steward, name):
             _check_no_addition(steward, name, layouts(fields))
         names = next((field.names for field in fields.values() if field.names), None)
+        patients = next((field.patients for field in fields.values() if field.names), ())
         if map_path and not names:
             raise SetupError("an array's records have no names to map: leave --map out")
         path = map_path or record_map.default_map(name)
         if names:
             record_map.require_writable(path)
         if old and names:
-            record_map.RecordMap(path, old, may_be_partial=partial_map).require_new(names)
+            record_map.RecordMap(path, old, may_be_partial=partial_map).require_new(names, patients)
         elif old and not yes:
             require_new_values(steward.store.open(name), fields)
             require_new_records(steward.store.open(name), fields)
@@ -209,7 +210,7 @@ def _import_with_progress(
         def write_map(batch: "Batch") -> None:
             if old and batch.start != old.records.added:
                 raise SetupError(f"{name!r} was appended to meanwhile: append again")
-            record_map.add_to_map(path, batch, names or ())
+            record_map.add_to_map(path, batch, names or (), patients)
 
         total = sum(layout.span_bytes for layout in layouts(fields).values())
         progress.update(task, description="Importing", total=total)

@@ -103,7 +103,7 @@ def _moment(text: str) -> float:
 @commands.command()
 def revoke(dataset: str, researcher: str, config: ConfigPath = SITE_FILE) -> None:
     """End a grant at once, in live sessions too."""
-    steward_of(config).revoke(dataset, researcher)
+    steward_of(config, for_switches=True).revoke(dataset, researcher)
     typer.echo(f"Revoked {researcher}'s grant on {dataset}.")
 
 
@@ -174,7 +174,7 @@ def cap(
 @commands.command()
 def block(name: str, config: ConfigPath = SITE_FILE) -> None:
     """Shut a researcher or a peer site out at once, whatever their certificate."""
-    steward_of(config).block(name)
+    steward_of(config, for_switches=True).block(name)
     typer.echo(f"{name} is blocked, across restarts too, until `farpoint site unblock {name}`.")
 
 
@@ -188,7 +188,7 @@ def unblock(name: str, config: ConfigPath = SITE_FILE) -> None:
 @commands.command()
 def stop_releases(config: ConfigPath = SITE_FILE) -> None:
     """Stop all release from this site at once, whatever the grants say."""
-    steward_of(config).stop_releases(True)
+    steward_of(config, for_switches=True).stop_releases(True)
     typer.echo("Releases are stopped, across restarts too, until `farpoint site resume-releases`.")
 
 

@@ -2,12 +2,14 @@
 
 It only grows. A batch's rows are on disk before the batch is committed, under its token. So every
 named record has a row, and rows whose batch the site does not have, because it was interrupted,
-replaced or lost with a disk, stand for nobody.
+replaced or lost with a disk, stand for nobody. A record that is named by a DICOM series has a
+second row, with its patient's ID.
 """
 
 import contextlib
 import csv
 import io
+import itertools
 import os
 import shutil
 import unicodedata
@@ -17,6 +19,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from farpoint.errors import SetupError
+from farpoint.importers.file_names import split_name
 from farpoint.importers.label_rows import loose_key, without_checksum
 from farpoint.site.durable import opened, sync_directory
 from farpoint.site.locks import file_lock
@@ -25,6 +28,8 @@ if TYPE_CHECKING:
     from farpoint.site.store import Batch, Description
 
 _COLUMNS = ["name", "id", "import"]
+_PATIENT = " patient"
+"""Follows the token in such a row."""
 _ESCAPE = "'"
 _ESCAPED = ("=", "+", "-", "@", _ESCAPE)
 """A spreadsheet runs a cell that begins with one of the first four."""
@@ -40,6 +45,25 @@ def default_map(dataset: str) -> Path:
     return Path(f"{dataset.replace('/', '_')}.records.csv")
 
 
+class _Spellings:
+    """Finds records by any spelling of what they are called."""
+
+    def __init__(self) -> None:
+        self._by_ending: dict[str, set[str]] = defaultdict(set)
+        self._by_key: dict[str, set[str]] = defaultdict(set)
+
+    def add(self, called: str, record: str) -> None:
+        endings = _endings(called)
+        self._by_key[endings[0]].add(record)
+        for ending in endings:
+            self._by_ending[ending].add(record)
+
+    def like(self, called: str) -> set[str]:
+        endings = _endings(called)
+        found = self._by_ending[endings[0]].union(*(self._by_key[each] for each in endings))
+        return found | self._by_key[_endings(without_checksum(called))[0]]
+
+
 class RecordMap:
     """What a map says of one dataset."""
 
@@ -50,26 +74,35 @@ class RecordMap:
         self._names: dict[int, set[str]] = defaultdict(set)
         self._rows = _read(path)
         batches = {each.token: range(each.start, each.stop) for each in dataset.records.batches}
+        patients: dict[int, str] = {}
         for name, id_, token in self._rows:
+            if token.endswith(_PATIENT) and id_ in batches.get(token.removesuffix(_PATIENT), ()):
+                patients[id_] = name.removeprefix(_ESCAPE)
             if id_ in batches.get(token, ()):
                 name = name.removeprefix(_ESCAPE)
             elif token != dataset.version or id_ not in _before_batches(dataset):
                 continue
             self._ids[_composed(name)].add(id_)
             self._names[id_].add(_composed(name))
-        self._by_ending: dict[str, set[str]] = defaultdict(set)
-        self._by_key: dict[str, set[str]] = defaultdict(set)
-        for name in self._ids:
-            endings = _endings(name)
-            self._by_key[endings[0]].add(name)
-            for ending in endings:
-                self._by_ending[ending].add(name)
+        self._by_name, self._by_owner = _Spellings(), _Spellings()
+        self._owners: dict[str, str] = {}
+        for name, ids in self._ids.items():
+            self._owners[name] = _owner(name, patients.get(min(ids), ""))
+            self._by_name.add(name, name)
+            self._by_owner.add(self._owners[name], name)
         if not may_be_partial:
             self._require_every_record()
 
-    def require_new(self, names: Sequence[str]) -> None:
-        """A patient who was in twice would count twice, and could outlast a withdrawal."""
-        if repeated := [(name, found) for name in names if (found := self._remaining_like(name))]:
+    def require_new(self, names: Sequence[str], patients: Sequence[str] = ()) -> None:
+        """A patient who was in twice would count twice, and could outlast a withdrawal.
+
+        Two scans that each have an ending or a series of their own, such as a later visit, pass.
+        """
+        alike = (
+            (name, self._remaining_like(name, _owner(name, patient)))
+            for name, patient in itertools.zip_longest(names, patients, fillvalue="")
+        )
+        if repeated := [(name, found) for name, found in alike if found]:
             name, found = repeated[0]
             spelling = "" if _composed(name) in found else f", as {min(found)!r}"
             raise SetupError(
@@ -84,7 +117,8 @@ class RecordMap:
         for name in names:
             if _composed(name) not in self._ids:
                 raise self._unknown(name)
-            if others := self._remaining_like(name) - chosen:
+            owner = self._owners[_composed(name)]
+            if others := (self._remaining_like(name, owner) | self._remaining_like(owner)) - chosen:
                 raise SetupError(
                     f"{self._path} has both {name!r} and {min(others)!r}, so nothing was "
                     "withdrawn: give both names if they are one patient, or else the right --id"
@@ -98,16 +132,15 @@ class RecordMap:
                 )
         return ids
 
-    def _remaining_like(self, name: str) -> set[str]:
+    def _remaining_like(self, name: str, owner: str = "") -> set[str]:
         """Those that a table of labels could mean by it, or that could mean it."""
-        endings = _endings(name)
-        found = self._by_ending[endings[0]].union(*(self._by_key[each] for each in endings))
-        found |= self._by_key[_endings(without_checksum(name))[0]]
+        found = self._by_name.like(name) | self._by_owner.like(name)
+        found |= self._by_name.like(owner) if owner else set()
         return {each for each in found if not self._ids[each] <= self._withdrawn}
 
     def _unknown(self, name: str) -> SetupError:
         cure = "give the name exactly as it stands there"
-        if like := self._remaining_like(name):
+        if like := self._remaining_like(name, _owner(name, "")):
             cure += f", such as {min(like)!r}"
         elif any(name in (row.name, row.name.removeprefix(_ESCAPE)) for row in self._rows):
             cure = "it is only in an import or an append that the site does not have"
@@ -140,7 +173,9 @@ def require_writable(path: Path) -> None:
         draft.unlink()
 
 
-def add_to_map(path: Path, batch: "Batch", names: Sequence[str]) -> None:
+def add_to_map(
+    path: Path, batch: "Batch", names: Sequence[str], patients: Sequence[str] = ()
+) -> None:
     """All the rows or none. A name may stand for several records."""
     text = io.StringIO(newline="")
     rows = csv.writer(text)
@@ -152,7 +187,10 @@ def add_to_map(path: Path, batch: "Batch", names: Sequence[str]) -> None:
         else:
             rows.writerow(_COLUMNS)
         for name, id_ in zip(names, range(batch.start, batch.stop), strict=True):
-            rows.writerow((_ESCAPE * name.lstrip().startswith(_ESCAPED) + name, id_, batch.token))
+            rows.writerow((_escaped(name), id_, batch.token))
+        for id_, patient in enumerate(patients, batch.start):
+            if patient:
+                rows.writerow((_escaped(patient), id_, batch.token + _PATIENT))
         with open(descriptor, "wb", closefd=False) as file:
             file.truncate()
             file.write(old + text.getvalue().encode(errors="surrogateescape"))
@@ -203,6 +241,17 @@ def _before_batches(dataset: "Description") -> range:
     """The ids that an earlier release added, and mapped under the import's version."""
     records = dataset.records
     return range(records.batches[0].start if records.batches else records.added)
+
+
+def _escaped(name: str) -> str:
+    return _ESCAPE * name.lstrip().startswith(_ESCAPED) + name
+
+
+def _owner(name: str, patient: str) -> str:
+    """Whose scan it is: `p3` for `p3_ct`."""
+    folder, slash, file = name.rpartition("/")
+    rest, kind = split_name(file)
+    return patient or (name if kind is None else (folder + slash + rest).rstrip("/") or name)
 
 
 def _composed(name: str) -> str:

@@ -35,10 +35,10 @@ def group(summary: str | None = None) -> typer.Typer:
     )
 
 
-def steward_of(config: Path) -> "Steward":
+def steward_of(config: Path, *, for_switches: bool = False) -> "Steward":
     from farpoint.site.policy.steward import Steward
 
-    return Steward(load_site_config(config))
+    return Steward(load_site_config(config), for_switches=for_switches)
 
 
 def named(option: str, values: Iterable[str] | None, default: str | None = None) -> dict[str, str]:

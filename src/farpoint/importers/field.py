@@ -32,6 +32,8 @@ class Field:
     scans_a_record: int = 0
     scales: Scales | None = None
     """For masks: what `pieces` saw of them."""
+    patients: Sequence[str] = ()
+    """For each record that is named by a DICOM series, its patient's ID. Empty for any other."""
 
 
 def convert(values: torch.Tensor, dtype: torch.dtype, source: Path) -> torch.Tensor:

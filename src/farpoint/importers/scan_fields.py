@@ -83,7 +83,20 @@ def _field(
 
     names, facts = [each.name for each in found.records], facts_of(found, sources)
     shape = (len(records), *fit.shape)
-    return Field(shape, torch.float32, pieces, description, names, facts, len(records[0]), scales)
+    about = names, facts, len(records[0]), scales, _patients_of_series(found)
+    return Field(shape, torch.float32, pieces, description, *about)
+
+
+def _patients_of_series(found: ScanField) -> list[str]:
+    """An anonymiser may have given everybody one ID."""
+    patients = [each.patient for each in found.records]
+    if len(set(patients)) < min(2, len(patients)):
+        return []
+    series = (each.origins[0].series if each.origins else None for each in found.records)
+    return [
+        record.patient if one and one.uid and record.name.rpartition("/")[2] == one.uid else ""
+        for record, one in zip(found.records, series, strict=True)
+    ]
 
 
 def _class_values(found: ScanField, sources: Sources) -> Sequence[int] | None:

@@ -17,7 +17,7 @@ import contextlib
 import errno
 import hashlib
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from farpoint.config import SiteConfig
@@ -27,6 +27,8 @@ from farpoint.site.durable import make_directory, sync_directory, touch_durably
 CATALOGUE = "catalogue"
 DISKS = "catalogue/disk/"
 """Before a folder's path, the catalogue's key for the file system that it last started on."""
+HOME = "catalogue/home"
+"""Where `state` was at the last change. A copy of the site, to rehearse on, has it elsewhere."""
 _STAMP = "belongs-to-"
 _DATASETS = frozenset({"format-1", "format-2"})
 _LOGS = frozenset({"audit.sqlite", "grants.sqlite"})
@@ -43,12 +45,15 @@ class Refused(OSError):
 
 
 class Folders:
-    def __init__(self, config: SiteConfig) -> None:
+    def __init__(self, config: SiteConfig, silent: Collection[Path] = ()) -> None:
+        """The `silent` folders do not answer, and are never touched."""
+        self._silent = silent
         self._name = config.name
         self._stamp = _STAMP + config.name
         self.state = config.state.resolve()
-        self._stores = [store.resolve() for store in config.stores]
+        self._stores = [each for each in map(Path.resolve, config.stores) if each not in silent]
         self.paths = list(dict.fromkeys([self.state, *self._stores]))
+        self.paths = [each for each in self.paths if each not in silent]
         self.signature = hashlib.sha256(config.name.encode() + bytes(self.state)).hexdigest()[:16]
         """It differs in a copy of the site, too."""
         self._claims = Path(CATALOGUE, f"claimed-by-{self.signature}")
@@ -66,7 +71,7 @@ class Folders:
             make_directory(folder)
             self.stamp(folder)
 
-    def check_site(self, lookup: Lookup) -> None:
+    def check_site(self, lookup: Lookup, *, needs_state: bool = True) -> None:
         """A store may be away: revoking and the stop switch must work without it."""
         if not any(self._stamp in each or _CONTENTS & each for each in map(_names_in, self.paths)):
             raise SetupError(
@@ -77,9 +82,11 @@ class Folders:
         try:
             self._check(self.state, lookup)
         except Refused as error:
-            raise SetupError(error.strerror) from None
+            if needs_state or lookup(HOME) != bytes(self.state):
+                raise SetupError(error.strerror) from None
         except OSError:
             pass  # Nor may a failed disk keep them from working.
+        self._refuse_a_second_state(lookup)
 
     def admit(self, folder: Path, lookup: Lookup) -> None:
         """Before each write. Raises `OSError`, unless the folder is the site's or may become so."""
@@ -116,6 +123,21 @@ class Folders:
         if cause := self._strangers(_names_in(folder)):
             raise SetupError(f"{folder} {cause}")
 
+    def _refuse_a_second_state(self, lookup: Lookup) -> None:
+        """Whatever it wrote to the stores would part them from the real one."""
+        home = Path(os.fsdecode(lookup(HOME) or bytes(self.state)))
+        if (
+            home != self.state
+            and any(lookup(DISKS + str(store)) is not None for store in self._stores)
+            and {self._stamp, CATALOGUE} <= _names_in(home)
+            and not (self.state.exists() and home.samefile(self.state))
+        ):
+            raise SetupError(
+                f"these stores are in use with the state in {home}, not {self.state}: use the "
+                "site's own settings. To read a backup, give its settings an empty folder as "
+                "`stores`. If you have moved `state`, rename the old folder"
+            )
+
     def _strangers(self, names: set[str]) -> str | None:
         others = sorted(name for name in names if name.startswith(_STAMP) and name != self._stamp)
         if not others:
@@ -126,6 +148,8 @@ class Folders:
         )
 
     def _check(self, folder: Path, lookup: Lookup) -> None:
+        if folder in self._silent:
+            raise Refused(folder, "does not answer: mend its disk")
         try:
             names = set(os.listdir(folder))
         except FileNotFoundError:

@@ -25,14 +25,12 @@ from farpoint.site.catalogue.mirror import Mirror, encode
 from farpoint.site.catalogue.notices import Notice, notices_in
 from farpoint.site.catalogue.state import Age, Commit, State, epoch_key
 from farpoint.site.durable import inode_of, make_directory, opened
-from farpoint.site.folders import DISKS, Folders, Refused, file_system_of
+from farpoint.site.folders import DISKS, HOME, Folders, Refused, file_system_of
 from farpoint.site.locks import file_lock
 
 T = TypeVar("T")
 _WRITTEN = "catalogue/written"
 """The mirrors that the current epoch writes to, and on which machine."""
-_HOME = "catalogue/home"
-"""Where `state` was then. A copy of the whole site, made to rehearse on, has it elsewhere."""
 _SIGNATURES = "catalogue/signature/"
 """Each that the site has had, since a move or a new name changes it."""
 _UNSIGNED = "catalogue/unsigned"
@@ -65,11 +63,16 @@ class Embedded:
         """The directories of the writer whose turn it is."""
 
     @classmethod
-    def of(cls, config: SiteConfig) -> "Embedded":
-        """It refuses a site that is not there."""
+    def of(cls, config: SiteConfig, *, for_switches: bool = False) -> "Embedded":
+        """It refuses a site that is not there.
+
+        One `for_switches` also does without `state`, and without any folder that does not answer.
+        """
         site = Folders(config)
+        if for_switches:
+            site = Folders(config, stalls.silent(site.paths, _read_through))
         catalogue = cls(site.paths, site)
-        site.check_site(catalogue.get)
+        site.check_site(catalogue.get, needs_state=not for_switches)
         return catalogue
 
     @staticmethod
@@ -274,7 +277,7 @@ class Embedded:
             )
 
     def _leads_to(self, earlier: State, later: State) -> bool:
-        has_left_home = self._home and earlier.get(_HOME) == self._home != later.get(_HOME)
+        has_left_home = self._home and earlier.get(HOME) == self._home != later.get(HOME)
         return earlier.precedes(later) and not has_left_home
 
     def _check_for_damage(self) -> None:
@@ -386,7 +389,9 @@ class Embedded:
             written = bytes(mirror in mirrors for mirror in self._mirrors)
             terms = {_WRITTEN: written + os.fsencode(os.uname().nodename)}
             if self._home:
-                terms |= {_HOME: self._home, _SIGNATURES + self.signature: b"true"}
+                terms |= {HOME: self._home, _SIGNATURES + self.signature: b"true"}
+                keys = (DISKS + str(mirror.folder) for mirror in mirrors)
+                terms |= {key: b"" for key in keys if not (key in changes or state.get(key))}
             generation, parent = state.generation + 1, state.id
             ends = [mirror.end for mirror in mirrors]
             if starts_epoch or any(state.get(key) != value for key, value in terms.items()):
@@ -426,6 +431,11 @@ class Embedded:
                 f"({error.strerror}): the steward must free space, mend that disk, or "
                 "correct `stores`"
             ) from error
+
+
+def _read_through(folder: Path) -> None:
+    os.listdir(folder)
+    Mirror(folder).read()
 
 
 def _damaged(mirror: Mirror, age: str) -> SetupError:

@@ -12,7 +12,7 @@ import errno
 import fcntl
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from queue import Empty, SimpleQueue
 
@@ -79,6 +79,24 @@ def call(
                 raise stalled_error() from None
     if failure:
         raise failure
+
+
+def silent(folders: Sequence[Path], read: Callable[[Path], None]) -> set[Path]:
+    """Those in which that call takes far longer than in another. An error is an answer too."""
+    answers: SimpleQueue[Path] = SimpleQueue()
+
+    def ask(folder: Path) -> None:
+        with contextlib.suppress(Exception):
+            read(folder)
+        answers.put(folder)
+
+    for folder in folders:
+        threading.Thread(target=ask, args=(folder,), daemon=True).start()
+    waiting = set(folders) - {answers.get()}
+    with contextlib.suppress(Empty):
+        while waiting:
+            waiting.remove(answers.get(timeout=PATIENCE_S))
+    return waiting
 
 
 def _idle_or_new_thread() -> _Inbox:

@@ -46,3 +46,5 @@ class Host:
     audit: Audit
     store: Store
     shares: Shares
+    note_swept: Callable[[int], None] = lambda _: None
+    """Says up to which generation of the catalogue the session has let go of erased records."""

@@ -37,6 +37,7 @@ from farpoint.site.memory.shares import Shares
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.budgets import Budgets
 from farpoint.site.policy.grants import Grants
+from farpoint.site.policy.sweeps import SweepMark
 from farpoint.wire import frames
 from farpoint.wire.limits import KIB, MIB, TICK_S
 
@@ -100,6 +101,7 @@ class _Process:
             audit=Audit(config.state, catalogue),
             store=keeper.open_store(config, catalogue),
             shares=Shares(ShareFolder(config.run_dir, ledger, config.session_memory_bytes)),
+            note_swept=SweepMark(config.run_dir, slot).move_to,
         )
         self._clock = ProcessorClock()
         self._doorbell = Doorbell(cores, slot)

@@ -175,12 +175,13 @@ class Session:
 
     def tick(self, now: float, *, is_running: bool) -> None:
         self._free(self._urgent_frees.take_due(self.position))
+        self.requests.withdrawn.look(self._replay_frame.values(), is_running=is_running)
         if not is_running:
-            self.requests.withdrawn.look(self._replay_frame.values())
             self._ahead.tick(now)
         self._datasets.tick(
             is_idle=not is_running and self.can_go_on == self._has_batches and not self._batches
         )
+        self.requests.withdrawn.report()
         self.requests.tick(now)
         self.arrivals.give_back_room()
         is_busy = is_running or self.requests.is_on_disk or self.meter.cause == "core"

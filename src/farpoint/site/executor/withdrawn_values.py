@@ -24,11 +24,13 @@ class WithdrawnValues:
         """For each import that values come from: its version and withdrawals at the last sweep."""
         self._saved: dict[object, tuple[Label, Callable[[], None]]] = {}
         """The fields that hold records, of saves whose files are open, with what erases each."""
-        self._is_due = False
+        self._is_due, self._swept = False, 0
         self._looked_at = -math.inf
 
     def watch(self, label: Label) -> None:
         """For each value that a dataset, a save or a token gives. It may be out of date already."""
+        if label.sources and not self._seen:
+            self._host.note_swept(0)
         for source in label.sources:
             opened = source.version, source.withdrawals
             if self._seen.setdefault(source.dataset, opened) != opened:
@@ -47,19 +49,23 @@ class WithdrawnValues:
             reader.when_closed(functools.partial(self._saved.pop, key, None))
         return found
 
-    def look(self, others: Iterable[Cell]) -> None:
-        """Call it only between kernels. `others` are cells that have no id."""
+    def look(self, others: Iterable[Cell], *, is_running: bool = False) -> None:
+        """It sweeps only between kernels. `others` are cells that have no id."""
         if not self._seen:
             return
         if (now := self._host.now()) - self._looked_at < STALE_SECONDS_MAX and not self._is_due:
             return
         self._looked_at, store = now, self._host.store
+        generation = self._host.catalogue.generation
         entries = {dataset: store.entry(dataset) for dataset in self._seen}
         found = {
             dataset: (entry.version, len(entry.records.withdrawals)) if entry else None
             for dataset, entry in entries.items()
         }
         if self._is_due or found != self._seen:
+            if is_running:
+                self._is_due = True
+                return
             withdrawals = Withdrawals(store)
             for cell in (*self._heap.cells.values(), *others):
                 if cell.layout and withdrawals.takes(cell.label):
@@ -71,3 +77,9 @@ class WithdrawnValues:
                         erase()
                     self._saved.pop(key, None)
             self._seen, self._is_due = found, False
+        self._swept = generation
+
+    def report(self) -> None:
+        """Call it once the files of the values that were swept have been let go too."""
+        if self._seen:
+            self._host.note_swept(self._swept)

@@ -154,8 +154,10 @@ class Acts:
         return []
 
     def _purge_site(self) -> None:
+        from farpoint.site.policy.sweeps import await_sweeps
         from farpoint.site.policy.withdrawals import erase_shares, erase_unfinished_saves
 
+        generation = self._catalogue.generation
         outwait_cached_grants()
         store = self._store()
         # Unfinished saves come before the listing, so that none slips between the two. Tidying
@@ -166,6 +168,7 @@ class Acts:
                 lambda: erase_unfinished_saves(store),
                 store.tidy,
                 lambda: self.purge(store.list()),
+                lambda: await_sweeps(self._run_dir, generation),
             ]
         )
 

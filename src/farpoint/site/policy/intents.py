@@ -94,6 +94,7 @@ class Intents:
     def _claim(self, act: Act) -> Iterator[bool]:
         with contextlib.ExitStack() as stack:
             try:
+                self._catalogue.admit(self._lock_path.parent.resolve())
                 descriptor = stack.enter_context(opened(self._lock_path, os.O_RDWR | os.O_CREAT))
                 set_lock(descriptor, fcntl.F_WRLCK, act.number)
                 is_claimed = True

@@ -38,8 +38,9 @@ _log = logging.getLogger(__name__)
 
 
 class Steward:
-    def __init__(self, config: SiteConfig) -> None:
-        if config.state.exists() and config.state.stat().st_uid != os.geteuid():
+    def __init__(self, config: SiteConfig, *, for_switches: bool = False) -> None:
+        """One `for_switches` can revoke, block and stop releases whichever disk has failed."""
+        if os.path.exists(config.state) and config.state.stat().st_uid != os.geteuid():
             # Root could write here, but the site could not read what root had written.
             uid = config.state.stat().st_uid
             raise SetupError(
@@ -47,8 +48,11 @@ class Steward:
                 f"for example with sudo -u '#{uid}'"
             )
         self._config = config
-        self.catalogue = Embedded.of(config)
-        migrate_grants(config.state, self.catalogue)
+        self.catalogue = Embedded.of(config, for_switches=for_switches)
+        with contextlib.suppress(OSError) if for_switches else contextlib.nullcontext():
+            if for_switches:
+                self.catalogue.admit(config.state.resolve())
+            migrate_grants(config.state, self.catalogue)
         self.grants = Grants(self.catalogue)
         self.budgets = Budgets(self.catalogue)
         self.audit = Audit(config.state, self.catalogue)

@@ -52,6 +52,7 @@ from farpoint.site.store._erasure import (
     Spans,
     can_rescue,
     cut,
+    punch_holes,
     spans_of,
 )
 from farpoint.site.store._files import Files, generation_of, read_manifest
@@ -249,6 +250,11 @@ class Copies(Files):
                     writer.write(run.offset, memoryview(content))
                 writer.finish()
             self._publish(manifest, segment, files, lambda: True)
+        if new.owner is None:
+            # Readers of the other records may keep such a file open after it has lost its name.
+            for dropped in old.segments.keys() - manifest.segments.keys():
+                for path in self.paths_of(dropped):
+                    punch_holes(path, [(0, old.segments[dropped])])
         self._tidy(manifest, sweeps=False, is_synced=True)
         return manifest
 
