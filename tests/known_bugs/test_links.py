@@ -6,6 +6,7 @@ import pytest
 import torch
 from torch.nn import functional
 
+from farpoint.errors import QuotaExceeded
 from farpoint.wire import frames
 from farpoint.wire.limits import MIB
 from tests.races.test_bounds import greeted
@@ -46,3 +47,15 @@ def test_convolutions_of_many_shapes_stay_within_the_quota(make_cluster):
                 image = weight.new_ones(2, 16, 20 + shape % 40, 20 + shape // 40)
                 functional.conv2d(image, weight).sum().item()
     assert peak[0] < 8 * MIB + OVERHEAD_BYTES
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, raises=QuotaExceeded, reason="a parcel cannot wait for room")
+def test_a_transfer_waits_its_turn_at_a_full_site():
+    with World(memory_bytes=16 * MIB, session_memory_bytes=16 * MIB) as world:
+        ada, bob = world.connect("ada"), world.connect("bob")
+        x, held = ones(ada, "a", MIB), [ones(bob, "b", 14 * MIB // 4)]
+        ones(ada, "b").sum().item()
+        world.run(3)
+        world.after(3, held.clear)
+        assert x.to(ada.device("b")).sum().item() == MIB

@@ -110,3 +110,17 @@ def test_a_value_that_has_come_whole_before_its_receive_still_needs_room(kernel_
         with pytest.raises(fp.QuotaExceeded):
             too_much[-1].item()
         assert held[-1].item() == 2
+
+
+def test_synchronize_raises_for_a_transfer_that_was_refused_on_its_way():
+    with World(session_memory_bytes=2 * MIB) as world:
+        world.patch(arrivals, "CREDIT_BYTES", 0)
+        ada = world.connect()
+        x, y = ones(ada, "a", ELEMENTS), ones(ada, "b")
+        world.run(1)
+        next_kernel_takes(world.sites["b"], 5)
+        y.add_(1)
+        for _ in range(4):
+            x.to(y.device)
+        with pytest.raises(fp.QuotaExceeded, match="ahead of their use"):
+            ada.session.synchronize()

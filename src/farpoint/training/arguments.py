@@ -8,6 +8,7 @@ from torch import Tensor, nn
 import farpoint as fp
 from farpoint.training.records import Selection
 from farpoint.training.settings import Batch, Rows
+from farpoint.training.shared_memory import check_apart
 
 _EXAMPLES = {
     "loss": "lambda model, batch: F.cross_entropy(model(batch['scans']), batch['labels'])",
@@ -19,6 +20,7 @@ _EXAMPLES = {
 def check_makers(model: object, **functions: object) -> None:
     if not isinstance(model, nn.Module):
         raise TypeError(f"model is a {type(model).__name__}: give a torch.nn.Module")
+    check_apart(model)
     for name, function in functions.items():
         if not callable(function) or isinstance(function, type):
             raise TypeError(f"{name} must be a function, such as `{_EXAMPLES[name]}`")

@@ -12,12 +12,12 @@ from torch import Tensor, nn
 
 import farpoint as fp
 from farpoint.training.kept_local import named_tensors
+from farpoint.training.shared_memory import LOCATION, views_on
 
 K = TypeVar("K")
 M = TypeVar("M", bound=nn.Module)
 
-_LOCATION = "_location"
-_BOOKKEEPING = (_LOCATION, "_is_param")
+_BOOKKEEPING = (LOCATION, "_is_param")
 """The attributes that make a tensor a pointer, and a pointer a parameter."""
 _NEVER_COPIED = (
     type,
@@ -36,8 +36,8 @@ def replicate(module: M, sites: "Iterable[fp.Site]") -> list[M]: ...
 def replicate(module: nn.Module, sites: Any) -> Any:
     """A copy of the module at each site, without its gradients: a list, or a dict for a mapping.
 
-    Tied weights stay tied, and parameters keep their hooks and attributes. A module that is at a
-    site already goes directly from there.
+    Tied weights and views stay tied, and parameters keep their hooks and attributes. A module that
+    is at a site already goes directly from there.
     """
     if isinstance(sites, Mapping):
         return dict(zip(sites, replicate(module, sites.values()), strict=True))
@@ -58,12 +58,13 @@ def copy_on(module: M, device: torch.device, given: Mapping[int, Any] | None = N
     loose = loose_tensors(module)
     copies = {id(each): each.detach() for each in loose if each.grad_fn}
     copies |= {id(each): each for each in loose if _is_missing(each)}
-    copied = []
-    for name, tensor in named_tensors(module):
-        if id(tensor) not in (given or ()):
-            copies[id(tensor)] = _moved(name, tensor, device)
-            copied.append(tensor)
-    copies |= given or {}
+    given = given or {}
+    named = {name: tensor for name, tensor in named_tensors(module) if id(tensor) not in given}
+    copied = list(named.values())
+    views = views_on(device, copied, [each for each in loose if id(each) not in copies])
+    copies |= {**given, **views}
+    for name, tensor in named.items():
+        copies[id(tensor)] = _moved(name, tensor, device, views.get(id(tensor)))
     result = copy.deepcopy(module, copies)
     for tensor in copied:
         vars(copies[id(tensor)]).update(copy.deepcopy(_attributes(tensor), copies))
@@ -99,7 +100,7 @@ def _corner_of(tensor: Tensor) -> Tensor:
 
 
 def _is_missing(tensor: Tensor) -> bool:
-    return _LOCATION in vars(tensor) and fp.Witness.is_missing(tensor)
+    return LOCATION in vars(tensor) and fp.Witness.is_missing(tensor)
 
 
 def renaming(device: torch.device, model: nn.Module, old: torch.device) -> nn.Module:
@@ -110,7 +111,7 @@ def renaming(device: torch.device, model: nn.Module, old: torch.device) -> nn.Mo
     return model
 
 
-def _moved(name: str, tensor: Tensor, device: torch.device) -> Tensor:
+def _moved(name: str, tensor: Tensor, device: torch.device, view: Tensor | None) -> Tensor:
     if nn.parameter.is_lazy(tensor):
         raise ValueError(f"{name} has no shape yet: run the module once on made-up input first")
     if type(tensor) is not nn.Parameter and issubclass(type(tensor), nn.Parameter):
@@ -118,7 +119,7 @@ def _moved(name: str, tensor: Tensor, device: torch.device) -> Tensor:
             f"{name} is a {type(tensor).__name__}, and its copy at a site would be a plain "
             "nn.Parameter: make it one, and mark it with an attribute"
         )
-    moved = tensor.detach().to(device, copy=True)
+    moved = tensor.detach().to(device, copy=True) if view is None else view
     return nn.Parameter(moved, tensor.requires_grad) if isinstance(tensor, nn.Parameter) else moved
 
 

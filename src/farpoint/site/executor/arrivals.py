@@ -11,6 +11,7 @@ session whose notes pass its quota by far is ended.
 import itertools
 import sys
 from collections import deque
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -32,6 +33,9 @@ _WEIGHINGS = 8
 """Notes are weighed when new ones have taken one part in so many of their limit."""
 _MARK_BYTES = 128
 
+Report = Callable[[type[errors.FarpointError], str, None], Failure]
+"""Tells the client of a failure, and gives it with its origin."""
+
 
 class _Awaited(msgspec.Struct, gc=False):
     cell: Cell
@@ -40,7 +44,8 @@ class _Awaited(msgspec.Struct, gc=False):
 
 
 class Arrivals:
-    def __init__(self, heap: Heap, site_name: str, queue: RoomQueue) -> None:
+    def __init__(self, heap: Heap, site_name: str, queue: RoomQueue, report: Report) -> None:
+        self._report = report
         self._next_ticket = -1
         """Of the receive that is being given room."""
         self._handed_bytes = 0
@@ -198,6 +203,9 @@ class Arrivals:
 
     def _fail(self, ticket: int, failure: Failure) -> None:
         cell = self._awaited.pop(ticket).cell
+        # One with no origin arose on the way, so the sender has not reported it.
+        if not failure.origin:
+            failure = self._report(type(failure.error()), failure.message, None)
         if cell.ticket == ticket:
             self._heap.put_failure({ticket: cell}, ticket, failure)
 

@@ -85,7 +85,7 @@ class Session:
         self._host = host
         config = host.config
         self.heap = Heap(config.name, host.room, config.session_memory_bytes)
-        self.arrivals = Arrivals(self.heap, config.name, host.room)
+        self.arrivals = Arrivals(self.heap, config.name, host.room, self._fail)
         self.replies = Replies(host, begin)
         self.replies.add(Welcome(site_build(), self.heap.quota_bytes))
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
