@@ -16,7 +16,7 @@ from farpoint.errors import ObjectLost
 from farpoint.site.catalogue import Embedded
 from farpoint.site.folders import Folders
 from farpoint.site.store import _copies, _repair
-from tests.steward.helpers import config_in, restore
+from tests.steward.helpers import back_up, config_in, restore
 from tests.steward.test_folders import OURS, is_whole, released_site, site_in, start
 from tests.steward.test_unfinished_erasures import VALUES, save, steward
 from tests.store import first_release, test_migration
@@ -314,3 +314,24 @@ def test_a_save_that_was_lost_at_a_withdrawal_is_checked_when_it_returns(steward
         path.write_bytes(content)
     steward.store.erase_again(key, steward.acts.purge)
     assert not files_holding(tmp_path, VALUES[1])
+
+
+@pytest.mark.parametrize("later", [[], [7]], ids=["as it was", "withdrawn from"])
+@pytest.mark.parametrize("copied", ["*", "*.manifest"])
+def test_a_backup_never_outranks_stores_on_which_its_withdrawals_were_repeated(
+    tmp_path, copied, later
+):
+    site = start(config := site_in(tmp_path / "site"))
+    back_up(config.stores, "monday")
+    for record in (1, 2, 3):
+        site.withdraw("chest", [record])
+    tuesday = shutil.copytree(config.stores[0], tmp_path / "tuesday")
+    restore(config.stores, ["monday", "empty"])
+    site = start(config)
+    if later:
+        site.withdraw("chest", later)
+    kept = OURS[[row for row in range(16) if row not in (1, 2, 3, *later)]]
+    bring(tuesday.glob(f"format-2/datasets/*/{copied}"), tuesday, config.stores[0], site.store)
+    for each in (site, start(config)):
+        assert torch.equal(each.store.open("chest").fields["x"], kept)
+    assert bool(files_holding(config.stores[0], OURS[7])) != bool(later)

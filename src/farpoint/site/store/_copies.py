@@ -74,7 +74,7 @@ from farpoint.site.store._writer import SegmentWriter
 
 _LOCK_DIGITS = 15
 _GENERATION_GAP = 1 << 20
-"""Erasures count up by one in between, so that repeating one on an old copy cannot promote it."""
+"""Erasures count up by one in between, so that repeating one cannot make up for an append."""
 _ARRIVAL_S_MAX = 3600
 """How long a copied file waits for the one that says what it is."""
 _NEW_NAMES = b"new names"
@@ -231,7 +231,8 @@ class Copies(Files):
         """Needs both locks."""
         old = manifest.description.records
         records = replace(old, withdrawals=(*old.withdrawals, tuple(ids)))
-        entry = replace(Entry.of(manifest), records=records)
+        generation = max(manifest.generation, known.generation if (known := self.entry()) else 0)
+        entry = replace(Entry.of(manifest), generation=generation, records=records)
         write_entry(self._catalogue, self.key, entry, urgent=True)
         return self._withdraw(manifest, records)
 
@@ -239,7 +240,12 @@ class Copies(Files):
         """Take these bytes out of the fields, and off the disks. Needs the manifest lock."""
         segment = secrets.token_hex(16)
         result = cut(old, spans, segment, lambda extent: self._read(old, extent))
-        manifest = self._signed(replace(result.manifest, description=new), old.generation + 1)
+        entry, generation = self.entry(), old.generation
+        # An old copy that now lacks nothing must outrank the backups that it has caught up with.
+        is_level = entry and entry.records == new.records and (spans or new.owner is None)
+        if entry and is_level and self._is_whole(old) and not result.manifest.stranded:
+            generation = max(generation, entry.generation)
+        manifest = self._signed(replace(result.manifest, description=new), generation + 1)
         with contextlib.ExitStack() as stack:
             files = []
             if result.runs:
