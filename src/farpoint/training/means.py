@@ -8,7 +8,8 @@ a mean if it treats each record alone, sums over them, and from then on only add
 
 import enum
 import math
-from collections.abc import Callable, Mapping
+import re
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -29,6 +30,12 @@ _SUMS = {"sum", "mean", "binary_cross_entropy", "binary_cross_entropy_with_logit
 _COPIES = {"_to_copy", "clone", "_unsafe_view"}
 _SCALINGS = {"mul", "div"}
 _LINEAR = {"add", "sub", "rsub", "neg", "sum", "mean", "stack", "cat"} | _COPIES | _SCALINGS
+_RANGES = ("arange", "linspace")
+_ALONG_ANY_AXIS = re.compile(
+    r"(add|b|badd|addb)?mm|(add)?mv|cat|stack|repeat|copy|fill|zero|where|masked_fill|embedding"
+    r"|index(_put)?|.*_like|new_.*|.*batch_norm.*|.*(loss|entropy).*|_to_copy|_unsafe_view"
+)
+"""They name no axis, and treat each record alone wherever the records lie."""
 
 
 class _Kind(enum.Enum):
@@ -49,6 +56,12 @@ class _Traced(NamedTuple):
         return _tensors(self.arguments)
 
     @property
+    def values(self) -> list[Any]:
+        """Its arguments, but for sizes, axes and options."""
+        kinds = {each.name: str(each.type) for each in self.operation._schema.arguments}
+        return tree_leaves([it for name, it in self.arguments.items() if "int" not in kinds[name]])
+
+    @property
     def name(self) -> str:
         return str(self.operation.overloadpacket.__name__).rstrip("_")
 
@@ -61,6 +74,8 @@ class _Whole(NamedTuple):
     batch: dict[str, Tensor]
     calls: list[_Traced]
     results: dict[str, Tensor]
+    few: Sequence[_Traced] = ()
+    """The same calls for a small batch."""
 
 
 class _NoMean(Exception):
@@ -127,7 +142,7 @@ def _doubt(
         kinds = {id(field): _Kind.EACH for field in whole.batch.values()}
         for small, large in zip(few, whole.calls, strict=True):
             _follow(small, large, kinds, count)
-        check(whole, kinds)
+        check(whole._replace(few=few), kinds)
     except _NoMean as reason:
         return str(reason)
     except Exception as error:
@@ -150,6 +165,16 @@ def _traced(
 def _check_results(whole: _Whole, kinds: Mapping[int, _Kind]) -> None:
     if {kinds.get(id(each)) for each in whole.results.values()} & {_Kind.POOLED, _Kind.POSITIONS}:
         raise _NoMean("it gives a sum over the records, or their positions")
+    for small, large in zip(whole.few, whole.calls, strict=True):
+        if large.name not in _RANGES and not all(map(_are_same, small.values, large.values)):
+            raise _NoMean(f"{large.name} computes with the number of records")
+
+
+def _are_same(one: Any, other: Any) -> bool:
+    if isinstance(one, Tensor):
+        is_unknown = not one.is_cpu or one.shape != other.shape
+        return is_unknown or bool(torch.allclose(one, other, 0, 0, equal_nan=True))
+    return not isinstance(one, int | float) or one == other
 
 
 def _check_divisors(whole: _Whole, kinds: Mapping[int, _Kind]) -> None:
@@ -192,7 +217,7 @@ def _follow(small: _Traced, large: _Traced, kinds: dict[int, _Kind], count: int)
     for few, whole in zip(small.results, large.results, strict=True):
         has_records = _records_axis(few, whole, count, name) is not None
         if _Kind.EACH in given and name.startswith("new_"):
-            kind = _Kind.CONSTANT
+            kind = _Kind.EACH if has_records else _Kind.CONSTANT
         elif _Kind.EACH in given and has_records:
             kind = _Kind.EACH
             if not is_view and _works_along_records(small, large, count, name):
@@ -201,10 +226,15 @@ def _follow(small: _Traced, large: _Traced, kinds: dict[int, _Kind], count: int)
             kind = _Kind.POOLED
             if name not in _SUMS and "_loss" not in name and not _is_spare(large, whole):
                 raise _NoMean(f"{name} combines the records, and is no sum")
-        elif has_records and (name in ("arange", "linspace") or _Kind.POSITIONS in given):
+        elif has_records and name == "lift_fresh":
+            raise _NoMean("it makes a value for each record in Python")
+        elif has_records and (name in _RANGES or _Kind.POSITIONS in given):
             kind = _Kind.POSITIONS
+        elif _Kind.POOLED in given:
+            kind = _Kind.POOLED
         else:
-            kind = _Kind.POOLED if _Kind.POOLED in given else _Kind.CONSTANT
+            # A sum of ones along the records would be their number, and a running sum their places.
+            kind = _Kind.EACH if has_records else _Kind.CONSTANT
         kinds[id(whole)] = kind
 
 
@@ -238,9 +268,27 @@ def _works_along_records(small: _Traced, large: _Traced, count: int, name: str) 
     first = large.operands[0]
     axis = _records_axis(small.operands[0], first, count, name)
     dims = tree_leaves([large.arguments.get(key) for key in ("dim", "dims")])
-    return name not in ("stack", "cat") and any(
-        dim is not None and dim % first.dim() == axis for dim in dims
-    )
+    if name not in ("stack", "cat") and any(dim is not None for dim in dims):
+        return any(dim is not None and dim % first.dim() == axis for dim in dims)
+    if axis is None or torch.Tag.pointwise in large.operation.tags:
+        return False
+    if _ALONG_ANY_AXIS.fullmatch(name):
+        return False
+    if (last := _last_axes(large)) is not None:
+        return axis >= first.dim() - last
+    # Pools, convolutions and the like take a batch along their first axis, and work along others.
+    return axis != 0
+
+
+def _last_axes(call: _Traced) -> int | None:
+    """How many it works along, if it is known to work along its operand's last axes."""
+    if "pad" in call.arguments:
+        return len(call.arguments["pad"]) // 2
+    if "normalized_shape" in call.arguments:
+        return len(call.arguments["normalized_shape"])
+    if call.name in ("triu", "tril") or "linalg" in call.name:
+        return 2
+    return int(axes[1]) if (axes := re.search(r"(?:pool|pad)(\d)d", call.name)) else None
 
 
 def _records_axis(few: Tensor, whole: Tensor, count: int, name: str) -> int | None:

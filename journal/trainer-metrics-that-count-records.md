@@ -1,0 +1,14 @@
+# A metric that counts or smooths records was measured in batches
+
+**How it showed.** A tester of the clients found it, with `summary_divides_by_the_wrong_count`. With `summary=torch.sum`, losses divided by
+`len(y)` gave 8.49 where one machine gives 0.531. A metric that pooled over neighbouring records was off too.
+
+**Cause.** The tracer let a number keep step with the records, which suits a mean and not a record's own value. It also took a call to treat
+records alone unless its `dim` named their axis, which pools, convolutions, pads and layer norms never do.
+
+**Fix.** For a record's own value, no number but a size may change with the count. A call with no `dim` must have the records where it takes its
+batch. A constant that has an entry for each record is followed like a record's value, since its sum is their count.
+
+**Test.** Ten cases of `test_so_is_a_record_s_value_that_depends_on_its_batch` fail without it.
+
+**Cost.** Such metrics are measured in one batch, which needs the memory.
