@@ -11,6 +11,7 @@ erasure, moved           withdrawing bytes; following the neighbours that this m
 migration                leaving format 1
 repair, scrub            mending copies from each other
 reader, cache, pager     an open dataset. `reader` is public, and apart because it loads PyTorch
+turning                  saving a large transposed view
 direct, derived          reading past the page cache; readers of casts and cohorts, public too
 """
 

@@ -40,7 +40,7 @@ class Incoming:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         fcntl.flock(self._descriptor, fcntl.LOCK_EX)
 
     def bypass_cache(self) -> None:
@@ -49,6 +49,10 @@ class Incoming:
 
     def write(self, offset: int, content: Chunk) -> None:
         write_all(self._descriptor, offset, content)
+
+    def read(self, offset: int, into: memoryview) -> None:
+        """The caller checks what it gets."""
+        os.preadv(self._descriptor, [into], offset)
 
     def finish(self, size_bytes: int) -> None:
         os.ftruncate(self._descriptor, size_bytes)
@@ -63,6 +67,10 @@ class Incoming:
             self._path.unlink(missing_ok=True)
         finally:
             os.close(self._descriptor)
+
+
+Scratch = Callable[[], contextlib.AbstractContextManager[Incoming]]
+"""Gives a file that never moves into place."""
 
 
 class Folder:

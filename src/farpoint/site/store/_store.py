@@ -119,8 +119,12 @@ class Store:
             timing=timing,
         ) as writer:
             on_start()
+            folder = self._disks.folders[0]
+            scratch = (
+                functools.partial(folder.labelled, provenance) if provenance else folder.incoming
+            )
             for field, values in fields.items():
-                for piece in _tensors.tensors_in(values):
+                for piece in _tensors.tensors_in(values, scratch):
                     writer.write(field, piece)
         return writer.description
 

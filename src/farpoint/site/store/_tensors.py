@@ -12,6 +12,7 @@ import torch
 
 from farpoint.errors import OperationFailed
 from farpoint.site.store._chunks import CHUNK_BYTES
+from farpoint.site.store._folder import Scratch
 from farpoint.site.store._manifest import contiguous
 from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import DTYPES, memory
@@ -31,7 +32,7 @@ class Streamed(Protocol):
     @property
     def layout(self) -> Layout: ...
 
-    def pieces(self) -> Iterator[torch.Tensor]:
+    def pieces(self, scratch: Scratch) -> Iterator[torch.Tensor]:
         """The elements in row-major order."""
 
 
@@ -53,8 +54,8 @@ def _layout(field: str, values: Values) -> Layout:
     )
 
 
-def tensors_in(values: Values) -> Iterator[torch.Tensor]:
-    return iter([values]) if isinstance(values, torch.Tensor) else values.pieces()
+def tensors_in(values: Values, scratch: Scratch) -> Iterator[torch.Tensor]:
+    return iter([values]) if isinstance(values, torch.Tensor) else values.pieces(scratch)
 
 
 def pieces(values: torch.Tensor) -> Iterator[memoryview]:

@@ -20,6 +20,7 @@ from farpoint.site.store._blocks import ALIGNMENT_BYTES
 from farpoint.site.store._cache import SMALL_IMAGE_BYTES_MAX, Cache
 from farpoint.site.store._chunks import new_buffer
 from farpoint.site.store._direct import Bypass
+from farpoint.site.store._folder import Scratch
 from farpoint.site.store._manifest import Description, Extent
 from farpoint.site.store._pager import (
     PAGING_BYTES_MIN,
@@ -31,6 +32,7 @@ from farpoint.site.store._pager import (
 )
 from farpoint.site.store._segment import Segment
 from farpoint.site.store._tensors import mapped
+from farpoint.site.store._turning import turned_pieces
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
 from farpoint.wire.limits import MIB
@@ -161,8 +163,11 @@ class StoredView:
                 done += piece.numel()
         return result
 
-    def pieces(self) -> Iterator[torch.Tensor]:
-        """Its elements in row-major order, in bounded memory."""
+    def pieces(self, scratch: Scratch | None = None) -> Iterator[torch.Tensor]:
+        """Its elements in row-major order, in bounded memory.
+
+        Without `scratch`, a large view whose rows lie among each other is read once for each piece.
+        """
         layout = self.layout
         if layout.span_bytes <= _PIECE_BYTES_MAX:
             yield self._span()
@@ -170,14 +175,21 @@ class StoredView:
         row = msgspec.structs.replace(layout, shape=layout.shape[1:], stride=layout.stride[1:])
         step_bytes = layout.stride[0] * layout.item_bytes
         if layout.shape[0] > 1 and row.span_bytes > step_bytes:
-            is_whole = layout.span_bytes <= _PIECES_BUDGET_BYTES
-            yield from [self._span()] if is_whole else self._paged_pieces()
+            if layout.span_bytes <= _PIECES_BUDGET_BYTES:
+                yield self._span()
+            elif scratch is None:
+                yield from self._paged_pieces()
+            else:
+                with scratch() as file:
+                    yield from turned_pieces(layout, self._span_of, file, _PIECE_BYTES_MAX)
             return
         rows = _PIECE_BYTES_MAX // max(step_bytes, row.span_bytes)
         for first in range(0, layout.shape[0], max(rows, 1)):
             shape = (min(rows, layout.shape[0] - first), *row.shape)
             part = msgspec.structs.replace(layout, shape=shape) if rows else row
-            yield from StoredView(self.reader, part, self.offset + first * step_bytes).pieces()
+            yield from StoredView(self.reader, part, self.offset + first * step_bytes).pieces(
+                scratch
+            )
 
     @property
     def paging_bytes(self) -> int:
@@ -212,6 +224,9 @@ class StoredView:
         if len(span):
             self.reader.read(self.offset, tensors.memory(span))
         return tensors.view(span, self.layout)
+
+    def _span_of(self, part: Layout, offset: int) -> torch.Tensor:
+        return StoredView(self.reader, part, self.offset + offset)._span()
 
     def _paged_pieces(self) -> Iterator[torch.Tensor]:
         """For rows that lie among each other, as those of a transposed field do."""
