@@ -1,4 +1,4 @@
-"""A checkpoint gives back each site's state as it was, and those of format 1 still open."""
+"""A checkpoint gives back each site's state as it was, and earlier formats still open."""
 
 import json
 from pathlib import Path
@@ -11,13 +11,15 @@ import torch.nn.functional as F
 from torch import nn
 
 from farpoint.training import checkpoints, digests
-from tests.training import one_machine, stateful
+from tests.training import journalled, one_machine, stateful
 from tests.training.one_machine import OneMachine, assert_same, cosine, network
 from tests.training.test_checkpoints import assert_goes_on, kept
 
 __all__ = ["kept"]
 FORMAT_1 = Path(__file__).parent / "format_1"
 """Written by the last release of that format after 7 steps: four files, and each site's part."""
+FORMAT_2 = Path(__file__).parent / "format_2"
+"""Written by release 0.2.0 after two epochs of `journalled.script`."""
 
 
 class Taught(nn.Module):
@@ -112,13 +114,14 @@ def test_complex_weights_are_saved(make_trainer, kept):
     )
 
 
-def as_if_written_here(name, session, wards):
+def as_if_written_here(name, session, wards, folder=FORMAT_1):
     """A fixture's fields, with the ids of this cluster's imports of the same records."""
-    fields = safetensors.torch.load_file(FORMAT_1 / f"{name}.safetensors")
-    index = json.loads(fields["index"].numpy().tobytes())
+    fields = safetensors.torch.load_file(folder / f"{name}.safetensors")
+    key = "index" if "index" in fields else "index:uint8"
+    index = json.loads(fields[key].numpy().tobytes())
     for site, pin in index["terms"]["pins"].items():
         pin[0] = session.sites[site].datasets()[wards].import_id
-    fields["index"] = torch.tensor(list(json.dumps(index).encode()), dtype=torch.uint8)
+    fields[key] = torch.tensor(list(json.dumps(index).encode()), dtype=torch.uint8)
     if fields.pop("checksum", None) is not None:
         fields["checksum"] = checkpoints._checksum(fields)
     return fields
@@ -180,3 +183,20 @@ def test_saves_of_format_1_resume_and_are_replaced(session, wards, make_trainer)
     assert_goes_on(make_trainer(scheduler=cosine, **given), average_every=3)
     assert make_trainer(scheduler=cosine, **given).step == 12
     assert "format-1@7-0123abcd" not in session.sites["site-00"].datasets()
+
+
+@pytest.mark.parametrize("where", ["researcher", "sites"])
+def test_a_checkpoint_of_format_2_resumes(session, wards, tmp_path, where):
+    if where == "sites":
+        for site in ("site-00", "site-01"):
+            fields = as_if_written_here(site, session, wards, FORMAT_2)
+            session.sites[site].save("format-2@6-0123abcd", fields)
+    else:
+        fields = as_if_written_here("file", session, wards, FORMAT_2)
+        safetensors.torch.save_file(fields, tmp_path / "run")
+    given = {"checkpoint": "format-2" if where == "sites" else tmp_path / "run"}
+    # Another release of PyTorch may issue other operations.
+    given |= {"checkpoint_at": where, "check_code": torch.__version__.startswith("2.13.")}
+    for epochs in (3, 4):
+        expected = pytest.approx(journalled.script(session, wards, epochs), rel=1e-3)
+        assert journalled.script(session, wards, epochs, **given) == expected

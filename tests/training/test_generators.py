@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import torch
 
+import farpoint as fp
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same
 
@@ -112,6 +113,8 @@ def test_a_generator_that_the_loss_owns_is_part_of_the_run(make_trainer, tmp_pat
     resumed = make_trainer(loss=flipping(owned(1)), checkpoint=tmp_path / "run")
     with pytest.raises(StopIteration):
         resumed.fit(12, stop_at_five)
-    resumed = make_trainer(loss=flipping(owned(2)), checkpoint=tmp_path / "run")
+    with pytest.raises(fp.SetupError, match="another state of the generator"):
+        make_trainer(loss=flipping(owned(2)), checkpoint=tmp_path / "run")
+    resumed = make_trainer(loss=flipping(owned(1)), checkpoint=tmp_path / "run")
     resumed.fit(12)
     assert resumed.losses == unbroken.losses

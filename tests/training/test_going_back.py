@@ -1,5 +1,6 @@
 """A report takes nothing back. Where training must go back, it does so as documented."""
 
+import collections
 import itertools
 import os
 from concurrent.futures import Future
@@ -320,3 +321,83 @@ def test_a_second_fault_in_the_recovery_from_a_withdrawal_is_outlived(
             trainer.fit(1000)
     trainer.fit(6)
     assert list(trainer.losses) == list(range(1, 7))
+
+
+def test_each_variable_gets_its_own_tensor_back(sites):
+    def loss(model, batch):
+        value, at = one_machine.loss(model, batch), batch["scans"].device
+        for _ in range(len(log) % 5):
+            value = value * 1
+        zero = value.detach() * 0
+        low[at], high[at] = low.get(at, 0) + zero + 1, high.get(at, 0) + zero + 100
+        log.append(low[at])
+        queues[at].append(low[at] * 1)
+        return value
+
+    def report(event):
+        if isinstance(event, fp.SiteLost):
+            seen.extend(each.item() for each in (low[first], high[first], *queues[first]))
+        elif event.step == 10 and sites.pids("site-01"):
+            sites.kill("site-01")
+
+    low, high, log, seen = {}, {}, [], []
+    queues = collections.defaultdict(lambda: collections.deque(maxlen=4))
+    with sites.connect() as session:
+        first = session.sites["site-00"].device
+        trainer_on(session, loss=loss, average_every=4, on_site_loss="continue").fit(16, report)
+    assert seen == [8, 800, 5, 6, 7, 8]
+
+
+def test_a_withdrawal_in_the_first_round_takes_the_variables_back_too(
+    cluster, session, make_trainer, tmp_path
+):
+    def make(**more):
+        def loss(model, batch):
+            if os.environ.pop("FARPOINT_TEST_WITHDRAWS", None):
+                cluster.withdraw("site-01", name, range(20))
+            value = mean(model, batch)
+            return value * given[value.device].lerp_(value.detach(), 0.1).clone()
+
+        mean = Mean(lambda _, batch: batch["scans"].device)
+        given = {x.device: torch.ones((), device=x.device) for x in session.sites.values()}
+        return make_trainer(dataset=name, loss=loss, average_every=3, **more)
+
+    one_machine.add_wards(cluster, name := "trainer-withdrawn-at-once")
+    trainer = make(checkpoint=tmp_path / "run")
+    os.environ["FARPOINT_TEST_WITHDRAWS"] = "1"
+    with pytest.raises(fp.ObjectLost, match="withdr"):
+        trainer.fit(6)
+    trainer.fit(6)
+    (resumed := make(checkpoint=tmp_path / "run")).fit(9)
+    (unbroken := make()).fit(9)
+    assert resumed.losses == unbroken.losses
+
+
+def test_so_does_a_site_that_is_lost_in_it(sites):
+    def loss(model, batch):
+        if next(calls) == 1:
+            sites.kill("site-01")
+        return mean(model, batch)
+
+    calls, mean = itertools.count(), Mean(lambda _, batch: batch["scans"].device)
+    with sites.connect() as session:
+        trainer = trainer_on(session, loss=loss, on_site_loss="continue")
+        trainer.fit(5)
+        assert trainer.sites == ["site-00", "site-02"] and len(trainer.losses) == 5
+
+
+@pytest.mark.parametrize("look", ["evaluate", "model"])
+def test_a_look_between_fits_outlives_a_site(sites, tmp_path, look):
+    def script(session, steps, **more):
+        given = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", **more}
+        (trainer := trainer_on(session, **given)).fit(4)
+        if sites.pids("site-01"):
+            sites.kill("site-01")
+        answer = getattr(trainer, look)()
+        trainer.fit(steps)
+        assert_same(trainer, expected.fit(steps))
+        return answer if look == "evaluate" else answer[1].running_mean.tolist()
+
+    (expected := OneMachine(scheduler=cosine).fit(4)).drop("site-01")
+    with sites.connect() as session:
+        assert script(session, 6) == script(session, 8, sites=["site-00", "site-02"])

@@ -1,7 +1,9 @@
 """What `loss` and `forward` change in Python resumes with the weights, whatever holds it."""
 
 import collections
+import contextlib
 import dataclasses
+import functools
 import io
 import random
 import types
@@ -14,6 +16,7 @@ import tqdm
 from torch import nn
 
 import farpoint as fp
+from farpoint.training import untouched
 from tests.training import one_machine
 
 STEPS = 12
@@ -474,3 +477,53 @@ def test_an_iterator_resumes_and_evaluate_does_not_draw_from_it(make_trainer, tm
     unbroken.fit(STEPS + 2)
     (resumed := make(checkpoint=tmp_path / "run")).fit(STEPS + 2)
     assert resumed.losses == unbroken.losses
+
+
+@pytest.mark.parametrize("size", [None, 8])
+def test_evaluate_leaves_a_cache_that_is_in_use_as_it_was(make_trainer, size):
+    def script(evaluates):
+        scale, phase = functools.lru_cache(size)(lambda _: torch.rand(()).item()), 0
+        counter = functools.lru_cache(size)(lambda _: one_machine.Counting())
+        trainer = make_trainer(loss=lambda *given: counter(0)(*given) * scale(phase))
+        trainer.fit(2)
+        phase = 1
+        if evaluates:
+            trainer.evaluate()
+        trainer.fit(4)
+        return trainer.losses
+
+    assert script(True) == script(False)
+
+
+def test_evaluate_raises_if_a_full_cache_has_dropped_a_random_entry(make_trainer):
+    for draw in (len, lambda _: random.random()):
+        scale = functools.lru_cache(1)(draw)
+        trainer = make_trainer(loss=scaled(lambda scans, scale=scale: scale(scans.shape)))
+        trainer.fit(2)
+        with contextlib.nullcontext() if draw is len else pytest.raises(fp.OperationFailed):
+            trainer.evaluate()
+
+
+@pytest.mark.parametrize("zeros", [np.zeros, torch.zeros])
+def test_or_has_written_to_an_array_that_is_too_large_to_copy(make_trainer, monkeypatch, zeros):
+    def factor(_):
+        counts[0] += 1
+        return 1.0
+
+    counts = zeros(100)
+    monkeypatch.setattr(untouched, "COPIED_BYTES_MAX", 50)
+    with pytest.raises(fp.OperationFailed, match="counts was written to"):
+        make_trainer(loss=scaled(factor)).evaluate()
+
+
+@pytest.mark.parametrize("update", [lambda mean, new: mean.lerp_(new, 0.3), through_data])
+def test_evaluate_undoes_the_first_write_to_a_tensor_at_a_site(session, make_trainer, update):
+    def script(evaluates):
+        means = {x.device: torch.ones((), device=x.device) for x in session.sites.values()}
+        trainer = make_trainer(loss=scaled(lambda x: update(means[x.device], x.mean()).clone()))
+        if evaluates:
+            trainer.evaluate()
+        trainer.fit(2)
+        return trainer.losses
+
+    assert script(True) == script(False)

@@ -390,3 +390,13 @@ def test_a_metric_that_is_no_mean_is_refused_for_free(make_trainer, metric):
 def test_bad_privacy_settings_are_refused(wrong):
     with pytest.raises(ValueError, match=f"{next(iter(wrong))} is"):
         fp.Privacy(**{"epsilon": 8, "passes": 1, "clip": 1} | wrong)
+
+
+def test_runs_that_take_turns_spend_no_more_than_they_say(make_trainer, session, dataset):
+    privacy = fp.Privacy(epsilon=2, passes=2, clip=1, evaluations=0)
+    trainers = [make_trainer(privacy=privacy, batch_size=16, sites=["site-00"]) for _ in range(2)]
+    with pytest.raises(fp.ReleaseRefused, match="cut short"):
+        for step, each in itertools.product(range(2, 13, 2), trainers):
+            each.fit(step)
+    spent = session.sites["site-00"].private(dataset).budget().spent
+    assert 0 < spent <= 1.001 * sum(each.spending.cost for each in trainers)

@@ -308,17 +308,6 @@ def test_catching_up_computes_nothing_and_skips_plain_python(make_trainer, tmp_p
     assert_same(resumed, OneMachine().fit(41))
 
 
-def test_unseeded_initial_weights_resume_with_a_word(make_trainer, tmp_path, caplog):
-    def unseeded():
-        return nn.Sequential(nn.utils.parametrizations.spectral_norm(nn.Linear(12, 2)))
-
-    make_trainer(first := unseeded(), checkpoint=tmp_path / "run").fit(4)
-    (resumed := make_trainer(unseeded(), checkpoint=tmp_path / "run")).fit(8)
-    (unbroken := make_trainer(first)).fit(8)
-    assert plain(resumed.model()) == plain(unbroken.model())
-    assert "began with other values" in caplog.text
-
-
 def test_a_sweep_over_pytorch_s_seed_is_refused(make_trainer, tmp_path):
     def make(seed):
         torch.manual_seed(seed)

@@ -100,12 +100,16 @@ class Session:
         self._wait_for_all()
         self._courier.raise_unseen()
 
-    def synchronize_at(self, sites: Iterable[str]) -> None:
-        """As `synchronize`, for the sites of these names alone."""
+    def unseen_failures(self) -> frozenset[str]:
+        """Names for the failures that have been reported so far, and that nobody has seen."""
+        return self._courier.unseen_origins()
+
+    def synchronize_at(self, sites: Iterable[str], besides: frozenset[str] = frozenset()) -> None:
+        """As `synchronize`, for the sites of these names alone. It leaves `besides` unseen."""
         names = {self.sites[name].name for name in sites}
         for waiter in self._mark([each for each in self._places() if each.stream.site in names]):
             self._courier.wait(waiter)
-        self._courier.raise_unseen(sites=names)
+        self._courier.raise_unseen(sites=names, besides=besides)
 
     def reopen(self, site: Site | str) -> Site:
         """Start afresh at a site. Old pointers stay dead, and its generator needs a new seed."""

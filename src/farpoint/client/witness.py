@@ -29,7 +29,7 @@ from torch import Tensor
 from farpoint import errors
 from farpoint.client.devices import place_of
 from farpoint.client.plans import Plan
-from farpoint.client.pointer import location_of, point_at
+from farpoint.client.pointer import Pointer, location_of, point_at
 from farpoint.client.record_function import Function, name_and_writes, record
 from farpoint.client.site_streams import nowhere
 from farpoint.client.transport import issue
@@ -102,10 +102,12 @@ class Kept:
 
     def whole(self) -> Tensor | None:
         """All its bytes, unless it has been dropped."""
-        if (storage := self._storage()) is None:
-            return None
-        layout = Layout.contiguous("uint8", (max(storage.size_bytes, 0),))
-        return point_at(storage, tensors.interned(layout))
+        return None if (storage := self._storage()) is None else _bytes_in(storage)
+
+
+def _bytes_in(storage: Storage) -> Tensor:
+    layout = Layout.contiguous("uint8", (max(storage.size_bytes, 0),))
+    return point_at(storage, tensors.interned(layout))
 
 
 class _Section(issue.Relay):
@@ -417,6 +419,18 @@ class Witness:
         """In the order of their first use."""
         known = {location_of(each)[0] for each in besides}
         return [kept for storage, kept in list(self._kept.items()) if storage not in known]
+
+    def kept_of(self, tensor: Tensor) -> Kept | None:
+        return self._kept.get(location_of(tensor)[0])
+
+    @staticmethod
+    def bytes_of(tensor: Tensor) -> Tensor:
+        """All those of its storage."""
+        return _bytes_in(location_of(tensor)[0])
+
+    @staticmethod
+    def is_at_a_site(tensor: Tensor) -> bool:
+        return isinstance(tensor, Pointer)
 
     def replace(self, tensor: Tensor, value: Tensor) -> bool:
         """Give a tensor and all its views the storage of `value`, which must not be used again.

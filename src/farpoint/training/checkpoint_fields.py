@@ -12,8 +12,9 @@ from farpoint.training.digests import Digest
 from farpoint.training.roster import log
 from farpoint.training.state import Frozen, Snapshot, refuse_to_save
 
-FORMAT = 2
-"""Format 1 has no lineage and no journal, and its files hold typed tensors."""
+FORMAT = 3
+"""Format 1 has no lineage and no journal, and its files hold typed tensors. Format 2 has fewer
+kinds of entries in its journal."""
 _LAYOUT = ("format", "step", "common", "members", "sites", "parts", "lineage")
 """An index's other entries are the snapshot's notes."""
 
@@ -62,7 +63,7 @@ def copies_of_fields(
 
 def index_of(fields: Mapping[str, Tensor], source: str) -> Any:
     index = json.loads(fields["index"].cpu().numpy().tobytes())
-    if index["format"] not in (1, FORMAT):
+    if index["format"] not in (1, 2, FORMAT):
         raise fp.SetupError(f"{source} has format {index['format']}: use the release that wrote it")
     return index
 

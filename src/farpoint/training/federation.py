@@ -123,6 +123,10 @@ class Federation:
     def settings_digest(self) -> int:
         return xxhash.xxh3_64_intdigest(repr([member.groups() for member in self.members]).encode())
 
+    def outer_settings_digest(self) -> int:
+        groups = [x for each in self.members if each.outer for x in each.outer[0].param_groups]
+        return xxhash.xxh3_64_intdigest(repr([each | {"params": 0} for each in groups]).encode())
+
     def _differentiate_and_descend(self, past: fp.Witness.Account | None) -> list[Tensor]:
         settings, learners = self._settings, [member.learner for member in self.members]
         for learner in learners:

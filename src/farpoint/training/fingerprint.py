@@ -8,7 +8,7 @@ import contextlib
 import enum
 import sys
 import types
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -17,22 +17,39 @@ import xxhash
 from torch import Tensor, nn
 
 import farpoint as fp
-from farpoint.training.reachable import is_own_function, is_plain, mentioned_by, reachable
+from farpoint.training.reachable import (
+    Edge,
+    edges,
+    is_own_function,
+    is_plain,
+    mentioned_by,
+    reachable,
+)
 
 _FETCHED_ELEMENTS_MAX = 4096
 """Enough for class weights that are kept at a site."""
 
 
+UNKNOWN = "unknown"
+_ITERATING = frozenset(("items", "values"))
+
+
 class Fingerprint:
-    def __init__(self, model: nn.Module, *, at_sites: bool = True, **functions: Any) -> None:
-        self._roots = {**functions, "model": model}
+    def __init__(
+        self, model: nn.Module, is_given: Callable[[Tensor], bool] | None = None, **functions: Any
+    ) -> None:
+        """`is_given` is for a metric, and chooses the tensors that count. Nothing else checks a
+        metric, so more of its dicts' entries count too.
+        """
+        self._roots, self._is_of_metric = {**functions, "model": model}, is_given is not None
         self._weights = {id(each) for each in (*model.parameters(), *model.buffers())}
         found = self._relevant()
-        self._tensors = {
-            path: of_tensor(each)
-            for path, each in found.items()
-            if isinstance(each, Tensor) and (at_sites or each.is_cpu)
-        }
+        self._tensors: dict[str, str] = {}
+        for path, each in found.items():
+            if isinstance(each, Tensor) and (not is_given or is_given(each)):
+                self._tensors[path] = digest = of_tensor(each)
+                if not digest.startswith("#") and fp.Witness.is_at_a_site(each):
+                    self._tensors[f"{path} (its sums)"] = _of_sums(each)
         self._others = _described(found)
 
     def at_start(self) -> dict[str, str]:
@@ -44,13 +61,29 @@ class Fingerprint:
         return self._tensors | dict(sorted(self._others.items() & now.items()))
 
     def _relevant(self) -> dict[str, Any]:
-        found = reachable(self._roots)
+        found = reachable(
+            self._roots, _with_walked_dicts(self._roots) if self._is_of_metric else None
+        )
         mentioned = mentioned_by(found)
         return {
             path: value
             for path, value, keys in found
             if keys <= mentioned and id(value) not in self._weights
         }
+
+
+def _with_walked_dicts(roots: Mapping[str, Any]) -> Callable[[Any], list[Edge]]:
+    """All entries of a dict count if the code may loop over it, or spells none of its keys."""
+    mentioned = mentioned_by(reachable(roots))
+
+    def edges_of(value: Any) -> list[Edge]:
+        own = [] if is_plain(value) else list(edges(value))
+        is_spelt = any(key in mentioned for _, _, key in own) and mentioned.isdisjoint(_ITERATING)
+        if isinstance(value, dict) and not is_spelt:
+            return [(step, child, None) for step, child, _ in own]
+        return own
+
+    return edges_of
 
 
 def _described(found: Mapping[str, Any]) -> dict[str, str]:
@@ -94,6 +127,19 @@ def of_tensor(tensor: Tensor) -> str:
                 .tobytes()
             )
     return f"{tensor.dtype} {list(tensor.shape)}"
+
+
+def _of_sums(tensor: Tensor) -> str:
+    """For one that is large or may not leave. The weights tell one order from another."""
+    with contextlib.suppress(fp.FarpointError):
+        values = tensor.detach().abs() if tensor.is_complex() else tensor.detach()
+        rows = torch.atleast_2d(values[..., None]).flatten(1).sum(1, dtype=torch.float64)
+        weights = torch.linspace(1, 2, len(rows), dtype=torch.float64, device=rows.device)
+        sums = [fp.fetch(each.sum()) for each in (rows * weights, rows.square())]
+        failures = [each.exception() for each in sums]
+        if not any(failures):
+            return _digest(" ".join(f"{each.result().item():.9g}" for each in sums).encode())
+    return UNKNOWN
 
 
 def _digest(content: bytes) -> str:

@@ -32,6 +32,8 @@ class Stepped(_Entry, tag=0):
     is_reported: bool = False
     of_report: fp.Witness.Account | None = None
     """Only if its report used the run's tensors, or a loss cut it short."""
+    outer_settings: int | None = None
+    """The same digest for the outer optimizers. Format 2 has none."""
 
 
 class Regrouped(_Entry, tag=1):
@@ -43,6 +45,8 @@ class Regrouped(_Entry, tag=1):
     made: dict[str, fp.Witness.Account]
     """Of making a newcomer's model and optimizer."""
     is_whole: bool = False
+    undoes_python: bool = False
+    """Whether the variables went back to what they were before the first step."""
 
 
 class Told(_Entry, tag=2):
@@ -81,7 +85,13 @@ class Probed(_Entry, tag=7):
     account: fp.Witness.Account
 
 
-Entry = Stepped | Regrouped | Told | Adjusted | FitBegan | Failed | Restored | Probed
+class Compared(_Entry, tag=8):
+    """A checkpoint was begun. These are the digests of the tensors that steps only read."""
+
+    digests: dict[str, str]
+
+
+Entry = Stepped | Regrouped | Told | Adjusted | FitBegan | Failed | Restored | Probed | Compared
 
 
 class Look(msgspec.Struct, array_like=True):

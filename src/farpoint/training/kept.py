@@ -5,7 +5,7 @@ The witness knows them from the operations that made or wrote them, wherever Pyt
 """
 
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import torch
 from torch import Tensor
@@ -17,45 +17,67 @@ from farpoint.training.state import Frozen
 
 _PART = "kept "
 _TENSORS_A_PART = 256
-_COMPARED_BYTES_MAX = 16 << 20
 
 Kept = fp.Witness.Kept
+Named = Callable[[], Mapping[str, Tensor]]
+"""Gives the tensors that variables hold now, by their paths."""
 
 
 class Copies:
     """Of those that later steps may write to or replace. They stay at their sites."""
 
-    def __init__(self, witness: fp.Witness, known: list[Tensor]) -> None:
+    def __init__(self, witness: fp.Witness, known: list[Tensor], named: Named = dict) -> None:
         living = [each for each in _of_steps(witness, known) if not each.is_missing]
         newest = {(each.device, each.role): each for each in living if each.is_made}
-        self._witness, self._calls = witness, witness.calls
-        self._copies: list[tuple[Kept, Tensor]] = []
+        self._witness, self._calls, self._named = witness, witness.calls, named
+        self._copies: dict[Kept, Tensor] = {}
         for kept in dict.fromkeys([*(x for x in living if x.is_written), *newest.values()]):
             with contextlib.suppress(*LOSSES):
                 if (whole := kept.whole()) is not None:
-                    self._copies.append((kept, whole.clone()))
+                    self._copies[kept] = whole.clone()
+        self._held = {path: x.detach() for path, x in (named() if newest else {}).items()}
 
     def restore(self, known: list[Tensor]) -> None:
         """A tensor that has taken another's place, as in `x = x + 1`, gets that one's value."""
-        dropped, pairs = {}, []
-        for kept, copy in self._copies:
-            if kept.whole() is None:
-                dropped[kept] = copy
-            elif kept.is_written:
-                pairs.append((kept, copy))
-        made = _of_steps(self._witness, known) if dropped else []
-        later = [each for each in made if each.is_made and each.call > self._calls]
+        made = [each for each in _of_steps(self._witness, known) if each.is_made]
+        values, unclear = self._by_variables(set(made)) if self._held else ({}, [])
+        dropped = [each for each in self._copies if each.whole() is None]
+        later = [x for x in made if x.call > self._calls and x not in values and x not in unclear]
         for device in {each.device for each in dropped}:
             olds, news = ([x for x in own if x.device == device] for own in (dropped, later))
-            alike, unclear = _matched(olds, news)
-            pairs += [(new, dropped[old]) for old, new in alike]
-            if unclear:
-                with self._witness.dry():
-                    for each in unclear:
-                        each.is_hollow = True
-        for kept, copy in pairs:
+            alike, others = _matched(olds, news)
+            values |= {new: self._copies[old] for old, new in alike}
+            unclear += others
+        values = {kept: copy for kept, copy in self._copies.items() if kept.is_written} | values
+        # All are copied first, since an entry of a queue may get the value of another.
+        copies = {}
+        for kept, value in values.items():
             with contextlib.suppress(*LOSSES):
-                _fill(self._witness, kept, copy.clone())
+                copies[kept] = value.clone()
+        for kept, copy in copies.items():
+            _fill(self._witness, kept, copy)
+        if unclear:
+            with self._witness.dry():
+                for each in unclear:
+                    each.is_hollow = True
+
+    def _by_variables(self, made: set[Kept]) -> tuple[dict[Kept, Tensor], list[Kept]]:
+        """The values for those that variables hold now, and those for which there is none."""
+        witness = self._witness
+        earlier: dict[Kept, dict[Kept | str, Tensor]] = {}
+        for path, tensor in self._named().items():
+            if (new := witness.kept_of(tensor)) and new in made and path in self._held:
+                held = self._held[path]
+                earlier.setdefault(new, {})[witness.kept_of(held) or path] = held
+        values, unclear = {}, []
+        for new, olds in earlier.items():
+            (old, held), *others = olds.items()
+            value = self._copies[old] if old in self._copies else witness.bytes_of(held)
+            if others or value.device != new.device or len(value) != new.role[2]:
+                unclear += [new] if others or old is not new else []
+            elif old is not new:
+                values[new] = value
+        return values, unclear
 
 
 def for_checkpoint(
@@ -67,7 +89,7 @@ def for_checkpoint(
     for kept, whole in _leaving(each for each in witness.kept(known) if each.device in sites):
         if kept.is_made or kept.is_written:
             values[sites[kept.device]].append((kept.name, whole))
-        elif len(whole) <= _COMPARED_BYTES_MAX:
+        else:
             digests[kept.name] = Digest([whole])
     parts = {
         site: {
@@ -81,6 +103,17 @@ def for_checkpoint(
 
 def has_made(witness: fp.Witness, known: list[Tensor]) -> bool:
     return any(each.is_made or each.is_written for each in _of_steps(witness, known))
+
+
+def has_failed(witness: fp.Witness, tensors: Iterable[Tensor]) -> bool:
+    """Whether a loss has reached one that steps made or wrote, at a site that still answers."""
+    probes = []
+    for each in tensors:
+        if (kept := witness.kept_of(each)) and (kept.is_made or kept.is_written):
+            with contextlib.suppress(*LOSSES):
+                probes += [] if kept.is_missing else [fp.fetch(witness.bytes_of(each)[:1])]
+    failures = [probe.exception() for probe in probes]
+    return any(isinstance(each, LOSSES) for each in failures)
 
 
 def are_among(parts: Iterable[str]) -> bool:
@@ -122,12 +155,10 @@ def copy_over(
 def _matched(olds: list[Kept], news: list[Kept]) -> tuple[list[tuple[Kept, Kept]], list[Kept]]:
     """Pairs that stand for the same, and the new ones that could stand for several.
 
-    Roles differ where steps issue other operations, as with random flips. Order then decides.
+    Order decides, since roles shift where steps issue other operations, as with random flips.
     """
-    by_role, roles = {each.role: each for each in olds}, {each.role for each in news}
-    pairs, unclear = [(by_role[new.role], new) for new in news if new.role in by_role], []
-    olds = [each for each in olds if each.role not in roles]
-    news = [each for each in news if each.role not in by_role]
+    pairs: list[tuple[Kept, Kept]] = []
+    unclear = []
     for kind in {each.role[::2] for each in olds}:
         some, others = (
             sorted((x for x in own if x.role[::2] == kind), key=lambda x: (x.call, x.role))
@@ -135,8 +166,11 @@ def _matched(olds: list[Kept], news: list[Kept]) -> tuple[list[tuple[Kept, Kept]
         )
         if len(some) == len(others):
             pairs += zip(some, others, strict=True)
-        else:
-            unclear += others
+            continue
+        by_role = {each.role: each for each in some}
+        pairs += [(by_role[new.role], new) for new in others if new.role in by_role]
+        if by_role.keys() - {each.role for each in others}:
+            unclear += [each for each in others if each.role not in by_role]
     return pairs, unclear
 
 

@@ -17,6 +17,7 @@ from torch import Tensor, nn
 
 import farpoint as fp
 from farpoint.training.federation import Federation, parts_for
+from farpoint.training.fingerprint import UNKNOWN, Fingerprint
 from farpoint.training.journal import Look
 from farpoint.training.kept_local import named_tensors
 from farpoint.training.member import Member
@@ -27,13 +28,14 @@ from farpoint.training.state import Snapshot, decoded, encoded
 from farpoint.training.timeline import Timeline
 
 ROOM_BYTES_IN_A_FILE, ROOM_BYTES_AT_SITES = 256 << 20, 16 << 20
+_COMPLETE = _ANY = ""
 _CPU = torch.device("cpu")
 
 
 class Looks:
-    def __init__(self, looks: list[Look], room_bytes: int, *, is_strict: bool) -> None:
+    def __init__(self, looks: list[Look], room_bytes: int) -> None:
         """It adds to the journal's own list."""
-        self._all, self._is_strict, self._has_warned = looks, is_strict, False
+        self._all, self._has_warned = looks, False
         self.room_bytes = room_bytes - sum(len(each.result or b"") for each in looks)
         self._unasked: dict[int, list[Look]] = {}
         self._asked: dict[int, list[Look]] = {}
@@ -71,9 +73,22 @@ class Looks:
         self.keep(look)
 
     def _answers(self, saved: Look, asked: Look) -> bool:
-        shared = saved.code.keys() & asked.code.keys() if self._is_strict else ()
-        is_same_code = all(saved.code[path] == asked.code[path] for path in shared)
-        return saved.call == asked.call and is_same_code and asked.line in ("", saved.line)
+        is_same = saved.call == asked.call and asked.line in ("", saved.line)
+        return is_same and _is_same_code(saved.code, asked.code)
+
+
+def code_of(fingerprint: Fingerprint) -> dict[str, str]:
+    """After the call. Whatever that has changed matches any value."""
+    return dict.fromkeys([_COMPLETE, *fingerprint.at_start()], _ANY) | fingerprint.lasting()
+
+
+def _is_same_code(saved: dict[str, str], asked: dict[str, str]) -> bool:
+    """Format 2 kept only some paths. Another release of Python has its own for code."""
+    paths = [{x.partition(" (its code, in ")[0] for x in each} for each in (saved, asked)]
+    if _COMPLETE in saved and paths[0] != paths[1] | {_COMPLETE}:
+        return False
+    shared = (path for path in saved.keys() & asked.keys() if saved[path] != _ANY)
+    return all(saved[path] == asked[path] != UNKNOWN for path in shared)
 
 
 def calling_line() -> str:

@@ -3,7 +3,8 @@
 They last for as long as the site takes part. Going back and resuming change only their values.
 """
 
-from collections.abc import Mapping, Sequence
+import contextlib
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -20,7 +21,7 @@ from farpoint.training.state import Frozen, load_groups, load_moments, tensors_a
 
 class Member:
     def __init__(self, recipe: Recipe, site: "fp.Site", model: nn.Module) -> None:
-        self.site = site
+        self.site, given = site, _hooks_of(model)
         self.learner = (PrivateLearner if recipe.settings.privacy else Learner)(recipe, model)
         self._keep_local = recipe.settings.keep_local
         self._first_trained = [each for each in self.learner.held if each.requires_grad]
@@ -35,6 +36,8 @@ class Member:
         self.scheduler = recipe.scheduler(self.learner.optimizer) if recipe.scheduler else None
         if isinstance(self.scheduler, ReduceLROnPlateau):
             raise ValueError("ReduceLROnPlateau would wait for a metric: use a schedule by steps")
+        self.makers_hooks = _hooks_of(model) - given
+        """Their ids. A newcomer gets its own from the makers, and so no copy of these."""
 
     @classmethod
     def made(cls, recipe: Recipe, site: "fp.Site", like: "Member | None") -> "Member":
@@ -144,10 +147,38 @@ def _copy_for(device: torch.device, like: Member | None, template: nn.Module) ->
     copies = {id(each): each for each in loose}
     copies |= {id(each): each.detach().to(device) for each in allowed}
     fp.section("model", False)
-    model = renaming(device, copy_on(source, device, copies), like.site.device)
+    with _without_hooks(source, like.makers_hooks):
+        model = renaming(device, copy_on(source, device, copies), like.site.device)
     for parameter, given in zip(model.parameters(), template.parameters(), strict=False):
         parameter.requires_grad_(given.requires_grad)
     return model
+
+
+def _hook_tables(model: nn.Module) -> list[dict[int, Any]]:
+    tables = [
+        x for layer in model.modules() for k, x in vars(layer).items() if k.endswith("_hooks")
+    ]
+    for each in model.parameters():
+        tables += [each._backward_hooks, each._post_accumulate_grad_hooks]
+    return [each for each in tables if isinstance(each, dict)]
+
+
+def _hooks_of(model: nn.Module) -> set[int]:
+    return {key for table in _hook_tables(model) for key in table}
+
+
+@contextlib.contextmanager
+def _without_hooks(model: nn.Module, ids: set[int]) -> Iterator[None]:
+    whole = [(table, dict(table)) for table in _hook_tables(model) if ids & table.keys()]
+    try:
+        for table, _ in whole:
+            for key in ids & table.keys():
+                del table[key]
+        yield
+    finally:
+        for table, hooks in whole:
+            table.clear()
+            table.update(hooks)
 
 
 def _replace_buffer(model: nn.Module, old: Tensor, new: Tensor) -> None:

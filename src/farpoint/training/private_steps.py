@@ -1,6 +1,7 @@
 """Gradients and metrics under the private grant, where a site runs each record alone."""
 
 import math
+import weakref
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
@@ -21,6 +22,8 @@ _FLAG = 0.5
 """What a record adds to say that it was measured. More would take room from its values."""
 _DEVIATIONS = 6
 """Noise alone goes this far once in a billion times."""
+_turns: "weakref.WeakKeyDictionary[fp.Site, dict[str, object]]" = weakref.WeakKeyDictionary()
+"""For each dataset, the run that last summed over it."""
 
 
 class PrivateLearner(Learner):
@@ -50,6 +53,16 @@ def planned_spending(settings: Settings, datasets: Collection[Records]) -> Spend
     steps_per_pass = min(math.ceil(max(counts) / (settings.batch_size or max(counts))), *counts)
     deltas = [each.info.budget.delta for each in datasets if each.info.budget]
     return Spending.planned(settings.privacy, min(deltas, default=accounting.DELTA), steps_per_pass)
+
+
+def take_turn(datasets: Collection[Records], run: object) -> bool:
+    """False if another run came between. A site counts passes for the session, not for a run."""
+    is_unbroken = True
+    for each in datasets:
+        turns = _turns.setdefault(each.site, {})
+        is_unbroken &= turns.get(each.selection.dataset) is run
+        turns[each.selection.dataset] = run
+    return is_unbroken
 
 
 def check_budgets(datasets: Collection[Records], cost: float, purpose: str) -> None:

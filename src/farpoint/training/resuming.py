@@ -18,10 +18,12 @@ from farpoint.training import format_1_state, kept
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.journal import (
     Adjusted,
+    Compared,
     Entry,
     Failed,
     FitBegan,
     Journal,
+    Look,
     Probed,
     Regrouped,
     Restored,
@@ -36,7 +38,7 @@ from farpoint.training.state import Frozen, Moment, Snapshot, decoded, encoded
 from farpoint.training.timeline import Timeline
 
 READ_ONLY = "tensors that are only read"
-"""The name of a checkpoint's note with their digests."""
+"""The name of a checkpoint's note with their digests, in format 2."""
 _UNKNOWN = fp.Witness.Account(is_whole=True)
 
 
@@ -78,7 +80,7 @@ class Resumption:
     @property
     def is_at_end(self) -> bool:
         left = range(self._position, len(self._entries))
-        return all(isinstance(self._entries[at], FitBegan) for at in left)
+        return all(isinstance(self._entries[at], FitBegan | Compared) for at in left)
 
     @property
     def is_over(self) -> bool:
@@ -96,7 +98,12 @@ class Resumption:
         self.has_begun = True
         while self._goes_on(steps):
             try:
-                if event := self._until_reported(steps, show):
+                if isinstance(compared := self._entries[self._position], Compared):
+                    # The sites compute these digests, so it is no part of a dry block.
+                    if self._compare(compared.digests):
+                        compared.digests = {}
+                    self._position += 1
+                elif event := self._until_reported(steps, show):
                     entry = self._entries[self._position - 1]
                     assert isinstance(entry, Stepped | Told)
                     yield event, entry, self._position
@@ -129,6 +136,14 @@ class Resumption:
             self._refuse_report(step)
         aside.is_dry = False
 
+    def lack_of(self, look: Look, *, is_known: bool) -> Exception:
+        reason = "has no room for its result" if is_known else "is of a run that made no such call"
+        return fp.SetupError(
+            f"{look.call.partition('(')[0]} was called at step {look.step}, and {self.title}, "
+            f"which is of step {self.start.step}, {reason}. Fit to that step first, or leave the "
+            "call out while `trainer.is_catching_up`"
+        )
+
     def _refuse_report(self, step: int) -> None:
         with self._timeline.changing():
             raise fp.SetupError(
@@ -139,10 +154,9 @@ class Resumption:
 
     def last_snapshot(self) -> Snapshot:
         """The checkpoint, to go on from now. Raises if the script gave other tensors to read."""
-        timeline, digests = self._timeline, self.start.notes.get(READ_ONLY, {})
-        if kept.differs(timeline.witness, timeline.known_tensors(), digests):
-            with timeline.changing():
-                self._differs("the value of a tensor at a site that loss reads")
+        timeline = self._timeline
+        self._compare(self.start.notes.get(READ_ONLY, {}))
+        timeline.forget_first_round()
         if self._to_restore:
             with timeline.changing():
                 lacking = self._restore(self._to_restore)
@@ -157,6 +171,13 @@ class Resumption:
         timeline.finite_step, self._position = self.start.step, len(self._entries)
         moment = Moment(len(timeline.journal.entries), -1, 0, has_settings=True)
         return dataclasses.replace(self.start, moment=moment)
+
+    def _compare(self, digests: dict[str, str]) -> bool:
+        timeline = self._timeline
+        if differs := kept.differs(timeline.witness, timeline.known_tensors(), digests):
+            with timeline.changing():
+                self._differs("the value of a tensor at a site that loss reads")
+        return differs
 
     def _objects(self) -> dict[str | None, dict[str, Any]]:
         recipe, members = self._timeline.recipe, self._timeline.members
@@ -223,7 +244,7 @@ class Resumption:
 
     def _until_reported(self, steps: int, show: Callable[[Event], None]) -> Event | None:
         with self._dry():
-            while self._goes_on(steps):
+            while self._goes_on(steps) and not isinstance(self._entries[self._position], Compared):
                 entry, event = self._take_next()
                 if event:
                     show(event)
@@ -260,11 +281,14 @@ class Resumption:
 
     def _step(self, entry: Stepped) -> StepDone | None:
         timeline, federation = self._timeline, self._timeline.federation
-        timeline.steps_issued += 1
+        timeline.begin_step()
         settings, step = federation.settings_digest(), federation.step + 1
         if entry.account and settings != entry.settings:
             self._differs(f"the optimizer's settings, such as its learning rate, in step {step}")
-        entry.settings = settings
+        outer_settings = federation.outer_settings_digest()
+        if entry.account and entry.outer_settings not in (None, outer_settings):
+            self._differs(f"the outer optimizer's settings in step {step}")
+        entry.settings, entry.outer_settings = settings, outer_settings
         if entry.account or self._runs_blind:
             self._run_python(entry, step)
         else:

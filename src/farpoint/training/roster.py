@@ -19,8 +19,9 @@ log = logging.getLogger("farpoint.trainer")
 
 class Roster:
     def __init__(self, session: "fp.Session", names: Iterable[str]) -> None:
-        """The session's other sites are no concern of the run."""
+        """The session's other sites are no concern of the run, and nor are its earlier failures."""
         self._session, self._names = session, list(names)
+        self._earlier = session.unseen_failures()
         self._calls: dict[str, tuple[float, Future[Tensor]]] = {}
         """When each absent site was last called, and its answer."""
         self._refusals: dict[str, type] = {}
@@ -60,12 +61,15 @@ class Roster:
         while self._calls:
             self._session.reopen(self._calls.popitem()[0])
 
+    def synchronize(self, names: Iterable[str]) -> None:
+        self._session.synchronize_at(names, besides=self._earlier)
+
     def settle(self, kinds: tuple[type[Exception], ...] = LOSSES) -> None:
         """Wait for the work that a failure cut short, and count its failures as seen."""
         self.hang_up()
         while True:
             with contextlib.suppress(*kinds):
-                return self._session.synchronize_at(self._names)
+                return self.synchronize(self._names)
             # Raises if it is the session itself that has ended.
             self._session.synchronize_at(())
 

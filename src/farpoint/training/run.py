@@ -11,7 +11,7 @@ import math
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 from torch import Tensor
 
@@ -22,13 +22,13 @@ from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.federation import Federation
 from farpoint.training.federation import not_finite as sites_not_finite
 from farpoint.training.issued import Pace, fetch_losses
-from farpoint.training.journal import FitBegan, Stepped, Told
+from farpoint.training.journal import Compared, FitBegan, Stepped, Told
 from farpoint.training.learner import Recipe
 from farpoint.training.privacy import Spending
-from farpoint.training.private_steps import check_budgets
+from farpoint.training.private_steps import check_budgets, take_turn
 from farpoint.training.records import Records
 from farpoint.training.reporting import Reporter, Stopped
-from farpoint.training.resuming import READ_ONLY, Resumption
+from farpoint.training.resuming import Resumption
 from farpoint.training.roster import LOSSES, Roster, log
 from farpoint.training.saving import Saving
 from farpoint.training.side_by_side import at_each
@@ -47,6 +47,7 @@ MODEL_CHANGED = "the model has state in Python"
 """The name of a checkpoint's note."""
 
 Watch = Callable[[Event], None]
+T = TypeVar("T")
 
 
 class Run:
@@ -71,7 +72,7 @@ class Run:
         self._keeps_one_copy = outlives_sites and model_bytes >= ONE_COPY_BYTES_MIN
         self._pace, self._reporter = Pace(), Reporter()
         self._show: Watch = lambda _: None
-        self._is_fitting = False
+        self._is_fitting, self._turn = False, object()
         self._aside: fp.Witness.Aside | None = None
         """That of the report which is running."""
         self._untold: deque[SiteLost | SiteReturned] = deque()
@@ -138,6 +139,17 @@ class Run:
         self._check_whole()
         return self.federation
 
+    def looking(self, look: Callable[[], T]) -> T:
+        """Between fits it outlives a site as a `fit` would. A report is called again instead."""
+        while True:
+            try:
+                return look()
+            except LOSSES as loss:
+                traceback.clear_frames(loss.__traceback__)
+                may_go_on = self._outlives_sites and not (self._is_fitting or self.resumption)
+                if not (may_go_on and self._leave_out_lost()):
+                    raise
+
     def pay_for_evaluation(self, datasets: Sequence[Records]) -> float:
         """Gives its noise. The sites count the rest of a pass that it interrupts as another."""
         assert self.spending
@@ -149,6 +161,7 @@ class Run:
         check_budgets(datasets, spending.evaluation_noise**-2, "an evaluation")
         self._check_finite()
         self._spend(spending)
+        take_turn(datasets, self._turn)
         if interrupts:
             self.federation.paid_until = 0
         return spending.evaluation_noise
@@ -245,13 +258,15 @@ class Run:
             self.timeline.confirm_now()
         self.federation.generators.put_away()
         self.roster.hang_up()
-        self._session.synchronize_at(self.federation.names)
+        self.roster.synchronize(self.federation.names)
         self.timeline.restore_point.settle(waits=True)
 
     def _take_step(self) -> None:
         timeline = self.timeline
-        if self.spending and self.step >= self.federation.paid_until:
-            self._pay_for_pass()
+        if self.spending:
+            is_unbroken = take_turn(timeline.datasets.values(), self._turn)
+            if not is_unbroken or self.step >= self.federation.paid_until:
+                self._pay_for_pass()
         timeline.unreported.append(timeline.issue())
         # Losses that travel together fail together, and a lost site must not take earlier ones.
         if self._outlives_sites or self.step % self._pace.steps_together == 0:
@@ -275,6 +290,8 @@ class Run:
             timeline.rounds.confirm(ahead=ROUNDS_AHEAD_MAX + self._recipe.settings.delay)
             self._report_losses(STEPS_AHEAD_MAX)
         timeline.restore_point.settle(waits=False)
+        if timeline.restore_point.is_past_the_start:
+            timeline.forget_first_round()
         self._take_back_returned()
 
     @property
@@ -366,11 +383,12 @@ class Run:
         self._settings.clear()
         sites = {each.site.device: each.site.name for each in members}
         more, digests = kept.for_checkpoint(timeline.witness, timeline.known_tensors(), sites)
+        if digests:
+            timeline.note(Compared(digests))
         outlines = map(looks.outline_of, (members[0].learner.model, self._recipe.model))
         notes: dict[str, Any] = {
             "terms": self._saving.terms(),
             "spending": spending and dataclasses.asdict(spending),
-            READ_ONLY: digests,
             MODEL_CHANGED: next(outlines) != next(outlines),
         }
         parts = {site: own | more[site] for site, own in snapshot.parts.items()}

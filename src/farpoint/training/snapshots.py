@@ -106,6 +106,10 @@ class RestorePoint:
     def is_old(self) -> bool:
         return time.monotonic() > self._due_s
 
+    @property
+    def is_past_the_start(self) -> bool:
+        return self._snapshot is not None and self._snapshot.step > 0
+
     def successor(self, snapshot: Snapshot) -> Unconfirmed:
         parts = next(iter(snapshot.parts.values())).values()
         size_bytes = sum(segment.nbytes for part in parts for segment in part.at_site)

@@ -1,6 +1,7 @@
 """What makes a run the same run, so that one never goes on from another's checkpoint."""
 
 import dataclasses
+import re
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -9,12 +10,14 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 import farpoint as fp
+from farpoint.training import unseeded
 from farpoint.training.batches import batch_size_for
 from farpoint.training.changes import built_on
-from farpoint.training.fingerprint import of_tensor
-from farpoint.training.kept_local import not_kept
+from farpoint.training.fingerprint import UNKNOWN, of_tensor
+from farpoint.training.kept_local import named_tensors, not_kept
 from farpoint.training.learner import Recipe, held_by
 from farpoint.training.records import Pin, Records, Selection
+from farpoint.training.replication import copy_on
 from farpoint.training.roster import log
 from farpoint.training.state import Snapshot
 
@@ -24,9 +27,9 @@ Terms = dict[str, Any]
 _PINS = "pins"
 CODE, CONDITION = "code", "what where computes"
 _INITIAL, GENERATORS = "initial values", "initial states of generators"
+UNSEEDED = "generators that were unseeded"
 _SEED = "seed of the initial values"
-_CHOSEN_SEED_MAX = 1 << 32
-"""The seed that PyTorch draws for a process is larger, except once in millions of times."""
+_DRAWN = "laws of the unseeded initial values"
 _BY_COUNT = ("records", "batch sizes")
 _EARLIER_SETTINGS: Terms = {
     "privacy": None,
@@ -60,12 +63,10 @@ def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> T
     for name, term in by_site.items():
         terms[name] = saved.get(name, {}) | {site: term(each) for site, each in datasets.items()}
     terms[_INITIAL] = saved.get(_INITIAL) or {name: of_tensor(each) for name, each in tensors}
-    terms[_SEED] = saved.get(_SEED, None if saved else _chosen_seed())
+    terms[_SEED] = saved.get(_SEED, None if saved else unseeded.chosen_seed())
+    # None stands for a run that began in a release which did not look.
+    terms[_DRAWN] = saved.get(_DRAWN) if _INITIAL in saved else unseeded.laws_of(dict(tensors))
     return terms
-
-
-def _chosen_seed() -> int | None:
-    return torch.initial_seed() if torch.initial_seed() < _CHOSEN_SEED_MAX else None
 
 
 def pins_in(saved: Terms, selections: Mapping[str, Selection]) -> dict[str, Pin]:
@@ -81,8 +82,14 @@ def pins_in(saved: Terms, selections: Mapping[str, Selection]) -> dict[str, Pin]
 def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], source: str) -> None:
     """A checkpoint of an earlier release lacks some terms, and gains them when it is replaced."""
     saved = _EARLIER_SETTINGS | saved
+    if unknown := [path for path, value in terms.get(CODE, {}).items() if value == UNKNOWN]:
+        raise fp.SetupError(
+            f"{source} may be of another run: {unknown[0]} cannot be compared, since nothing about "
+            "that tensor may leave its site. Give check_code=False if it has the same values"
+        )
     smaller = {site for site, each in datasets.items() if each.has_withdrawals}
-    for name in [name for name in terms if name in saved and name not in (_PINS, _INITIAL, _SEED)]:
+    apart = (_PINS, _INITIAL, _SEED, _DRAWN)
+    for name in [name for name in terms if name in saved and name not in apart]:
         old, new = saved[name], terms[name]
         if isinstance(old, dict) and isinstance(new, dict):
             keys = (old.keys() & new.keys()) - (smaller if name in _BY_COUNT else set())
@@ -105,33 +112,44 @@ def check_same(saved: Terms, terms: Terms, datasets: Mapping[str, Records], sour
 
 
 def check_same_start(start: Snapshot, model: nn.Module, source: str) -> None:
-    """A script that is run again may draw other initial weights, and then they mean nothing."""
-    saved = start.notes["terms"].get(_INITIAL, {})
-    tensors = dict([*model.named_parameters(), *model.named_buffers()])
+    """Initial values may differ only where both runs drew them alike, without a seed."""
+    saved = start.notes["terms"]
+    digests, tensors = saved.get(_INITIAL, {}), dict(named_tensors(model))
     other = [
-        name for name, each in tensors.items() if name in saved and saved[name] != of_tensor(each)
+        name for name, x in tensors.items() if name in digests and digests[name] != of_tensor(x)
     ]
-    buffers = [name for name, _ in model.named_buffers()]
-    refused = other if not any(tensors[name].requires_grad for name in other) else []
-    if not refused and set(other) & set(buffers):
-        # One that training never changed, such as a class weight, is a setting.
-        last = next(iter(start.parts.values()))["buffers"].thawed(torch.device("cpu"))
-        pairs = zip(buffers, last, strict=False)
-        refused = [name for name, each in pairs if name in other and of_tensor(each) == saved[name]]
-    seeds = {start.notes["terms"].get(_SEED), _chosen_seed()}
-    if len(seeds) == 2 and None not in seeds:
-        refused = refused or other
+    if not other:
+        return
+    now = unseeded.laws_of(tensors) if saved.get(_SEED) is None else {}
+    before = now if (laws := saved.get(_DRAWN)) is None else laws
+    drawn = {x for x in now.keys() & before.keys() if now[x].is_close(unseeded.Law(*before[x]))}
+    refused = [name for name in other if name not in drawn]
+    if refused and drawn.intersection(other):
+        refused = [name for name in refused if not _follows(name, drawn, model)]
     if refused:
         raise fp.SetupError(
-            f"{source} is of a run that differs in the model's {refused[0]}. Use another "
-            "checkpoint to start afresh, or give check_code=False to go on with its values"
+            f"{source} is of a run that differs in the model's {refused[0]}, and the two are not "
+            "both unseeded draws. Use another checkpoint to train the given weights, or give "
+            "check_code=False to go on with the checkpoint's"
         )
-    if other:
-        log.warning(
-            "%s is of a run that began with other values of %s%s, and training goes on with its "
-            "weights. To train the given ones, use another checkpoint",
-            *(source, other[0], f" and {len(other) - 1} more tensors" if other[1:] else ""),
-        )
+    unknown = "" if laws is not None else ", though it cannot be verified that those were drawn too"
+    log.warning(
+        "%s is of a run that began with other values of %s. This script draws them without a "
+        "seed, so training goes on with the checkpoint's weights%s",
+        *(source, other[0], unknown),
+    )
+
+
+def _follows(name: str, drawn: set[str], model: nn.Module) -> bool:
+    """Whether a normalisation of drawn weights has computed this tensor from them."""
+    tensors = dict(named_tensors(model))
+    for norm, direction in (("_g", "_v"), (".original0", ".original1")):
+        if name.endswith(norm) and (weight := name.removesuffix(norm) + direction) in drawn:
+            values, shape = tensors[weight].detach(), tensors[name].shape
+            return torch.allclose(values.square().sum_to_size(shape).sqrt(), tensors[name])
+    stem = re.sub(r"(\.\d+\.)?_[uv]$", "", name)
+    is_estimate = name in dict(model.named_buffers()) and stem != name
+    return is_estimate and not drawn.isdisjoint([f"{stem}_orig", f"{stem}.original"])
 
 
 def check_same_records(
@@ -153,6 +171,8 @@ def check_same_records(
 
 def _optimization(recipe: Recipe) -> Terms:
     """The optimizer and the schedule as they start, from a trial on the CPU."""
+    # The maker may edit the model that it is given.
+    recipe = dataclasses.replace(recipe, model=copy_on(recipe.model, torch.device("cpu")))
     optimizer = recipe.optimizer(recipe.model)
     names = {id(parameter): name for name, parameter in recipe.model.named_parameters()}
     groups = {

@@ -11,12 +11,13 @@ import contextlib
 import functools
 import gc
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any
 
 from torch import Tensor
 
 import farpoint as fp
-from farpoint.training import kept
+from farpoint.training import kept, named
 from farpoint.training.federation import Federation, parts_for, sites_not_finite_in
 from farpoint.training.issued import Issued
 from farpoint.training.journal import Adjusted, Entry, Journal, Probed, Regrouped, Stepped
@@ -27,6 +28,7 @@ from farpoint.training.roster import LOSSES, Roster
 from farpoint.training.snapshots import Parts, RestorePoint, Rounds, States, Unconfirmed
 from farpoint.training.stand_ins import cohort_of
 from farpoint.training.state import Frozen, Moment, Snapshot, frozen
+from farpoint.training.untouched import found_from, undoing
 
 READ_BYTES_MAX = 256 << 20
 """Of the values that a run's steps read. Its checkpoint keeps them."""
@@ -66,6 +68,8 @@ class Timeline:
         """Those of `loss` for steps that were dropped, until an event has told of them."""
         self.steps_per_pass = steps_per_pass
         self._loss_calls = 0
+        self._first: tuple[Callable[[], None], named.FirstWrites] | None = None
+        """What undoes the first round's Python, until that round is confirmed."""
         self._roster, self._is_saved = roster, is_saved
         self._outlives_sites, self._keeps_one_copy = outlives_sites, keeps_one_copy
         self._tear: tuple[type[Exception], str] | None = None
@@ -95,6 +99,29 @@ class Timeline:
     def known_tensors(self) -> list[Tensor]:
         return [each for member in self.members.values() for each in member.tensors()]
 
+    def roots(self) -> dict[str, Any]:
+        """What leads to the variables that steps use."""
+        models = {f"model at {name}": each.learner.model for name, each in self.members.items()}
+        return {"loss": self.recipe.loss, "scheduler": self.recipe.scheduler, **models}
+
+    def named_tensors(self) -> dict[str, Tensor]:
+        """Those at the sites that are no member's state."""
+        known = set(map(id, self.known_tensors()))
+        return {k: x for k, x in named.site_tensors(self.roots()).items() if id(x) not in known}
+
+    def begin_step(self) -> None:
+        """A tensor that the first round makes has no earlier value, so its variable goes back."""
+        if not self.step:
+            tensors = {} if self.witness.is_dry else self.named_tensors()
+            self._first = (
+                undoing(found_from(self.roots())),
+                named.FirstWrites(self.witness, tensors),
+            )
+        self.steps_issued += 1
+
+    def forget_first_round(self) -> None:
+        self._first = None
+
     def aside(self, serial: int, past: fp.Witness.Account | None) -> fp.Witness.Aside:
         return fp.Witness.Aside(self.witness, serial, past, self.known_tensors)
 
@@ -102,10 +129,11 @@ class Timeline:
         self.check_whole()
         self.federation.check_optimizers()
         entry = Stepped(None, self.federation.settings_digest() if self._is_saved else 0)
+        entry.outer_settings = self.federation.outer_settings_digest() if self._is_saved else None
         calls = self.witness.calls
         with self.changing():
             try:
-                self.steps_issued += 1
+                self.begin_step()
                 losses = self.federation.advance()
             finally:
                 if self.witness.calls > calls:
@@ -184,6 +212,8 @@ class Timeline:
         datasets = [self.datasets[name] for name in self.names]
         cohorts = {each.site.name: cohort_of(each) for each in datasets}
         entry = Regrouped(start.moment.position if start and start.moment else None, cohorts, {})
+        if start and not start.step and self._first:
+            entry.undoes_python = kept.has_failed(self.witness, self.named_tensors().values())
         self.note(entry)
         with self.changing():
             self.regroup(start, datasets, entry)
@@ -214,6 +244,11 @@ class Timeline:
         self.members = {name: earlier[name] for name in names if name in earlier}
         if start:
             self._set_back(start)
+        if entry.undoes_python and self._first:
+            undo, writes = self._first
+            undo()
+            writes.undo_those_of_steps()
+            self.extra_calls = 0
         holders = list(self.members.values())
         for site in (each.site for each in datasets if each.site.name not in self.members):
             self._admit(site, holders[0] if holders else None, start, entry)
@@ -284,7 +319,9 @@ class Timeline:
             kept.copy_over(self.witness, self.known_tensors(), like.site.device, site.device)
 
     def _snapshot_of(self, parts: Parts) -> Snapshot:
-        copies = None if self.witness.is_dry else kept.Copies(self.witness, self.known_tensors())
+        copies = None
+        if not self.witness.is_dry:
+            copies = kept.Copies(self.witness, self.known_tensors(), self.named_tensors)
         moment = Moment(len(self.journal.entries), self.steps_issued, self._loss_calls, copies)
         return Snapshot(self.step, parts, moment=moment)
 

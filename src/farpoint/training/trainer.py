@@ -37,6 +37,7 @@ from farpoint.training.journal import Look
 from farpoint.training.kept_local import Choice, named_tensors, names_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.link_watch import LinkBound, LinkWatch
+from farpoint.training.named import FirstWrites
 from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.reachable import Found
@@ -167,6 +168,10 @@ class Trainer(Generic[M]):
                 run_terms = terms.terms_of(self._recipe, datasets, saved)
             draws = saved.get(terms.GENERATORS, owned_generators.states_of(found))
             run_terms[terms.GENERATORS] = draws
+            unseeded = saved.get(terms.UNSEEDED)
+            if terms.GENERATORS not in saved:
+                unseeded = owned_generators.unseeded_among(found)
+            run_terms[terms.UNSEEDED] = unseeded
             saving = Saving(
                 keeper, checkpoint_every, lambda: run_terms | {terms.CODE: code.lasting()}
             )
@@ -182,7 +187,7 @@ class Trainer(Generic[M]):
                 terms.check_same_records(pins, datasets, is_strict=check_code)
                 if check_code:
                     terms.check_same_start(start, template, keeper.title)
-                owned_generators.restore(found, draws, keeper.title)
+                owned_generators.restore(found, draws, unseeded, keeper.title, is_strict=check_code)
         spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
         self._saving, self._has_said_spending = saving, False
         self._link_watch = LinkWatch(settings, checkpoint_every if keeper else None)
@@ -193,9 +198,7 @@ class Trainer(Generic[M]):
         )
         is_at_sites = isinstance(keeper, checkpoints.AtSites)
         room_bytes = looks.ROOM_BYTES_AT_SITES if is_at_sites else looks.ROOM_BYTES_IN_A_FILE
-        self._looks = looks.Looks(
-            self._run.timeline.journal.looks, room_bytes, is_strict=check_code
-        )
+        self._looks = looks.Looks(self._run.timeline.journal.looks, room_bytes)
         self._has_fitted = self._has_told_step = False
         self._skipped_to = 0
         """The step to which a look before the first `fit` had to catch up."""
@@ -309,22 +312,29 @@ class Trainer(Generic[M]):
         call = f"evaluate{names, looks.rows_text(rows), local_statistics, bound}"
         functions = {"metric": metric, "summary": summary, "where": where}
         call += str([name for name, each in functions.items() if each])
-        code = Fingerprint(nn.Identity(), at_sites=False, **functions) if self._saving else None
+        code = Fingerprint(nn.Identity(), self._is_given, **functions) if self._saving else None
         look = self._look(call, code.at_start() if code else {})
         is_paid = self._recipe.settings.privacy is not None
         if (saved := self._recalled(look, is_paid=is_paid)) is not None:
             answers: dict[str, Any] = msgspec.msgpack.decode(saved)
             return answers
-        federation = self._to_look_at(in_full=is_paid or (not metric and self._loss_has_state))
-        datasets = self._to_evaluate(dataset, rows, where)
-        try:
-            answers = self._measured(federation, datasets, metric, summary, bound, local_statistics)
-        except fp.FarpointError:
-            # One cause fails many operations. The session must not raise the rest at a later fit.
-            self._run.roster.settle((fp.FarpointError,))
-            raise
+
+        def measure() -> dict[str, Any]:
+            in_full = is_paid or (not metric and self._loss_has_state)
+            federation = self._to_look_at(in_full=in_full)
+            datasets = self._to_evaluate(dataset, rows, where)
+            try:
+                return self._measured(
+                    federation, datasets, metric, summary, bound, local_statistics
+                )
+            except fp.FarpointError:
+                # One cause fails many operations. The session must not raise the rest at a fit.
+                self._run.roster.settle((fp.FarpointError,))
+                raise
+
+        answers = self._run.looking(measure)
         if code and not self.is_catching_up:
-            look.code, look.result = code.lasting(), looks.encoded_numbers(answers)
+            look.code, look.result = looks.code_of(code), looks.encoded_numbers(answers)
             self._looks.keep(look)
             if is_paid:
                 # So that a script which is run again does not pay again.
@@ -345,11 +355,7 @@ class Trainer(Generic[M]):
         if (saved := self._recalled(look, is_paid=False)) is not None:
             model = looks.decoded_model(saved, self._federation.members[0])
         else:
-            federation = self._to_look_at(in_full=False)
-            local = self._recipe.settings.keep_local if name else ()
-            model = consensus.fetched(
-                federation, local, federation.names.index(name) if name else 0
-            )
+            model = self._run.looking(lambda: self._fetched(name))
             if self._saving and not self.is_catching_up:
                 look.result = looks.encoded_model(model, self._looks.room_bytes)
                 self._looks.keep_model(look)
@@ -369,6 +375,22 @@ class Trainer(Generic[M]):
     def _step(self) -> int:
         return start.step if (start := self._unbegun) else self._run.step
 
+    def _fetched(self, site: str | None) -> Any:
+        federation = self._to_look_at(in_full=False)
+        if site and site not in federation.names:
+            raise fp.ObjectLost(f"{site} was lost, and with it its own model")
+        local = self._recipe.settings.keep_local if site else ()
+        return consensus.fetched(federation, local, federation.names.index(site) if site else 0)
+
+    def _is_given(self, tensor: Tensor) -> bool:
+        """Whether it is the script's. The run's own have no values while it catches up."""
+        if not fp.Witness.is_at_a_site(tensor):
+            return True
+        timeline = self._run.timeline
+        own = timeline.witness.kept_of(tensor)
+        is_of_steps = own is not None and (own.is_made or own.is_written)
+        return not is_of_steps and id(tensor) not in map(id, timeline.known_tensors())
+
     def _look(self, call: str, code: dict[str, str]) -> Look:
         is_first = self._saving and not self._has_fitted and not self._step
         return Look(self._step, call, code, looks.calling_line() if is_first else "")
@@ -379,7 +401,9 @@ class Trainer(Generic[M]):
         if self._unbegun and not self._has_told_step:
             # The very line that measured the untrained model does so again.
             first = Look(0, look.call, look.code, looks.calling_line())
-            if (saved := self._looks.recall(first, again=False)) and saved.result:
+            if resumption and (saved := self._looks.recall(first, again=False)):
+                if not saved.result:
+                    raise resumption.lack_of(first, is_known=True)
                 return saved.result
         if not resumption or self._unbegun:
             saved = self._looks.recall(look, again=False) if is_paid else None
@@ -389,12 +413,7 @@ class Trainer(Generic[M]):
             return saved.result
         if resumption.is_at_end:
             return None
-        reason = "has no room for its result" if saved else "is of a run that made no such call"
-        raise fp.SetupError(
-            f"{look.call.partition('(')[0]} was called at step {look.step}, and "
-            f"{resumption.title}, which is of step {resumption.start.step}, {reason}. Fit to that "
-            "step first, or leave the call out while `trainer.is_catching_up`"
-        )
+        raise resumption.lack_of(look, is_known=saved is not None)
 
     def _to_look_at(self, *, in_full: bool) -> Federation:
         """Before the first `fit`, a checkpoint's tensors serve, unless Python's state matters."""
@@ -453,10 +472,12 @@ class Trainer(Generic[M]):
     def _keeping_tensors(self) -> Iterator[None]:
         timeline = self._run.timeline
         copies = kept.Copies(timeline.witness, timeline.known_tensors())
+        writes = FirstWrites(timeline.witness, timeline.named_tensors())
         try:
             yield
         finally:
             copies.restore(timeline.known_tensors())
+            writes.undo()
 
     def _spending(self, privacy: Privacy, spent: Any, datasets: list[Records]) -> Spending:
         recipe = self._recipe

@@ -8,9 +8,11 @@ import argparse
 import contextlib
 import copy
 import functools
+import gc
 import io
 import operator
 import random
+import re
 import threading
 import types
 import weakref
@@ -20,8 +22,10 @@ from typing import Any
 
 import numpy as np
 import torch
+import xxhash
 from torch import Tensor
 
+import farpoint as fp
 from farpoint.training.reachable import (
     PLAIN,
     Edge,
@@ -29,11 +33,12 @@ from farpoint.training.reachable import (
     edges,
     is_opaque,
     is_own,
+    is_own_function,
     names_in,
     reachable,
 )
 
-_COPIED_BYTES_MAX = 64 << 20
+COPIED_BYTES_MAX = 64 << 20
 _OF_THE_WORLD = (
     *(io.IOBase, threading.Thread, threading.Condition),
     *(type(threading.Lock()), type(threading.RLock())),
@@ -42,24 +47,47 @@ _OF_THE_WORLD = (
 _DEPTH_OF_THE_WORLD = 3
 _OF_THE_RESEARCHER = (types.SimpleNamespace, argparse.Namespace, torch.nn.Module)
 _ABSENT = object()
+_DRAWS = re.compile("rand|rng|normal|uniform|choice|shuffle|perm|sample|bernoulli|nomial|poisson")
 
 Undo = Callable[[], object]
 
 
+class _LastingChangeError(Exception):
+    pass
+
+
 def found_from(roots: Mapping[str, Any]) -> list[Found]:
-    return reachable(roots, _edges)
+    return reachable(roots, all_edges)
 
 
 @contextlib.contextmanager
 def untouched(found: list[Found]) -> Iterator[None]:
-    undos = [
-        undo for each in found if not isinstance(each.value, PLAIN) for undo in _undos(each.value)
-    ]
+    """Raises afterwards if something that training reads could not be set back."""
+    undo = undoing(found)
     try:
         yield
     finally:
-        for undo in undos:
-            undo()
+        undo()
+
+
+def undoing(found: list[Found]) -> Callable[[], None]:
+    """The function sets back whatever has changed since this call."""
+    undos = [(x.path, y) for x in found if not isinstance(x.value, PLAIN) for y in _undos(x.value)]
+
+    def undo_all() -> None:
+        lasting = []
+        for path, undo in undos:
+            try:
+                undo()
+            except _LastingChangeError as change:
+                lasting.append(f"{path} {change}")
+        if lasting:
+            raise fp.OperationFailed(
+                f"a call of loss that is no step cannot be undone, so later steps may differ: "
+                f"{lasting[0]}. Give evaluate a metric that leaves it alone"
+            )
+
+    return undo_all
 
 
 def iterator_among(found: list[Found]) -> str | None:
@@ -74,11 +102,13 @@ def iterator_among(found: list[Found]) -> str | None:
     return next(paths, None)
 
 
-def _edges(value: Any) -> list[Edge]:
+def all_edges(value: Any) -> list[Edge]:
     if isinstance(value, dict):
         return [(f"[{_short(key)}]", each, None) for key, each in list(value.items())]
     if isinstance(value, deque | set | frozenset):
         return [("[...]", each, None) for each in list(value)]
+    if isinstance(value, functools._lru_cache_wrapper):
+        return [*edges(value), *[("(...)", each, None) for each in _results_in(value)]]
     if _has_attributes(value):
         # All of them, so that a note of a hook is never set back without the hook.
         return [*edges(value), *[(f".{k}", each, None) for k, each in list(vars(value).items())]]
@@ -125,13 +155,48 @@ def _undos(value: Any) -> Iterator[Undo]:
         yield functools.partial(setattr, value.bit_generator, "state", value.bit_generator.state)
     elif type(value) is random.Random:
         yield functools.partial(value.setstate, value.getstate())
-    elif isinstance(value, functools._lru_cache_wrapper) and not value.cache_info().currsize:
-        yield value.cache_clear
+    elif isinstance(value, functools._lru_cache_wrapper):
+        yield functools.partial(_take_out_of, value, dict(_entries_of(value)))
     if _has_attributes(value):
         yield functools.partial(_refill_mapping, vars(value), list(vars(value).items()))
     if is_own(type(value)):
         slots = (x for base in type(value).__mro__ for x in vars(base).values())
         yield from _of_names(value, [x.__name__ for x in slots if _is_slot(x)])
+
+
+def _entries_of(cache: Any) -> dict[Any, Any]:
+    """The cache's own dict, which has a result or a link to one for each key."""
+    size, held = cache.cache_info().currsize, gc.get_referents(cache)
+    # The results of a bounded one come before it.
+    dicts = (x for x in reversed(held) if type(x) is dict and x is not vars(cache))
+    return next(each for each in dicts if len(each) == size)
+
+
+def _results_in(cache: Any) -> list[Any]:
+    entries = _entries_of(cache)
+    if cache.cache_info().maxsize is None:
+        return list(entries.values())
+    held = gc.get_referents(cache)
+    return held[: next(at for at, each in enumerate(held) if each is entries)]
+
+
+def _take_out_of(cache: Any, before: dict[Any, Any]) -> None:
+    """A bounded cache copes with a key that has gone from its dict."""
+    entries = _entries_of(cache)
+    if not before:
+        return cache.cache_clear()  # type: ignore[no-any-return]
+    if cache.cache_info().maxsize is None:
+        return _refill_mapping(entries, list(before.items()))
+    is_whole = all(entries.get(key) is link for key, link in before.items())
+    for key in entries.keys() - before.keys():
+        del entries[key]
+    if not is_whole and _may_draw(cache.__wrapped__):
+        raise _LastingChangeError("has dropped a random entry to make room, and needs more")
+
+
+def _may_draw(function: Any) -> bool:
+    codes = [x.value.__code__ for x in reachable({"": function}) if is_own_function(x.value)]
+    return any(_DRAWS.search(name) for code in codes for name in code.co_names)
 
 
 def _is_slot(member: Any) -> bool:
@@ -161,9 +226,13 @@ def _of_names(owner: Any, names: list[str]) -> Iterator[Undo]:
 
 def _of_numbers(value: Any) -> Iterator[Undo]:
     if isinstance(value, np.ndarray):
-        if value.flags.writeable and value.nbytes <= _COPIED_BYTES_MAX:
+        if value.flags.writeable and value.nbytes <= COPIED_BYTES_MAX:
             yield functools.partial(np.copyto, value, copy.copy(value))
-    elif value.is_cpu and value.layout is torch.strided and value.nbytes <= _COPIED_BYTES_MAX:
+        elif (
+            value.flags.writeable and not value.dtype.hasobject and not isinstance(value, np.memmap)
+        ):
+            yield _unchanged(lambda: value.ravel("K").view(np.uint8))
+    elif value.is_cpu and value.layout is torch.strided and value.nbytes <= COPIED_BYTES_MAX:
         before = value.detach().clone()
         if not value.is_inference():
             yield (
@@ -171,6 +240,17 @@ def _of_numbers(value: Any) -> Iterator[Undo]:
                     before.shape != value.shape or before.equal(value) or value.data.copy_(before)
                 )
             )
+    elif value.is_cpu and value.layout is torch.strided:
+        yield _unchanged(lambda: value.new_empty(0).byte().set_(value.untyped_storage()).numpy())
+
+
+def _unchanged(content: Callable[[], Any]) -> Undo:
+    def check() -> None:
+        if xxhash.xxh3_64_digest(content()) != before:
+            raise _LastingChangeError("was written to, and is too large to keep a copy of")
+
+    before = xxhash.xxh3_64_digest(content())
+    return check
 
 
 def _refill_mapping(mapping: dict[Any, Any], items: list[tuple[Any, Any]]) -> None:

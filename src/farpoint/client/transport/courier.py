@@ -219,10 +219,19 @@ class Courier:
                 return failure.error(f" (first issued at {definition.line})")
         return failure.error()
 
-    def raise_unseen(self, *, idle_losses: bool = True, sites: set[str] | None = None) -> None:
+    def unseen_origins(self) -> frozenset[str]:
+        return frozenset(list(self._unseen))
+
+    def raise_unseen(
+        self,
+        *,
+        idle_losses: bool = True,
+        sites: set[str] | None = None,
+        besides: frozenset[str] = frozenset(),
+    ) -> None:
         """`idle_losses` includes the loss of a stream that had no work outstanding."""
         for site, failure in list(self._unseen.values()):
-            is_asked = sites is None or site in sites
+            is_asked = (sites is None or site in sites) and failure.origin not in besides
             if is_asked and (idle_losses or failure.origin not in self._idle_losses):
                 raise self.error(failure)
 
