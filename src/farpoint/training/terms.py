@@ -157,8 +157,8 @@ def check_same_records(
 ) -> None:
     """`pins` are the checkpoint's. Unless strict, the researcher vouches for the records."""
     for site, each in datasets.items():
-        if site in pins and pins[site].import_id not in (None, each.pin.import_id):
-            change = f"{each.title} was imported again since the checkpoint was written"
+        if site in pins and pins[site].import_id is not None and not pins[site].holds_in(each.pin):
+            change = f"{each.title} was imported again or restored since the checkpoint was written"
             if is_strict:
                 raise fp.SetupError(
                     f"{change}, so its rows may be other records. Use another checkpoint to start "
