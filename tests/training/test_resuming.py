@@ -3,6 +3,7 @@
 import copy
 import functools
 import os
+import shutil
 import threading
 
 import pytest
@@ -400,18 +401,40 @@ def test_another_metric_does_not_get_the_saved_answer(make_trainer, tmp_path):
         script(2)
 
 
-def test_a_model_that_found_no_room_is_refused(make_trainer, tmp_path, monkeypatch, caplog):
-    def script():
+@pytest.fixture
+def without_room(monkeypatch):
+    monkeypatch.setattr(looks, "ROOM_BYTES_IN_A_FILE", 100)
+    monkeypatch.setattr(looks, "ROOM_BYTES_AT_SITES", 100)
+
+
+def test_models_that_find_no_room_are_kept_beside_it(make_trainer, kept, without_room):
+    assert_survives(model_that_keeps_its_last_scores, make_trainer, kept)
+
+
+def test_one_that_is_gone_from_there_is_refused(make_trainer, tmp_path, without_room):
+    def script(*fits):
         trainer = make_trainer(checkpoint=tmp_path / "run")
-        for steps in (2, 4):
+        for steps in fits:
             trainer.fit(steps)
             trainer.model()
 
-    monkeypatch.setattr(looks, "ROOM_BYTES_IN_A_FILE", 100)
-    script()
+    script(1, 3)
+    (tmp_path / "run").unlink()
+    script(2, 4)
+    (only,) = (tmp_path / "run.models").iterdir()
+    only.write_bytes(only.read_bytes()[:-1])
+    with pytest.raises(fp.SetupError, match="has lost it"):
+        script(2, 4)
+
+
+def test_they_leave_a_full_disk_to_the_checkpoint(
+    make_trainer, tmp_path, without_room, monkeypatch, caplog
+):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (10**6, 0, 1000))
+    trainer = make_trainer(checkpoint=tmp_path / "run")
+    trainer.fit(3, lambda _: trainer.model())
     assert caplog.text.count("no room for the model of step") == 1
-    with pytest.raises(fp.SetupError, match="no room"):
-        script()
+    assert [each.name for each in tmp_path.iterdir()] == ["run"]
 
 
 def test_a_checkpoint_can_be_looked_at_without_its_script(make_trainer, kept):

@@ -21,12 +21,11 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any, TypeAlias, TypeVar
 
-import msgspec
-import torch
 import xxhash
 from torch import Tensor
 
 from farpoint import errors
+from farpoint.client.accounts import Account, CutShort, Kept, Reading, bytes_in
 from farpoint.client.devices import place_of
 from farpoint.client.plans import Plan
 from farpoint.client.pointer import Pointer, location_of, point_at
@@ -47,67 +46,8 @@ _HARMLESS = (ins.Open, ins.OpenPrivate, ins.Catalogue, ins.Mark)
 """Requests that a dry call makes in earnest."""
 _REPEATABLE = (ins.Call, ins.Measure, ins.Fetch, ins.Send, ins.Receive)
 _KEYS_MAX = 1024
-
-
-class Reading(msgspec.Struct, array_like=True, gc=False):
-    failure: Failure | None
-    data: bytes
-    layouts: list[Layout | None]
-
-
-class Account(msgspec.Struct, array_like=True, gc=False):
-    """What one call's Python issued and read."""
-
-    digest: int = 0
-    events: int = 0
-    """Its instructions, and the beginnings and ends of its sections."""
-    readings: list[Reading | None] = []
-    is_whole: bool = False
-    """Otherwise an exception ended it."""
-    writes: bool = False
-    """Whether an aside wrote to a tensor from before it."""
-    pauses: int = 0
-    """Those that an aside has come back from."""
-
-
-class CutShort(BaseException):
-    """Ends a dry call where the recorded one ended, or where a read has no answer."""
-
-
-class Kept:
-    """A storage that a watched call has used, and that has outlived it."""
-
-    __slots__ = (
-        *("_home", "_storage", "call", "name", "role"),
-        *("is_hollow", "is_made", "is_of_aside", "is_written"),
-    )
-
-    def __init__(self, storage: Storage, call: int, section: int, label: str, number: int) -> None:
-        self._storage, self._home = weakref.ref(storage), storage.place
-        self.call, self.name = call, f"{call}.{section}.{number}"
-        """The name is the same in every run of the same program."""
-        self.role = label, number, storage.size_bytes
-        """That is the same for what a section makes at each call, and at each site."""
-        self.is_made = self.is_written = self.is_hollow = False
-        self.is_of_aside = False
-        """Whether only asides have made or written it."""
-
-    @property
-    def device(self) -> torch.device:
-        return self._home.device
-
-    @property
-    def is_missing(self) -> bool:
-        return self.is_hollow or self._home.stream.failure is not None
-
-    def whole(self) -> Tensor | None:
-        """All its bytes, unless it has been dropped."""
-        return None if (storage := self._storage()) is None else _bytes_in(storage)
-
-
-def _bytes_in(storage: Storage) -> Tensor:
-    layout = Layout.contiguous("uint8", (max(storage.size_bytes, 0),))
-    return point_at(storage, tensors.interned(layout))
+_FOREIGN_MAX = 5000
+"""An interval ends after this many instructions in a row that are none of its business."""
 
 
 class _Section(issue.Relay):
@@ -131,7 +71,7 @@ class _Call:
         self.seen: dict[int, Kept] = {}
         self.unmade: set[int] = set()
         """The results of a function of one record, which exist nowhere."""
-        self.may_skip = True
+        self.may_skip, self.checks_reads = True, False
         self.guards: tuple[dict[Hashable, Any], Hashable] | None = None
         self._unread = deque(past.readings if past else ())
 
@@ -213,13 +153,15 @@ class _Call:
     def _recording(self, note: Note) -> Note:
         witness, waiter, readings = self.witness, note.waiter, self.account.readings
         assert waiter
-        at = len(readings)
+        at, digest = len(readings), self.hash.intdigest()
         readings.append(None)
 
         def keep(answer: Answer) -> None:
             witness.room_bytes -= sum(map(len, answer.data))
             if witness.room_bytes >= 0:
-                readings[at] = Reading(answer.failure, b"".join(answer.data), answer.layouts)
+                readings[at] = Reading(
+                    answer.failure, b"".join(answer.data), answer.layouts, digest
+                )
             waiter.finish(answer)
 
         return dataclasses.replace(note, waiter=Waiter(keep))
@@ -231,6 +173,8 @@ class _Call:
         if reading and isinstance(request, ins.Fetch) and not reading.failure:
             is_same = len(reading.data) == tensors.packed(request.layout).span_bytes
             reading = reading if is_same else None
+        if reading and self.checks_reads and reading.digest != self.hash.intdigest():
+            reading = None
         self.account.readings.append(reading)
         if reading is None:
             raise CutShort
@@ -309,6 +253,78 @@ class _AsideSection(_Section):
             issue.Relay.take(self, *issued)
 
 
+class Interval:
+    """Watches an aside that has no block, as between two fits, on the thread that begins it.
+
+    It slows that thread, so it ends early if the thread turns to other work, such as a plan. What
+    comes after that is not on record, and raises if it is dry.
+    """
+
+    def __init__(self, aside: Aside, refusal: str) -> None:
+        """`refusal` is the error if a dry aside does what it cannot repeat."""
+        self.end_any()
+        self._section: _AsideSection | None = _AsideSection(aside, "aside", True)
+        self._foreign, self._refusal = 0, refusal
+        aside.checks_reads = True
+        if issue.current_capture() is not None or (aside.is_dry and not aside.has_record):
+            return
+        # A live one must not keep the run's tensors alive.
+        tap = _Tap(lambda: self) if aside.is_dry else _Tap(weakref.ref(self))
+        issue.set_capture(threading.get_ident(), tap)
+        aside.witness._unhide(aside)
+
+    @staticmethod
+    def end_any() -> None:
+        """That of this thread."""
+        if (capture := issue.current_capture()) is not None:
+            capture.makes_way()
+
+    def end(self) -> None:
+        if (section := self._section) is not None:
+            self._section, aside = None, section.call
+            aside.account.digest = aside.hash.intdigest()
+            aside.witness._hide(aside)
+
+    def see(self, section: _AsideSection, issued: Sequence[issue.Issued]) -> None:
+        events = section.call.account.events
+        try:
+            section.take(*issued)
+        except CutShort:
+            self.end()
+            raise errors.SetupError(self._refusal) from None
+        self._foreign = 0 if section.call.account.events > events else self._foreign + 1
+        if self._foreign > _FOREIGN_MAX:
+            self.end()
+
+
+class _Tap(issue.Relay):
+    """An interval's capture. It removes itself once that has ended."""
+
+    def __init__(self, interval: Callable[[], Interval | None]) -> None:
+        super().__init__(None)
+        self._interval = interval
+
+    @property
+    def section(self) -> _AsideSection | None:
+        return interval._section if (interval := self._interval()) else None
+
+    def withholds(self, storages: Sequence[Storage]) -> bool:
+        return (section := self.section) is not None and section.withholds(storages)
+
+    def take(self, *issued: issue.Issued) -> None:
+        if (interval := self._interval()) and (section := interval._section) is not None:
+            return interval.see(section, issued)
+        self.makes_way()
+        super().take(*issued)
+
+    def makes_way(self) -> bool:
+        if interval := self._interval():
+            interval.end()
+        if issue.current_capture() is self:
+            issue.set_capture(threading.get_ident(), None)
+        return True
+
+
 def _draws(item: ins.Instruction, note: Note) -> bool:
     """Leaving it out would leave the script's generator behind."""
     is_call = isinstance(item, ins.Call)
@@ -321,6 +337,7 @@ class Witness:
     Account: TypeAlias = Account
     Aside: TypeAlias = Aside
     CutShort: TypeAlias = CutShort
+    Interval: TypeAlias = Interval
     Kept: TypeAlias = Kept
 
     def __init__(self, room_bytes: int, absence: str) -> None:
@@ -395,8 +412,11 @@ class Witness:
     @contextlib.contextmanager
     def pausing() -> Iterator[None]:
         """Inside, the aside that this thread is in, if any, is not watched."""
-        thread, section = threading.get_ident(), issue.current_capture()
+        thread, capture = threading.get_ident(), issue.current_capture()
+        section = capture.section if isinstance(capture, _Tap) else capture
         if not isinstance(section, _AsideSection):
+            if isinstance(capture, _Tap):
+                capture.makes_way()
             yield
             return
         aside = section.call
@@ -407,8 +427,9 @@ class Witness:
             yield
             aside.account.pauses += 1
         finally:
-            issue.set_capture(thread, section)
-            aside.witness._unhide(aside)
+            issue.set_capture(thread, capture)
+            if section is capture or getattr(capture, "section", None) is section:
+                aside.witness._unhide(aside)
 
     def hollow_out(self, tensor: Tensor) -> None:
         """In a dry block: its value is that of an earlier moment."""
@@ -426,7 +447,7 @@ class Witness:
     @staticmethod
     def bytes_of(tensor: Tensor) -> Tensor:
         """All those of its storage."""
-        return _bytes_in(location_of(tensor)[0])
+        return bytes_in(location_of(tensor)[0])
 
     @staticmethod
     def is_at_a_site(tensor: Tensor) -> bool:

@@ -19,7 +19,7 @@ import xxhash
 from torch import Tensor
 
 import farpoint as fp
-from farpoint.training import lineage
+from farpoint.training import lineage, shelves
 from farpoint.training.checkpoint_fields import copies_of_fields, index_of, parts_of, snapshot_of
 from farpoint.training.side_by_side import at_each
 from farpoint.training.state import Snapshot
@@ -30,7 +30,7 @@ class OnDisk:
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._path = Path(path).resolve()
-        self.title = str(self._path)
+        self.title, self.shelf = str(self._path), shelves.Folder(self._path)
         self._parent: list[int] | None = None
         """The checksum of the file that this run last read or wrote."""
 
@@ -63,7 +63,10 @@ class OnDisk:
                 file.write(data)
                 file.flush()
                 os.fsync(descriptor)
+            is_first = self._parent is None
             self._replace_by(draft, checksum)
+            if is_first:
+                self.shelf.drop_others()
         finally:
             Path(draft).unlink(missing_ok=True)
 
@@ -104,7 +107,7 @@ class AtSites:
     def __init__(self, name: str, sites: "Mapping[str, fp.Site]") -> None:
         self._name = name
         self.title = f"the checkpoint {name!r}"
-        self._sites = sites
+        self._sites, self.shelf = sites, shelves.Saves(name, sites)
         self._pattern = re.compile(re.escape(name) + r"@\d+-[0-9a-f]{8}")
         self._writer = secrets.token_hex(8)
         self._line: dict[str, int] = {}
@@ -136,11 +139,18 @@ class AtSites:
         def store(site: str) -> None:
             self._superseded[site].add(save)
             fields = copies_of_fields(snapshot, [site], [self._writer, self._line])
-            self._sites[site].save(save, {name: copy for name, (copy,) in fields.items()})
+            while True:
+                try:
+                    return self._sites[site].save(save, {k: copy for k, (copy,) in fields.items()})
+                except fp.QuotaExceeded:
+                    if not self.shelf.drop_one(self._sites[site]):
+                        raise
 
         def prune(site: str) -> None:
             for other in found[site] - {save}:
                 self._sites[site].delete(other)
+            if lineage.is_blank(snapshot.step, snapshot.notes):
+                self.shelf.drop_others(self._sites[site])
 
         at_each(snapshot.parts, self._replaceable)
         at_each(snapshot.parts, store)

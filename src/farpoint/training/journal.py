@@ -9,6 +9,8 @@ import msgspec
 
 import farpoint as fp
 
+Value = bool | int | float | str | list[float] | None
+
 
 class Cohort(msgspec.Struct, array_like=True):
     """What a step's Python sees of one site's records."""
@@ -65,6 +67,12 @@ class Adjusted(_Entry, tag=3):
 class FitBegan(_Entry, tag=4):
     """What follows came after the script's edits."""
 
+    steps: int = 0
+    edits: dict[str, Value] | None = None
+    """By path. Format 2 has neither these nor the step that the fit was to reach."""
+    before: fp.Witness.Account | None = None
+    """Only if the script used the run's tensors since the last fit."""
+
 
 class Failed(_Entry, tag=5):
     """`fit` raised for a NaN."""
@@ -105,6 +113,8 @@ class Look(msgspec.Struct, array_like=True):
     """For one before the first `fit`: where the script made it."""
     result: bytes | None = None
     """None if there was no room for it."""
+    beside: str | None = None
+    """The name under which it is then kept beside the checkpoint."""
 
 
 class Journal(msgspec.Struct, array_like=True):

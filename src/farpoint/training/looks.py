@@ -24,6 +24,7 @@ from farpoint.training.member import Member
 from farpoint.training.reachable import is_plain
 from farpoint.training.replication import copy_on, loose_tensors, renaming
 from farpoint.training.roster import log
+from farpoint.training.shelves import Folder, Saves
 from farpoint.training.state import Snapshot, decoded, encoded
 from farpoint.training.timeline import Timeline
 
@@ -33,10 +34,13 @@ _CPU = torch.device("cpu")
 
 
 class Looks:
-    def __init__(self, looks: list[Look], room_bytes: int) -> None:
+    def __init__(self, looks: list[Look], room_bytes: int, shelf: Folder | Saves | None) -> None:
         """It adds to the journal's own list."""
         self._all, self._has_warned = looks, False
         self.room_bytes = room_bytes - sum(len(each.result or b"") for each in looks)
+        self._shelf = shelf
+        self._waiting: tuple[Look, bytes] | None = None
+        """A model for the shelf. One that no step follows need not go there."""
         self._unasked: dict[int, list[Look]] = {}
         self._asked: dict[int, list[Look]] = {}
         for each in looks:
@@ -60,17 +64,30 @@ class Looks:
 
     def keep_model(self, look: Look) -> None:
         """A step's model takes room once, however often it is asked for."""
+        self.shelve()
         of_step = itertools.takewhile(lambda each: each.step == look.step, reversed(self._all))
         if look in of_step:
             return
-        if not look.result and not self._has_warned:
-            self._has_warned = True
-            log.warning(
-                "the checkpoint has no room for the model of step %d, so a script that is run "
-                "again cannot ask for it: call model() only if not `trainer.is_catching_up`",
-                look.step,
-            )
+        data = look.result
         self.keep(look)
+        if not look.result:
+            self._waiting = look, data or b""
+
+    def shelve(self) -> None:
+        """Before training goes on."""
+        if self._waiting and self._shelf:
+            (look, data), self._waiting = self._waiting, None
+            look.beside = self._shelf.put(data) if data else None
+            if not look.beside and not self._has_warned:
+                self._has_warned = True
+                log.warning(
+                    "there is no room for the model of step %d, so a script that is run again "
+                    "cannot ask for it: call model() only if not `trainer.is_catching_up`",
+                    look.step,
+                )
+
+    def result_of(self, look: Look) -> bytes | None:
+        return self._shelf.take(look.beside) if look.beside and self._shelf else look.result
 
     def _answers(self, saved: Look, asked: Look) -> bool:
         is_same = saved.call == asked.call and asked.line in ("", saved.line)
@@ -114,9 +131,9 @@ def encoded_numbers(result: Any) -> bytes | None:
     return None
 
 
-def encoded_model(model: nn.Module, room_bytes: int) -> bytes | None:
+def encoded_model(model: nn.Module) -> bytes | None:
     tensors = [each for _, each in named_tensors(model)]
-    if sum(each.nbytes for each in tensors) > room_bytes or not all(x.is_cpu for x in tensors):
+    if not all(x.is_cpu for x in tensors):
         return None
     return encoded(tensors)
 

@@ -15,6 +15,7 @@ from torch import Tensor
 
 import farpoint as fp
 from farpoint.training import format_1_state, kept
+from farpoint.training.edits import Leap
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.journal import (
     Adjusted,
@@ -48,7 +49,9 @@ class Resumption:
     ) -> None:
         """Unless `strict`, the researcher vouches for whatever differs."""
         self.start, self.title = start, title
-        self.has_begun = False
+        self.has_begun = self.is_known = False
+        """Whether the script has asked if it is catching up, and so may leave things out."""
+        self.leap: Leap | None = None
         self._session, self._timeline, self._is_strict = session, timeline, strict
         self._is_verified, self._runs_blind = bool(start.journal), False
         self._position = 0
@@ -85,6 +88,25 @@ class Resumption:
     @property
     def is_over(self) -> bool:
         return self._position == len(self._entries)
+
+    def has_fits_before(self, steps: int) -> bool:
+        """Whether a first fit to this step stands for several that the run has made."""
+        fits = [each for each in self._entries if isinstance(each, FitBegan)]
+        if steps < self.start.step or (fits and fits[0].edits is None):
+            return False
+        has_edits = any(each.edits for each in fits[bool(self.start.journal) :])
+        return has_edits or (steps > self.start.step and self._is_between_fits)
+
+    def next_interval(self) -> fp.Witness.Account:
+        """What the script did after the fit that has ended here."""
+        left = (self._entries[at] for at in range(self._position, len(self._entries)))
+        following = next(filter(_begins_work, left), None)
+        return (isinstance(following, FitBegan) and following.before) or _UNKNOWN
+
+    @property
+    def _is_between_fits(self) -> bool:
+        last = next((x for x in reversed(self._entries) if isinstance(x, FitBegan)), None)
+        return last is None or last.steps <= self.start.step
 
     def events_until(
         self, steps: int, show: Callable[[Event], None]
@@ -127,30 +149,44 @@ class Resumption:
                 raise
             has_answers = bool(was_cut_short)
         finally:
-            if not has_answers or (aside.is_dry and aside.differs and self._is_strict):
-                self._refuse_report(step)
+            if not has_answers:
+                self._refuse("the report of step", step)
+            if aside.is_dry:
+                self.check_aside(aside, "the report of step", step)
+
+    def check_aside(self, aside: fp.Witness.Aside, what: str, step: int) -> None:
+        lacks_writes = _lacks_writes(aside) and not self.is_known
+        if self._is_strict and (aside.differs or lacks_writes):
+            self._refuse(what, step)
 
     def end_inside(self, aside: fp.Witness.Aside, step: int) -> None:
-        """The checkpoint has all the report's writes, so none may be still to come."""
-        if aside.differs or (aside.past and aside.past.writes and not aside.account.events):
-            self._refuse_report(step)
+        """The checkpoint has all the aside's writes, so none may be still to come."""
+        if aside.differs or _lacks_writes(aside):
+            self._refuse("the report of step", step)
         aside.is_dry = False
 
     def lack_of(self, look: Look, *, is_known: bool) -> Exception:
-        reason = "has no room for its result" if is_known else "is of a run that made no such call"
+        reason = (
+            "had no room for its result, or has lost it"
+            if is_known
+            else "is of a run that made no such call"
+        )
         return fp.SetupError(
             f"{look.call.partition('(')[0]} was called at step {look.step}, and {self.title}, "
             f"which is of step {self.start.step}, {reason}. Fit to that step first, or leave the "
             "call out while `trainer.is_catching_up`"
         )
 
-    def _refuse_report(self, step: int) -> None:
+    def refusal_of(self, what: str, step: int) -> str:
+        return (
+            f"{self.title} cannot repeat what {what} {step} does with the run's tensors at the "
+            "sites: it did otherwise before, or it draws random numbers for them or saves them. "
+            "Leave all of that out while `trainer.is_catching_up`"
+        )
+
+    def _refuse(self, what: str, step: int) -> None:
         with self._timeline.changing():
-            raise fp.SetupError(
-                f"{self.title} cannot repeat what the report of step {step} does with the run's "
-                "tensors at the sites: it did otherwise before, or it draws random numbers for "
-                "them or saves them. Leave all of that out while `trainer.is_catching_up`"
-            )
+            raise fp.SetupError(self.refusal_of(what, step))
 
     def last_snapshot(self) -> Snapshot:
         """The checkpoint, to go on from now. Raises if the script gave other tensors to read."""
@@ -168,6 +204,9 @@ class Resumption:
                 if parts := self.start.parts.get(name):
                     member.load_settings(parts)
             timeline.note_settings()
+        if self.leap and (path := self.leap.land(is_between_fits=self._is_between_fits)):
+            with timeline.changing():
+                self._differs(f"{path}, which it edited in fits that this script leaves out")
         timeline.finite_step, self._position = self.start.step, len(self._entries)
         moment = Moment(len(timeline.journal.entries), -1, 0, has_settings=True)
         return dataclasses.replace(self.start, moment=moment)
@@ -240,7 +279,7 @@ class Resumption:
         if self.is_over:
             return False
         following = self._entries[self._position]
-        return self._timeline.step < steps or not isinstance(following, Stepped | FitBegan)
+        return self._timeline.step < steps or not _begins_work(following)
 
     def _until_reported(self, steps: int, show: Callable[[Event], None]) -> Event | None:
         with self._dry():
@@ -271,6 +310,8 @@ class Resumption:
                 timeline.federation.gradients(entry.account)
         elif isinstance(entry, Restored):
             self._restore(entry)
+        elif isinstance(entry, FitBegan) and self.leap:
+            self.leap.repeat(entry.edits or {})
         elif isinstance(entry, Adjusted):
             for name in entry.outlines.keys() & timeline.members.keys():
                 timeline.members[name].adjust(Frozen(entry.outlines[name], [], []))
@@ -348,10 +389,18 @@ class Resumption:
         if self._is_strict:
             raise fp.SetupError(
                 f"{self.title} is of a run that differs in {what}. To resume it, run the same "
-                "script from its start, with the same reports and edits between fits: a loop must "
-                "not begin at `trainer.step`. Use another checkpoint to start afresh, or give "
+                "script from its start, with the same reports and edits between fits, and begin "
+                "its loop at the first epoch. Use another checkpoint to start afresh, or give "
                 "check_code=False to go on all the same"
             )
+
+
+def _begins_work(entry: Entry) -> bool:
+    return isinstance(entry, Stepped | FitBegan)
+
+
+def _lacks_writes(aside: fp.Witness.Aside) -> bool:
+    return bool(aside.past and aside.past.writes and not aside.account.events)
 
 
 def _state_in(parts: dict[str, Frozen], name: str) -> list[Any]:

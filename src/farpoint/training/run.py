@@ -9,33 +9,30 @@ import dataclasses
 import json
 import math
 import traceback
-from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
-
-from torch import Tensor
 
 import farpoint as fp
 from farpoint.training import kept, looks, not_finite
 from farpoint.training.checkpoints import AtSites
-from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
+from farpoint.training.events import Event, SiteLost, StepDone
 from farpoint.training.federation import Federation
 from farpoint.training.federation import not_finite as sites_not_finite
 from farpoint.training.issued import Pace, fetch_losses
-from farpoint.training.journal import Compared, FitBegan, Stepped, Told
+from farpoint.training.journal import Compared, Told
 from farpoint.training.learner import Recipe
 from farpoint.training.privacy import Spending
 from farpoint.training.private_steps import check_budgets, take_turn
 from farpoint.training.records import Records
-from farpoint.training.reporting import Reporter, Stopped
+from farpoint.training.recovery import Recovery
+from farpoint.training.reporting import Stopped
 from farpoint.training.resuming import Resumption
 from farpoint.training.roster import LOSSES, Roster, log
 from farpoint.training.saving import Saving
-from farpoint.training.side_by_side import at_each
+from farpoint.training.script import REPORTS_ARE_INERT, Script
 from farpoint.training.snapshots import RestorePoint, Unconfirmed
-from farpoint.training.state import Frozen, Snapshot, refuse_to_save
+from farpoint.training.state import Snapshot, refuse_to_save
 from farpoint.training.timeline import Timeline
-from farpoint.training.untouched import found_from
 
 STEPS_AHEAD_MAX = 256
 """Steps issued whose losses have not come back."""
@@ -63,21 +60,15 @@ class Run:
         outlives_sites: bool,
         is_strict: bool,
     ) -> None:
-        self.events: list[SiteLost | SiteReturned] = []
         self.roster = Roster(session, datasets)
         self.spending = spending
         self._session, self._recipe, self._saving = session, recipe, saving
         self._outlives_sites = outlives_sites
         model_bytes = sum(each.nbytes for each in recipe.model.parameters())
         self._keeps_one_copy = outlives_sites and model_bytes >= ONE_COPY_BYTES_MIN
-        self._pace, self._reporter = Pace(), Reporter()
+        self._pace = Pace()
         self._show: Watch = lambda _: None
         self._is_fitting, self._turn = False, object()
-        self._aside: fp.Witness.Aside | None = None
-        """That of the report which is running."""
-        self._untold: deque[SiteLost | SiteReturned] = deque()
-        self._settings: dict[int, dict[str, Frozen]] = {}
-        """As each report since the restore point left them."""
         self.timeline = Timeline(
             recipe,
             datasets,
@@ -89,11 +80,16 @@ class Run:
         )
         self.resumption: Resumption | None = None
         """Until the script has caught up with the checkpoint."""
+        self.recovery = Recovery(self.timeline, self.roster)
         if start and saving:
             saving.step, title = start.step, saving.keeper.title
             self.resumption = Resumption(session, self.timeline, start, title, is_strict)
+        else:
+            self.timeline.go_on_from(None, datasets)
+        self.script = Script(self.timeline, self.resumption, saving is not None)
+        self._reporter = self.script.reporter
+        if self.resumption:
             return
-        self.timeline.go_on_from(None, datasets)
         if saving and isinstance(saving.keeper, AtSites):
             self.save()
         elif outlives_sites or saving:
@@ -113,7 +109,23 @@ class Run:
     def fit(self, steps: int, report: Watch | None, show: Watch) -> None:
         if self._is_fitting:
             raise fp.OperationFailed("fit was called from its own report: raise to stop it first")
-        self._reporter.report, self._show, reason = report, show, None
+        if steps > self.step:
+            self.script.end_interval(self.resumption)
+            fp.Witness.Interval.end_any()
+        try:
+            with fp.Witness.pausing():
+                self._fit(steps, report, show)
+        finally:
+            self.script.begin_interval(self.resumption)
+
+    def catch_up_to(self, step: int) -> None:
+        """For a look, which is no fit of the script's."""
+        self._fit(step, None, lambda _: None)
+        self.script.remember_values()
+
+    def _fit(self, steps: int, report: Watch | None, show: Watch) -> None:
+        self._show, reason = show, None
+        self.script.begin_fit(steps, report, self.resumption)
         with self._tidied():
             try:
                 self._work_until(steps, is_new_fit=True)
@@ -133,8 +145,7 @@ class Run:
                 "that function as `report`"
             )
         if self.resumption:
-            if self._aside:
-                self.resumption.end_inside(self._aside, self.step)
+            self.script.stop_repeating(self.resumption)
             self._wake()
         self._check_whole()
         return self.federation
@@ -173,23 +184,26 @@ class Run:
 
     def _work_until(self, steps: int, *, is_new_fit: bool) -> None:
         if resumption := self.resumption:
+            first = self.step
             with contextlib.closing(resumption.events_until(steps, self._show_again)) as events:
                 for event, entry, serial in events:
-                    if self._reporter.report:
-                        self._tell_again(resumption, event, entry, serial)
+                    self.script.tell_again(resumption, event, entry, serial)
             if not resumption.is_over:
                 return
             if self.resumption:
                 self._outliving(self._wake)
+            if self.step != first and not resumption.leap:
+                # This fit's edits are in the journal already.
+                self.script.remember_values()
         self._outliving(self._check_whole)
         if is_new_fit and self.step < steps:
-            self.timeline.note(FitBegan())
+            self.timeline.note(self.script.beginning_of(steps))
             self._outliving(self._mark_edits)
         self._outliving(lambda: self._reach(steps))
 
     def _show_again(self, event: Event) -> None:
         if not isinstance(event, StepDone):
-            self.events.append(event)
+            self.recovery.events.append(event)
         self._show(event)
 
     def _wake(self) -> None:
@@ -201,7 +215,7 @@ class Run:
             self.timeline.go_on_from(start, self.timeline.datasets)
 
     def _mark_edits(self) -> None:
-        self._settings.clear()
+        self.timeline.reported.clear()
         self.timeline.mark_edits()
 
     @contextlib.contextmanager
@@ -217,6 +231,7 @@ class Run:
             raise
         finally:
             self._is_fitting = False
+            self.script.end_fit()
             if self._saving:
                 self._saving.give_up()
             self.federation.generators.put_away()
@@ -241,7 +256,7 @@ class Run:
                 if self._outlives_sites and self._leave_out_lost():
                     continue
                 if isinstance(loss, fp.ObjectLost):
-                    self._recover_from_withdrawal(loss)
+                    self.recovery.after_withdrawal(loss)
                 raise
 
     def _reach(self, steps: int) -> None:
@@ -312,7 +327,7 @@ class Run:
         else:
             timeline.restore_point.move_to(successor)
             kept_step = (timeline.restore_point.snapshot or successor.snapshot).step
-            self._settings = {k: v for k, v in self._settings.items() if k > kept_step}
+            timeline.reported = {k: v for k, v in timeline.reported.items() if k > kept_step}
 
     def _pay_for_pass(self) -> None:
         self._catch_up()
@@ -343,7 +358,7 @@ class Run:
     def _check_finite(self) -> None:
         timeline = self.timeline
         if timeline.finite_step < self.step and sites_not_finite(self.federation.finiteness()):
-            not_finite.fail(timeline, self.step, self._settings)
+            not_finite.fail(timeline, self.step, timeline.reported)
         timeline.finite_step = self.step
 
     def _report_losses(self, ahead: int) -> None:
@@ -356,7 +371,7 @@ class Run:
             losses = issued.loss_values()
             losses = {} if self.spending else losses
             if sites_not_finite(issued.finiteness):
-                not_finite.fail(timeline, issued.step, self._settings)
+                not_finite.fail(timeline, issued.step, timeline.reported)
             if issued.finiteness:
                 timeline.finite_step = max(timeline.finite_step, issued.step)
             # Such a loss may be harmless, as when every label of a batch is ignored.
@@ -371,8 +386,8 @@ class Run:
             # A step that Ctrl-C left unreported in an earlier fit is behind training by now.
             if self._reporter.report and issued.step == self.step:
                 issued.entry.is_reported = True
-                self._tell(event, issued.entry)
-                self._settings[issued.step] = timeline.settings()
+                self.script.tell(event, issued.entry)
+                timeline.reported[issued.step] = timeline.settings()
 
     def _begin_saving(self, spending: Spending | None) -> None:
         assert self._saving
@@ -380,7 +395,7 @@ class Run:
         timeline, members = self.timeline, self.federation.members
         snapshot = timeline.confirm_now()
         timeline.restore_point = RestorePoint(snapshot)
-        self._settings.clear()
+        self.timeline.reported.clear()
         sites = {each.site.device: each.site.name for each in members}
         more, digests = kept.for_checkpoint(timeline.witness, timeline.known_tensors(), sites)
         if digests:
@@ -389,6 +404,7 @@ class Run:
         notes: dict[str, Any] = {
             "terms": self._saving.terms(),
             "spending": spending and dataclasses.asdict(spending),
+            REPORTS_ARE_INERT: self.script.are_reports_inert(),
             MODEL_CHANGED: next(outlines) != next(outlines),
         }
         parts = {site: own | more[site] for site, own in snapshot.parts.items()}
@@ -397,151 +413,32 @@ class Run:
         self._saving.begin(saved, averaged_bytes / self._recipe.settings.average_every)
 
     def _leave_out_lost(self) -> bool:
-        """Go back to the last confirmed round. False if no site is lost, or none is left."""
-        causes: dict[str, str] = {}
-        timeline, names = self.timeline, self.timeline.names
-        while lost := self.roster.lost_among(set(names) - causes.keys()):
-            causes |= lost
-            remaining = [name for name in names if name not in causes]
-            self.federation.generators.put_away()
-            self._salvage_checkpoint()
-            self.roster.settle()
-            try:
-                timeline.rounds.confirm(ahead=0)
-            except LOSSES:
-                timeline.rounds.waiting.clear()
-            start = timeline.rounds.last
-            assert start
-            if start.parts.keys().isdisjoint(remaining):
-                timeline.names = names
-                return False
-            try:
-                timeline.go_on_from(start, remaining)
-            except LOSSES:
-                continue
-            timeline.restore_point = RestorePoint(start)
-            self._settings.clear()
-            earlier = [each for each in timeline.unreported if each.step <= start.step]
-            timeline.unreported.clear()
-            for each in earlier:
-                each.finiteness, each.restore_point = [], None
-                timeline.unreported.append(each)
-            for name, cause in sorted(causes.items()):
-                self._announce(SiteLost(name, start.step, cause, timeline.extra_calls))
-                timeline.extra_calls = 0
-            return True
-        timeline.names = names
-        return False
-
-    def _recover_from_withdrawal(self, loss: Exception) -> None:
-        """If the sites are there and records are not, get ready to go on with what is left."""
-        names, datasets = self.timeline.names, self.timeline.datasets
-        try:
-            if self.roster.lost_among(names):
-                return
-            reopened = at_each(names, lambda name: datasets[name].reopened())
-            if any(each.has_withdrawals for each in reopened.values()):
-                self.timeline.dismiss_failures()
-                datasets |= reopened
-                self.timeline.restart()
-                self.timeline.extra_calls = 0
-                return
-        except fp.FarpointError as error:
-            loss.add_note(f"Getting ready to go on failed too: {error}")
-            if self.timeline.is_torn:
-                self.timeline.tear(loss)
-            return
-        for path, value, _ in found_from({"loss": self._recipe.loss}):
-            if isinstance(value, Tensor) and not value.is_cpu and fp.Witness.is_missing(value):
-                raise fp.ObjectLost(
-                    f"{path} was at a site that was lost. Let loss move it there at each call, "
-                    f"or run the script again ({loss})"
-                ) from loss
+        return self.recovery.leave_out_lost(self._salvage_checkpoint)
 
     def _take_back_returned(self) -> None:
-        timeline, names = self.timeline, self.federation.names
-        if len(names) == len(timeline.datasets) or not self.federation.is_between_rounds:
-            return
-        returned = self.roster.returned_among([x for x in timeline.datasets if x not in names])
-        if not returned:
-            return
-        self._catch_up()
-        start = timeline.confirm_now()
-        timeline.restore_point = RestorePoint(start)
-        self._settings.clear()
-        try:
-            for name in returned:
-                timeline.datasets[name] = timeline.datasets[name].reopened()
-            timeline.go_on_from(start, [*names, *returned])
-            states = timeline.rounds.confirmed_states(self.federation)
-        except LOSSES:
-            # It has gone again. If another site has, the next attempt raises that.
-            self.federation.generators.put_away()
-            self.roster.settle()
-            timeline.go_on_from(start, names)
-            return
-        del start
-        for name in returned:
-            self._announce(SiteReturned(name, self.step))
-        # The next loss goes back to this, so the newcomers must have their parts in it.
-        timeline.copy_confirmed(states)
-        del states
-        self._tell_of_sites()
-
-    def _announce(self, event: SiteLost | SiteReturned) -> None:
-        """It is on record before any report can stop training."""
-        self.events.append(event)
-        self._untold.append(event)
-        log.warning("%s", event)
+        if self.recovery.take_back_returned(self._catch_up):
+            self._tell_of_sites()
 
     def _tell_of_sites(self) -> None:
         """A report that a further loss cuts short is given its event again."""
-        if not self._untold:
+        if not self.recovery.untold:
             return
         self._report_losses(ahead=0)
-        while self._untold:
-            event, report = self._untold[0], self._reporter.report
+        while self.recovery.untold:
+            event, report = self.recovery.untold[0], self._reporter.report
             fields = list(dataclasses.astuple(event))
             entry = Told(isinstance(event, SiteLost), fields, report is not None)
             self.timeline.note(entry)
             try:
                 self._show(event)
                 if report:
-                    self._tell(event, entry)
+                    self.script.tell(event, entry)
             except Stopped:
-                self._untold.popleft()
+                self.recovery.untold.popleft()
                 raise
-            self._untold.popleft()
+            self.recovery.untold.popleft()
         if self._reporter.report:
             self._mark_edits()
-
-    def _tell(self, event: Event, entry: Stepped | Told) -> None:
-        self.federation.generators.put_away()
-        if not self._saving:
-            return self._reporter.tell(event)
-        serial = len(self.timeline.journal.entries)
-        self._tell_aside(event, entry, self.timeline.aside(serial, None))
-
-    def _tell_again(
-        self, resumption: Resumption, event: Event, entry: Stepped | Told, serial: int
-    ) -> None:
-        past = entry.of_report or fp.Witness.Account(is_whole=True)
-        aside = self.timeline.aside(serial, past)
-        with resumption.repeating(aside, event.step):
-            self._tell_aside(event, entry, aside)
-
-    def _tell_aside(self, event: Event, entry: Stepped | Told, aside: fp.Witness.Aside) -> None:
-        try:
-            self._aside = aside
-            with self.timeline.witness.watching(aside):
-                self._reporter.tell(event)
-        except LOSSES:
-            aside.account.is_whole = False
-            raise
-        finally:
-            self._aside = None
-            if not aside.is_dry and (aside.account.events or not aside.account.is_whole):
-                entry.of_report = aside.account
 
     def _check_whole(self) -> None:
         timeline = self.timeline

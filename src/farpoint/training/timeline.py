@@ -60,6 +60,8 @@ class Timeline:
         self.unreported: deque[Issued] = deque()
         self.rounds, self.restore_point = Rounds(), RestorePoint()
         self.journal, self.witness = Journal(), fp.Witness(READ_BYTES_MAX * is_saved, _HOLLOW)
+        self.reported: dict[int, dict[str, Frozen]] = {}
+        """The settings, as each report since the restore point left them."""
         self.members: dict[str, Member] = {}
         self.names: list[str] = []
         """The sites that it was last to go on with, even if that failed."""

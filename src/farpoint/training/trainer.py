@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import json
 import os
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -24,7 +23,6 @@ from farpoint.training import (
     kept,
     lineage,
     looks,
-    owned_generators,
     private_steps,
     terms,
 )
@@ -38,6 +36,7 @@ from farpoint.training.kept_local import Choice, named_tensors, names_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.link_watch import LinkBound, LinkWatch
 from farpoint.training.named import FirstWrites
+from farpoint.training.opening import Opening
 from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.reachable import Found
@@ -138,6 +137,7 @@ class Trainer(Generic[M]):
         check_choice("checkpoint_at", checkpoint_at, "researcher", "sites")
         check_choice("on_site_loss", on_site_loss, "raise", "continue")
         check_count("checkpoint_every", checkpoint_every, least=1)
+        fp.Witness.Interval.end_any()
         self._sites = arguments.chosen_sites(session, dataset, sites)
         self._may_differ = [may_differ] if isinstance(may_differ, str) else list(may_differ)
         selections = arguments.selections(self._sites, dataset, rows, where)
@@ -163,31 +163,10 @@ class Trainer(Generic[M]):
         check_agreement(datasets.values(), self._may_differ)
         saving, self._loss_has_state = None, False
         if keeper:
-            code = Fingerprint(template, loss=loss, scheduler=scheduler, where=where)
-            with untouched(found := self._found()):
-                run_terms = terms.terms_of(self._recipe, datasets, saved)
-            draws = saved.get(terms.GENERATORS, owned_generators.states_of(found))
-            run_terms[terms.GENERATORS] = draws
-            unseeded = saved.get(terms.UNSEEDED)
-            if terms.GENERATORS not in saved:
-                unseeded = owned_generators.unseeded_among(found)
-            run_terms[terms.UNSEEDED] = unseeded
-            saving = Saving(
-                keeper, checkpoint_every, lambda: run_terms | {terms.CODE: code.lasting()}
-            )
-            # Now, so that a term which cannot be written costs no training.
-            json.dumps(run_terms)
-            if start:
-                # A checkpoint leaves out of its fingerprint whatever the run has changed.
-                changed = code.at_start().keys() - saved.get(terms.CODE, code.at_start()).keys()
-                has_tensors = any(map(kept.are_among, start.parts.values()))
-                self._loss_has_state = bool(changed) or has_tensors
-                compared = {terms.CODE: code.at_start()} if check_code else {terms.CONDITION: {}}
-                terms.check_same(saved, run_terms | compared, datasets, keeper.title)
-                terms.check_same_records(pins, datasets, is_strict=check_code)
-                if check_code:
-                    terms.check_same_start(start, template, keeper.title)
-                owned_generators.restore(found, draws, unseeded, keeper.title, is_strict=check_code)
+            opening = Opening(self._recipe, where, datasets, start, self._found())
+            opening.check(pins, keeper.title, is_strict=check_code)
+            saving = Saving(keeper, checkpoint_every, opening.terms)
+            self._loss_has_state = opening.loss_has_state()
         spending = self._spending(privacy, spent, list(datasets.values())) if privacy else None
         self._saving, self._has_said_spending = saving, False
         self._link_watch = LinkWatch(settings, checkpoint_every if keeper else None)
@@ -198,28 +177,32 @@ class Trainer(Generic[M]):
         )
         is_at_sites = isinstance(keeper, checkpoints.AtSites)
         room_bytes = looks.ROOM_BYTES_AT_SITES if is_at_sites else looks.ROOM_BYTES_IN_A_FILE
-        self._looks = looks.Looks(self._run.timeline.journal.looks, room_bytes)
-        self._has_fitted = self._has_told_step = False
+        self._looks = looks.Looks(
+            self._run.timeline.journal.looks, room_bytes, keeper.shelf if keeper else None
+        )
+        self._has_fitted = False
         self._skipped_to = 0
         """The step to which a look before the first `fit` had to catch up."""
 
     @property
     def step(self) -> int:
         """How many steps have been taken. Before the first `fit`, that is the checkpoint's step."""
-        self._has_told_step = True
+        self._run.script.note_asking_step(self._run.resumption)
         return self._step
 
     @property
     def is_catching_up(self) -> bool:
         """Whether the script has yet to get to its checkpoint, and so repeats what it has done."""
-        return self._run.resumption is not None
+        if resumption := self._run.resumption:
+            resumption.is_known = True
+        return resumption is not None
 
     @property
     def sites(self) -> list[str]:
         """Those that take part now."""
         if self._unbegun:
             return sorted(self._sites)
-        return list(self._federation.names if self.is_catching_up else self._run.timeline.names)
+        return list(self._federation.names if self._run.resumption else self._run.timeline.names)
 
     @property
     def losses(self) -> dict[int, dict[str, float]]:
@@ -228,7 +211,7 @@ class Trainer(Generic[M]):
 
     @property
     def events(self) -> list[SiteLost | SiteReturned]:
-        return self._run.events
+        return self._run.recovery.events
 
     @property
     def link_bound(self) -> LinkBound | None:
@@ -240,7 +223,6 @@ class Trainer(Generic[M]):
         """With privacy: what the run will spend, in how many steps, and what it has spent."""
         return self._run.spending
 
-    @_unwatched
     def fit(
         self,
         steps: int | None = None,
@@ -271,15 +253,17 @@ class Trainer(Generic[M]):
                 f"checkpoint, so it cannot repeat the fit to step {steps}: look after the fits"
             )
         self._has_fitted = True
+        with fp.Witness.pausing():
+            self._looks.shelve()
         with progress_bar(self._run.step, steps, progress) as show:
 
             def note(event: Event) -> None:
                 show(event)
-                if self.is_catching_up or (self._saving and self._saving.is_under_way):
+                if self._run.resumption or (self._saving and self._saving.is_under_way):
                     self._link_watch.restart()
                 else:
                     self._link_watch.note_step(event.step, self._federation.members)
-                if watch and not self.is_catching_up:
+                if watch and not self._run.resumption:
                     try:
                         watch(event)
                     except BaseException as reason:
@@ -333,7 +317,7 @@ class Trainer(Generic[M]):
                 raise
 
         answers = self._run.looking(measure)
-        if code and not self.is_catching_up:
+        if code and not self._run.resumption:
             look.code, look.result = looks.code_of(code), looks.encoded_numbers(answers)
             self._looks.keep(look)
             if is_paid:
@@ -356,9 +340,11 @@ class Trainer(Generic[M]):
             model = looks.decoded_model(saved, self._federation.members[0])
         else:
             model = self._run.looking(lambda: self._fetched(name))
-            if self._saving and not self.is_catching_up:
-                look.result = looks.encoded_model(model, self._looks.room_bytes)
+            if self._saving and not self._run.resumption:
+                look.result = looks.encoded_model(model)
                 self._looks.keep_model(look)
+                if self._run.script.reporter.step is not None:
+                    self._looks.shelve()
         return cast(M, model)
 
     @property
@@ -398,19 +384,19 @@ class Trainer(Generic[M]):
     def _recalled(self, look: Look, *, is_paid: bool) -> bytes | None:
         """What the checkpoint's run was given. None if the sites are to be asked."""
         resumption = self._run.resumption
-        if self._unbegun and not self._has_told_step:
+        if self._unbegun and not self._run.script.has_asked_step:
             # The very line that measured the untrained model does so again.
             first = Look(0, look.call, look.code, looks.calling_line())
             if resumption and (saved := self._looks.recall(first, again=False)):
-                if not saved.result:
-                    raise resumption.lack_of(first, is_known=True)
-                return saved.result
+                if result := self._looks.result_of(saved):
+                    return result
+                raise resumption.lack_of(first, is_known=True)
         if not resumption or self._unbegun:
             saved = self._looks.recall(look, again=False) if is_paid else None
             return saved.result if saved else None
         saved = self._looks.recall(look, again=not is_paid)
-        if saved and saved.result:
-            return saved.result
+        if saved and (result := self._looks.result_of(saved)):
+            return result
         if resumption.is_at_end:
             return None
         raise resumption.lack_of(look, is_known=saved is not None)
@@ -421,7 +407,7 @@ class Trainer(Generic[M]):
             of_format_1 = any(format_1_state.OF_MODEL in own for own in start.parts.values())
             if not (in_full or start.notes.get(MODEL_CHANGED, of_format_1)):
                 return looks.view_of(start, self._run.timeline)
-            self._run.fit(start.step, None, lambda _: None)
+            self._run.catch_up_to(start.step)
             self._skipped_to = start.step
         return self._run.to_look_at()
 

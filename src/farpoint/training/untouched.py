@@ -47,7 +47,7 @@ _OF_THE_WORLD = (
 _DEPTH_OF_THE_WORLD = 3
 _OF_THE_RESEARCHER = (types.SimpleNamespace, argparse.Namespace, torch.nn.Module)
 _ABSENT = object()
-_DRAWS = re.compile("rand|rng|normal|uniform|choice|shuffle|perm|sample|bernoulli|nomial|poisson")
+DRAWS = re.compile("rand|rng|normal|uniform|choice|shuffle|perm|sample|bernoulli|nomial|poisson")
 
 Undo = Callable[[], object]
 
@@ -196,7 +196,7 @@ def _take_out_of(cache: Any, before: dict[Any, Any]) -> None:
 
 def _may_draw(function: Any) -> bool:
     codes = [x.value.__code__ for x in reachable({"": function}) if is_own_function(x.value)]
-    return any(_DRAWS.search(name) for code in codes for name in code.co_names)
+    return any(DRAWS.search(name) for code in codes for name in code.co_names)
 
 
 def _is_slot(member: Any) -> bool:

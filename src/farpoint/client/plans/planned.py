@@ -119,7 +119,8 @@ class Plan(Generic[P, R]):
         return self._skipper.obstacle
 
     def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> R:
-        if issue.captures and issue.current_capture() is not None:
+        outer = issue.current_capture() if issue.captures else None
+        if outer is not None and not outer.makes_way():
             return self._function(*args, **kwargs)
         result: R
         # Python changes threads only at calls and loops, so the test and the store are atomic.

@@ -39,6 +39,10 @@ class Capture(dict[Courier, Hold]):
         """Whether an instruction that names these is never sent, and so needs no living site."""
         return False
 
+    def makes_way(self) -> bool:
+        """Whether it has left the thread, so that a plan can have that."""
+        return False
+
 
 captures: dict[int, Capture] = {}
 """By the id of the thread."""

@@ -1,0 +1,191 @@
+"""The plain values that a script sets between fits, such as a rate or the weight of a term.
+
+A script that begins at `trainer.step` leaves out the fits before it, and their edits. The journal
+has those, so they are made for it, and the steps' digests show whether that was all. The script's
+own edits wait for the checkpoint's step, unless they may have built on those that it left out.
+"""
+
+import functools
+import operator
+import types
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from farpoint.training.journal import Value
+from farpoint.training.reachable import (
+    PLAIN,
+    is_opaque,
+    is_own_function,
+    mentioned_by,
+    names_in,
+    reachable,
+)
+from farpoint.training.timeline import Timeline
+
+Edits = dict[str, Value]
+_GROUP = "optimizer at "
+_ARITHMETIC = "add radd sub rsub mul rmul truediv rtruediv pow rpow lt le gt ge float"
+
+
+class _Slot(NamedTuple):
+    value: Any
+    put: Callable[[Any], None]
+
+
+class _First(float):
+    """An optimizer's first setting, of which the script may believe that it is the checkpoint's."""
+
+    is_used = False
+
+
+def _noting(name: str) -> Callable[..., Any]:
+    def method(self: _First, *others: Any) -> Any:
+        self.is_used = True
+        return getattr(float, name)(self, *others)
+
+    return method
+
+
+for _name in (f"__{each}__" for each in _ARITHMETIC.split()):
+    setattr(_First, _name, _noting(_name))
+
+
+class Editor:
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        self._before: Edits = {}
+        self._marks: dict[str, _First] = {}
+
+    def remember(self) -> None:
+        """Before the script has its turn."""
+        self._before = self._values()
+
+    def changes(self) -> Edits:
+        """As text, so that NaN equals itself, and 1 is not 1.0."""
+        before = self._before
+        return {k: x for k, x in self._values().items() if repr(before.get(k, ())) != repr(x)}
+
+    def apply(self, edits: Mapping[str, Value]) -> None:
+        slots = self._slots() if edits else {}
+        for path in edits.keys() & slots.keys():
+            value = edits[path]
+            slots[path].put(np.float64(value[0]) if isinstance(value, list) else value)
+
+    def mark_settings(self) -> None:
+        """So that `unmark` can tell what the script has done with the optimizers' groups."""
+        for path, slot in self._slots().items():
+            if path.startswith(_GROUP) and type(slot.value) is float:
+                self._marks[path] = _First(slot.value)
+                slot.put(self._marks[path])
+
+    def unmark(self) -> tuple[set[str], set[str]]:
+        """The settings that it has assigned, and those of them whose old values it has used."""
+        marks, self._marks = self._marks, {}
+        slots = self._slots() if marks else {}
+        assigned = {
+            path for path in marks.keys() & slots.keys() if slots[path].value is not marks[path]
+        }
+        # One group's rate may have served for all.
+        used = {path.rpartition("[")[2] for path, each in marks.items() if each.is_used}
+        for slot in slots.values():
+            if isinstance(slot.value, _First):
+                slot.put(float(slot.value))
+        return assigned, {path for path in assigned if path.rpartition("[")[2] in used}
+
+    def _values(self) -> Edits:
+        return {path: _written(slot.value) for path, slot in self._slots().items()}
+
+    def _slots(self) -> dict[str, _Slot]:
+        members = self._timeline.members.items()
+        roots: dict[str, Any] = {_GROUP + k: x.learner.optimizer.param_groups for k, x in members}
+        roots |= {f"outer {_GROUP}{k}": x.outer[0].param_groups for k, x in members if x.outer}
+        found = reachable(roots | self._timeline.roots())
+        mentioned = mentioned_by(found)
+        return {
+            path + step: slot
+            for path, owner, keys in found
+            if keys <= mentioned and not isinstance(owner, PLAIN)
+            for step, key, slot in _slots_of(owner)
+            if key is None or key in mentioned or _GROUP in path
+            if type(slot.value) in (bool, int, float, str, type(None), np.float64, _First)
+        }
+
+
+class Leap:
+    """For a script that has left out the fits before the checkpoint."""
+
+    def __init__(self, editor: Editor) -> None:
+        self._editor = editor
+        self._assigned, self._built_on = editor.unmark()
+        self._own, self._first = editor._values(), dict(editor._before)
+        self._edited = self._assigned | editor.changes().keys()
+        self._earlier: list[Edits] = []
+        editor.apply({path: self._first[path] for path in self._edited & self._first.keys()})
+
+    def repeat(self, edits: Edits) -> None:
+        self._earlier.append(edits)
+        self._editor.apply(edits)
+
+    def land(self, *, is_between_fits: bool) -> str | None:
+        """Makes the script's edits. Gives the path of one that may be wrong instead."""
+        now, due = self._editor._values(), {}
+        paths = self._edited.union(*self._earlier) & now.keys() & self._own.keys()
+        for path in sorted(paths):
+            own, values = self._own[path], [x[path] for x in self._earlier if path in x]
+            is_setting = path.startswith(_GROUP)
+            if own == now[path] or (
+                is_setting and not is_between_fits and path not in self._edited
+            ):
+                continue
+            if not is_between_fits:
+                # The fit that was under way goes on, so it must be set as it was then.
+                is_right = own == (values or [self._first.get(path)])[-1]
+            elif is_setting:
+                is_right = path in self._edited and (
+                    path not in self._built_on or now[path] == self._first.get(path)
+                )
+            else:
+                is_reset = len(self._earlier) > 1 and all(
+                    x.get(path) == own for x in self._earlier[1:]
+                )
+                is_right = is_reset or own not in (self._first.get(path), *values)
+            if not is_right:
+                return path
+            due[path] = own
+        self._editor.remember()
+        self._editor.apply(due if is_between_fits else {})
+        return None
+
+
+def _written(value: Any) -> Value:
+    """A list stands for NumPy's float, since a digest of settings tells it from Python's."""
+    if isinstance(value, np.float64):
+        return [float(value)]
+    is_huge = isinstance(value, int) and value.bit_length() > 63
+    return None if is_huge else float.__float__(value) if isinstance(value, float) else value
+
+
+def _slots_of(owner: Any) -> Iterator[tuple[str, str | None, _Slot]]:
+    """Each with the name that code must mention for it to count."""
+
+    def of(table: Any, key: Any) -> _Slot:
+        return _Slot(table[key], functools.partial(operator.setitem, table, key))
+
+    if isinstance(owner, dict):
+        for key in [each for each in owner if isinstance(each, PLAIN)]:
+            yield f"[{key!r}]", key if isinstance(key, str) else None, of(owner, key)
+    elif isinstance(owner, list):
+        yield from ((f"[{at}]", None, of(owner, at)) for at in range(len(owner)))
+    elif is_own_function(owner):
+        scope, code = owner.__globals__, owner.__code__
+        yield from ((f".{x}", None, of(scope, x)) for x in names_in(code) if x in scope)
+        for name, cell in zip(code.co_freevars, owner.__closure__ or (), strict=True):
+            if cell != types.CellType():
+                put = functools.partial(setattr, cell, "cell_contents")
+                yield f".{name}", None, _Slot(cell.cell_contents, put)
+    elif type(owner).__dictoffset__ and not (isinstance(owner, type) or is_opaque(owner)):
+        for name in list(vars(owner)):
+            counts = callable(owner) and not name.startswith("_")
+            yield f".{name}", None if counts else name, of(vars(owner), name)

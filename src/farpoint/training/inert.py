@@ -1,0 +1,82 @@
+"""Tells a report that only writes a log from one that a resumed run has to call again.
+
+An inert report has changed nothing that it reaches. Since a counter in compiled code hides its
+state, it must also have no way to act on one: it shares nothing with training, and cannot stop it.
+Whatever is in doubt is called again.
+"""
+
+import dis
+import sys
+import types
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import torch
+import xxhash
+from torch import Tensor, nn
+
+from farpoint.training.fingerprint import of_tensor
+from farpoint.training.owned_generators import states_of
+from farpoint.training.reachable import (
+    PLAIN,
+    is_opaque,
+    is_own_function,
+    is_plain,
+    mentioned_by,
+    reachable,
+)
+from farpoint.training.timeline import Timeline
+from farpoint.training.untouched import DRAWS, found_from
+
+_OF_TRAINING = (nn.Module, torch.optim.Optimizer)
+
+
+def state_of(report: Callable[..., Any]) -> list[Any]:
+    """It is equal before and after calls that change nothing."""
+    found = found_from({"report": report})
+    return [states_of(found), *((path, _outline(value)) for path, value, _ in found)]
+
+
+def may_act(report: Callable[..., Any], timeline: Timeline) -> bool:
+    found = reachable({"report": report})
+    mentioned = mentioned_by(found)
+    named: list[Any] = [each.value for each in found if each.keys <= mentioned]
+    groups = [x for each in timeline.members.values() for x in each.learner.optimizer.param_groups]
+    of_steps = {id(each.value) for each in found_from(timeline.roots() | {"groups": groups})}
+    return any(
+        isinstance(each, _OF_TRAINING)
+        or (is_own_function(each) and any(_acts_of(each.__code__)))
+        or (id(each) in of_steps and _is_mutable(each))
+        for each in named
+    )
+
+
+def _acts_of(code: types.CodeType) -> Iterator[bool]:
+    for each in dis.get_instructions(code):
+        yield each.opname == "RAISE_VARARGS" and bool(each.arg)
+        yield each.opname == "STORE_GLOBAL"
+        yield each.opname == "STORE_DEREF" and each.argval in code.co_freevars
+    yield any(
+        name in ("environ", "exit", "setattr") or DRAWS.search(name) for name in code.co_names
+    )
+    for inner in code.co_consts:
+        yield from _acts_of(inner) if isinstance(inner, types.CodeType) else ()
+
+
+def _is_mutable(value: Any) -> bool:
+    if isinstance(value, Tensor | list | set):
+        return True
+    is_code = isinstance(value, type | types.FunctionType | types.BuiltinFunctionType)
+    is_fixed = isinstance(value, tuple | torch.device | torch.dtype) or is_plain(value)
+    return not (is_code or is_fixed or is_opaque(value))
+
+
+def _outline(value: Any) -> Any:
+    if isinstance(value, Tensor) and value.is_cpu:
+        return of_tensor(value)
+    if isinstance(value, np.ndarray | bytearray):
+        return xxhash.xxh3_64_digest(np.asarray(value).tobytes())
+    if isinstance(value, PLAIN):
+        return repr(value)
+    return type(value), sys.getsizeof(value) if type(value).__module__ == "array" else None

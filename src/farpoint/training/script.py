@@ -1,0 +1,137 @@
+"""The researcher's Python between two steps: a report, or the script between two fits.
+
+With a checkpoint, the journal keeps what each does with the run's tensors, and the script's edits.
+"""
+
+from collections.abc import Callable
+
+import farpoint as fp
+from farpoint.training import inert
+from farpoint.training.edits import Editor, Leap
+from farpoint.training.events import Event
+from farpoint.training.journal import FitBegan, Stepped, Told
+from farpoint.training.reporting import Reporter
+from farpoint.training.resuming import Resumption
+from farpoint.training.roster import LOSSES
+from farpoint.training.timeline import Timeline
+
+REPORTS_ARE_INERT = "reports only log"
+"""The name of a checkpoint's note."""
+
+
+class Script:
+    def __init__(self, timeline: Timeline, resumption: Resumption | None, is_saved: bool) -> None:
+        self.reporter = Reporter()
+        self.has_asked_step = False
+        self._timeline, self._is_saved = timeline, is_saved
+        self._editor, self._has_fitted = Editor(timeline), False
+        self._aside: fp.Witness.Aside | None = None
+        """That of the report which is running, or of the interval."""
+        self._interval: fp.Witness.Interval | None = None
+        self._account: fp.Witness.Account | None = None
+        """Of the last interval, until the next fit is in the journal."""
+        start = resumption and resumption.start
+        self._is_inert = not start or start.notes.get(REPORTS_ARE_INERT, not start.journal)
+        self._report_before: Callable[[], bool] = lambda: True
+        """Says whether this fit's report is as it was."""
+        self._repeats_reports = True
+        self.remember_values()
+
+    def note_asking_step(self, resumption: Resumption | None) -> None:
+        if resumption and not (self.has_asked_step or self._has_fitted):
+            self._editor.mark_settings()
+        self.has_asked_step = True
+
+    def begin_fit(
+        self, steps: int, report: Callable[[Event], None] | None, resumption: Resumption | None
+    ) -> None:
+        """A script that has asked for the step before its first fit knows that it resumes."""
+        self.reporter.report = report
+        if not self._is_saved:
+            return
+        may_act = bool(report and inert.may_act(report, self._timeline))
+        if resumption and not self._has_fitted:
+            if self.has_asked_step and resumption.has_fits_before(steps):
+                resumption.leap = Leap(self._editor)
+            self._editor.unmark()
+            self._repeats_reports = not (self.has_asked_step and self._is_inert)
+        self._has_fitted = True
+        self._repeats_reports |= may_act
+        self._is_inert = self._is_inert and not may_act
+        if report and self._is_inert:
+            before = inert.state_of(report)
+            self._report_before = lambda: inert.state_of(report) == before
+
+    def end_fit(self) -> None:
+        self._is_inert, self._report_before = self.are_reports_inert(), lambda: True
+
+    def are_reports_inert(self) -> bool:
+        self._is_inert = self._is_inert and self._report_before()
+        return bool(self._is_inert)
+
+    def beginning_of(self, steps: int) -> FitBegan:
+        account, self._account = self._account, None
+        return FitBegan(steps, self._editor.changes() if self._is_saved else {}, account)
+
+    def remember_values(self) -> None:
+        if self._is_saved:
+            self._editor.remember()
+
+    def begin_interval(self, resumption: Resumption | None) -> None:
+        """Once a `fit` has ended, unless that had nothing to do."""
+        if not self._is_saved or self._interval or self._timeline.is_torn:
+            return
+        self.remember_values()
+        self._aside = self._timeline.aside(0, resumption.next_interval() if resumption else None)
+        refusal = (
+            resumption.refusal_of("the script after step", self._timeline.step)
+            if resumption
+            else ""
+        )
+        self._interval = fp.Witness.Interval(self._aside, refusal)
+
+    def end_interval(self, resumption: Resumption | None) -> None:
+        if not (self._interval and self._aside):
+            return
+        self._interval.end()
+        aside, self._interval, self._aside = self._aside, None, None
+        if resumption and aside.is_dry:
+            resumption.check_aside(aside, "the script after step", self._timeline.step)
+        self._account = aside.account if aside.account.events else None
+
+    def stop_repeating(self, resumption: Resumption) -> None:
+        """A look has ended catching up."""
+        if self._aside:
+            resumption.end_inside(self._aside, self._timeline.step)
+
+    def tell(self, event: Event, entry: Stepped | Told) -> None:
+        self._timeline.federation.generators.put_away()
+        if not self._is_saved:
+            return self.reporter.tell(event)
+        serial = len(self._timeline.journal.entries)
+        self._tell_aside(event, entry, self._timeline.aside(serial, None))
+
+    def tell_again(
+        self, resumption: Resumption, event: Event, entry: Stepped | Told, serial: int
+    ) -> None:
+        if self.reporter.report and self._repeats_reports:
+            aside = self._timeline.aside(
+                serial, entry.of_report or fp.Witness.Account(is_whole=True)
+            )
+            with resumption.repeating(aside, event.step):
+                self._tell_aside(event, entry, aside)
+
+    def _tell_aside(self, event: Event, entry: Stepped | Told, aside: fp.Witness.Aside) -> None:
+        outer = self._aside
+        try:
+            self._aside = aside
+            with self._timeline.witness.watching(aside):
+                self.reporter.tell(event)
+        except LOSSES:
+            aside.account.is_whole = False
+            raise
+        finally:
+            self._aside = outer
+            self._is_inert = self._is_inert and not aside.account.events
+            if not aside.is_dry and (aside.account.events or not aside.account.is_whole):
+                entry.of_report = aside.account

@@ -1,0 +1,207 @@
+"""What a script does between its fits, and scripts that begin at `trainer.step`."""
+
+import functools
+import gc
+import itertools
+import types
+import weakref
+
+import pytest
+import torch
+from torch.optim.lr_scheduler import ReduceLROnPlateau
+
+import farpoint as fp
+from tests.training import one_machine
+from tests.training.one_machine import loss
+from tests.training.test_checkpoints import kept
+from tests.training.test_going_back import keeping
+from tests.training.test_resuming import Crash, assert_survives, outcome
+
+__all__ = ["kept"]
+
+
+def weight_of(optimizer):
+    return optimizer.param_groups[0]["params"][0].detach()
+
+
+def total_between_fits(make, crash):
+    def counted(model, batch):
+        value = loss(model, batch)
+        totals[value.device] = totals.get(value.device, 0) + value.detach()
+        return value
+
+    totals, log = {}, []
+    trainer = make(loss=counted)
+    for steps in (3, 6, 9, 12):
+        trainer.fit(steps)
+        crash(steps)
+        log.append([each.item() for each in totals.values()])
+        trainer.fit(steps)
+        log.append(trainer.evaluate())
+        for each in totals.values():
+            each.mul_(0.5)
+    return trainer, log
+
+
+def weights_between_fits(make, crash):
+    def pulled(model, batch):
+        weight = model[0].weight
+        return loss(model, batch) + (weight - anchors.get(weight.device, 0)).square().sum()
+
+    optimizers, anchors, log = [], {}, []
+    trainer = make(loss=pulled, optimizer=keeping(optimizers))
+    for steps in (3, 6, 9, 12):
+        trainer.fit(steps)
+        crash(steps)
+        for weight in map(weight_of, optimizers[-3:]):
+            anchors[weight.device] = weight.clamp_(-0.2, 0.2).clone()
+            log.append(weight.cpu().tolist())
+    return trainer, log
+
+
+@pytest.mark.parametrize("script", [total_between_fits, weights_between_fits])
+def test_a_script_uses_the_run_s_tensors_between_fits(make_trainer, kept, script):
+    assert_survives(script, make_trainer, kept)
+
+
+@pytest.mark.parametrize(
+    ("first", "again"),
+    [
+        (lambda x: x.clamp_(-0.2, 0.2), lambda x: x.clamp_(-0.3, 0.3)),
+        (lambda x: x.clamp_(-0.2, 0.2), lambda x: None),
+        (lambda x: x.sum().item(), lambda x: pytest.fail(f"it read {x.mean().item()}")),
+        (torch.Tensor.normal_, torch.Tensor.normal_),
+    ],
+    ids=["another write", "no write", "another read", "a draw"],
+)
+def test_another_use_is_refused(make_trainer, tmp_path, first, again):
+    def script(use):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / "run")
+        trainer.fit(2)
+        use(weight_of(optimizers[-1]))
+        trainer.fit(4)
+
+    script(first)
+    with pytest.raises(fp.SetupError, match="the script after step 2"):
+        script(again)
+
+
+def test_after_a_fit_plans_replay_and_the_trainer_can_be_freed(session, make_trainer, tmp_path):
+    (trainer := make_trainer(checkpoint=tmp_path / "run")).fit(2)
+    value, double = torch.ones(2, device=session.sites["site-00"].device), fp.plan(lambda x: x * 2)
+    for _ in range(20):
+        double(value)
+    assert double.replays
+    trainer.fit(3)
+    witness = weakref.ref(trainer._run.timeline.witness)
+    del trainer
+    gc.collect()
+    assert witness() is None and value.sum().item() == 2
+
+
+def from_its_step(before=None, after=None, **settings):
+    """The functions edit the groups and the loss's weight around each epoch."""
+
+    def script(make, crash):
+        def weighted(model, batch):
+            return loss(model, batch) * state.weight
+
+        def edit(how, epoch):
+            for each in optimizers[-3:] if how else ():
+                how(each.param_groups[0], state, epoch)
+
+        optimizers, state = [], types.SimpleNamespace(weight=1.0)
+        trainer = make(loss=weighted, optimizer=keeping(optimizers), **settings)
+        for epoch in range(trainer.step // 3, 4):
+            edit(before, epoch)
+            trainer.fit(3 * epoch + 3, lambda event: crash(event.step))
+            edit(after, epoch)
+        return (trainer,)
+
+    return script
+
+
+def rate(group, _, epoch):
+    group["lr"] = 0.01 / (1 + epoch // 2)
+
+
+def weight(_, state, epoch):
+    state.weight = 1 + epoch / 4
+
+
+def lower_rate(group, *_):
+    group["lr"] *= 0.5
+
+
+def lower_weight(_, state, __):
+    state.weight *= 0.9
+
+
+@pytest.mark.parametrize("crashes", [(3, 9), (5, 8), (6, 7)], ids=str)
+@pytest.mark.parametrize("schedule", [None, one_machine.cosine], ids=["plain", "scheduled"])
+@pytest.mark.parametrize("edit", [rate, weight])
+def test_a_loop_that_begins_at_its_step_sets_what_each_epoch_needs(
+    make_trainer, tmp_path, edit, schedule, crashes
+):
+    script = from_its_step(edit, scheduler=schedule)
+    saved = functools.partial(make_trainer, checkpoint=tmp_path / "run")
+    for step in crashes:
+        with pytest.raises(Crash):
+            outcome(script, saved, step)
+    assert outcome(script, saved) == outcome(script, make_trainer)
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+@pytest.mark.parametrize("edit", [lower_rate, lower_weight])
+def test_one_whose_edits_build_on_those_it_leaves_out_is_refused(
+    make_trainer, tmp_path, edit, when
+):
+    script = from_its_step(**{when: edit})
+    saved = functools.partial(make_trainer, checkpoint=tmp_path / "run")
+    with pytest.raises(Crash):
+        outcome(script, saved, 6)
+    with pytest.raises(fp.SetupError, match="fits that this script leaves out"):
+        outcome(script, saved)
+
+
+def test_a_script_that_asks_for_its_step_logs_each_step_once(make_trainer, tmp_path):
+    def script(steps):
+        def report(event):
+            print(next(lines), event.step, trainer.evaluate(), file=log)
+
+        trainer, lines = make_trainer(checkpoint=tmp_path / "run"), itertools.count()
+        with open(tmp_path / "log", "a") as log:
+            trainer.fit(trainer.step + steps, report)
+
+    for steps in (2, 3, 1):
+        script(steps)
+    lines = (tmp_path / "log").read_text().splitlines()
+    assert [int(line.split()[1]) for line in lines] == [1, 2, 3, 4, 5, 6]
+
+
+def plateau(optimizers, _):
+    schedules = [ReduceLROnPlateau(each, patience=4, threshold=0.9) for each in optimizers]
+    return lambda event: [each.step(event.losses["site-00"]) for each in schedules]
+
+
+def curve(_, seen):
+    return lambda event: seen.append(event.step)
+
+
+def hidden_count(optimizers, _):
+    calls = itertools.count()
+    return lambda _: next(calls) == 5 and [x.param_groups[0].update(lr=0.1) for x in optimizers]
+
+
+@pytest.mark.parametrize("make_report", [plateau, curve, hidden_count])
+def test_but_a_report_with_state_is_still_called_again(make_trainer, tmp_path, make_report):
+    def script(steps, name):
+        optimizers, seen = [], []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        assert trainer.step < steps
+        trainer.fit(steps, make_report(optimizers, seen))
+        return trainer.losses, seen
+
+    script(3, "run")
+    assert script(9, "run") == script(9, "whole")
