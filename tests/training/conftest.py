@@ -1,7 +1,13 @@
 import pytest
+import torch
 
 import farpoint as fp
 from tests.training import one_machine
+
+
+def as_a_new_process(number):
+    """With a seed as large as those that PyTorch draws."""
+    torch.manual_seed((1 << 60) + 1000 * number)
 
 
 @pytest.fixture(scope="session")

@@ -13,6 +13,7 @@ from torch import optim
 from torch.optim import lr_scheduler
 
 import farpoint as fp
+from tests.training.conftest import as_a_new_process
 from tests.training.one_machine import OneMachine, add_wards, assert_same, cosine, loss, network
 from tests.training.test_trainer import Irregular, modes
 
@@ -258,5 +259,7 @@ def test_other_initial_weights_and_a_loss_with_its_own_generator_still_resume(ma
 
     for number, function in enumerate((loss, noisy)):
         settings = kept | {"checkpoint": f"{kept['checkpoint']}{number}", "loss": function}
+        as_a_new_process(1)
         make_trainer(torch.nn.Linear(12, 2), **settings).fit(1)
+        as_a_new_process(2)
         assert make_trainer(torch.nn.Linear(12, 2), **settings).step == 1

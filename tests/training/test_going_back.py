@@ -9,7 +9,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.training import snapshots, timeline
+from farpoint.training import issued, snapshots, timeline
 from tests.training import one_machine
 from tests.training.one_machine import Counting, OneMachine, assert_same, cosine
 from tests.training.test_site_loss import as_if_large, either_size, fragile, sites, trainer_on
@@ -401,3 +401,65 @@ def test_a_look_between_fits_outlives_a_site(sites, tmp_path, look):
     (expected := OneMachine(scheduler=cosine).fit(4)).drop("site-01")
     with sites.connect() as session:
         assert script(session, 6) == script(session, 8, sites=["site-00", "site-02"])
+
+
+class Wrapper(torch.optim.Optimizer):
+    def __init__(self, model):
+        self.base = one_machine.adamw(model)
+        super().__init__(self.base.param_groups, self.base.defaults)
+        self.param_groups = self.base.param_groups
+
+    def step(self):
+        self.base.step()
+
+    def state_dict(self):
+        return self.base.state_dict()
+
+    def load_state_dict(self, state):
+        self.base.load_state_dict(state)
+        self.param_groups = self.base.param_groups
+
+
+def wrapped(model):
+    return Wrapper(model)
+
+
+def seeding(model, batch):
+    torch.manual_seed(5)
+    return one_machine.loss(model, batch)
+
+
+@pytest.mark.parametrize("more", [{"optimizer": wrapped}, {"loss": seeding}], ids=["wrap", "seed"])
+def test_a_wrapped_optimizer_and_a_loss_that_seeds_go_back_and_resume(sites, tmp_path, more):
+    def report(event):
+        if event.step == 5 and sites.pids("site-01"):
+            sites.kill("site-01")
+
+    given = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", "average_every": 3, **more}
+    with sites.connect() as session:
+        (trainer := trainer_on(session, **given)).fit(9, report)
+    (lost,) = trainer.events
+    expected = OneMachine(
+        scheduler=cosine, average_every=3, loss=more.get("loss", one_machine.loss)
+    )
+    expected.fit(lost.step).drop(lost.site)
+    with sites.connect() as session:
+        (resumed := trainer_on(session, sites=["site-00", "site-02"], **given)).fit(12)
+        assert_same(resumed, expected.fit(12))
+
+
+def test_a_step_that_ctrl_c_left_on_its_way_is_reported_by_the_next_fit(make_trainer, monkeypatch):
+    def interrupted(_):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    def report(event):
+        seen.append(event.step)
+        if event.step == 2:
+            monkeypatch.setattr(issued.Issued, "loss_values", interrupted)
+
+    trainer, seen = make_trainer(), []
+    with pytest.raises(KeyboardInterrupt):
+        trainer.fit(5, report)
+    trainer.fit(5, report)
+    assert seen == [1, 2, 3, 4, 5]

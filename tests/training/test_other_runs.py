@@ -1,6 +1,7 @@
 """A script gets a checkpoint's results only if they are its own. Unseeded draws count as such."""
 
 import random
+import types
 
 import monai
 import numpy as np
@@ -12,13 +13,10 @@ from torch.nn.utils import parametrizations
 import farpoint as fp
 from farpoint.training import looks, unseeded
 from tests.training import one_machine
+from tests.training.conftest import as_a_new_process
 from tests.training.one_machine import loss, network
+from tests.training.test_going_back import keeping
 from tests.training.test_resuming import plain
-
-
-def as_a_new_process(number):
-    """With a seed as large as those that PyTorch draws."""
-    torch.manual_seed((1 << 60) + 1000 * number)
 
 
 def initialised(initialise):
@@ -212,9 +210,7 @@ def test_a_metric_with_another_table_gets_no_saved_answer(make_trainer, tmp_path
         script(edit)
 
 
-def test_the_untrained_model_is_never_answered_with_the_trained(
-    make_trainer, tmp_path, monkeypatch
-):
+def test_the_untrained_model_is_not_answered_with_the_trained(make_trainer, tmp_path, monkeypatch):
     def script():
         trainer = make_trainer(checkpoint=tmp_path / "run")
         trainer.model()
@@ -251,3 +247,49 @@ def test_nor_does_a_newcomer(make_trainer, tmp_path):
     calls.clear()
     trainer.fit(2)
     assert len(calls) == 6
+
+
+@pytest.mark.parametrize("edit", [dict.clear, lambda x: next(iter(x)).data.mul_(0.5)])
+def test_an_ablation_of_a_report_s_edit_is_refused(make_trainer, tmp_path, edit):
+    def script(edit):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / "run")
+        trainer.fit(4, lambda event: event.step == 2 and edit(optimizers[-1].state))
+
+    script(edit)
+    script(edit)
+    with pytest.raises(fp.SetupError, match=r"step [23]"):
+        script(len)
+
+
+@pytest.mark.parametrize("changer", ["forward", "loss"])
+def test_an_opened_run_has_the_python_state_of_its_last_step(make_trainer, tmp_path, changer):
+    def make():
+        class Annealed(nn.Sequential):
+            def forward(self, scans):
+                self.config.heat[0] *= 0.9 if self.training and changer == "forward" else 1
+                return super().forward(scans) / float(self.config.heat[0] * shared.heat)
+
+        def cooling(model, batch):
+            shared.heat *= 0.9 if model.training and changer == "loss" else 1
+            return loss(model, batch)
+
+        model, shared = Annealed(network()), types.SimpleNamespace(heat=1.0)
+        model.config = types.SimpleNamespace(heat=np.ones(1))
+        return make_trainer(model, loss=cooling, checkpoint=tmp_path / "run")
+
+    (trainer := make()).fit(4)
+    scans = torch.ones(2, 12)
+    assert make().evaluate(loss) == trainer.evaluate(loss)
+    assert torch.equal(make().model()(scans), trainer.model()(scans))
+
+
+def test_a_look_that_has_caught_up_leaves_no_report_without_its_state(make_trainer, tmp_path):
+    def make():
+        return make_trainer(loss=one_machine.Counting(), checkpoint=tmp_path / "run")
+
+    seen = []
+    make().fit(2, seen.append)
+    (resumed := make()).evaluate()
+    with pytest.raises(fp.SetupError, match="look after the fits"):
+        resumed.fit(4, seen.append)

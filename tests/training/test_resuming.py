@@ -16,6 +16,7 @@ from torch.optim.swa_utils import AveragedModel
 import farpoint as fp
 from farpoint.training import looks
 from tests.training import one_machine
+from tests.training.conftest import as_a_new_process
 from tests.training.one_machine import OneMachine, assert_same, loss, network
 from tests.training.test_checkpoints import kept
 from tests.training.test_going_back import keeping
@@ -322,6 +323,7 @@ def test_a_sweep_over_pytorch_s_seed_is_refused(make_trainer, tmp_path):
 
 def test_other_class_weights_in_an_unseeded_model_are_refused(make_trainer, tmp_path):
     def make(weight):
+        as_a_new_process(int(weight))
         model = nn.Linear(12, 2)
         model.register_buffer("weights", torch.tensor([1.0, weight]))
         return make_trainer(model, checkpoint=tmp_path / "run")

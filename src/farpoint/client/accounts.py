@@ -34,6 +34,8 @@ class Account(msgspec.Struct, array_like=True, gc=False):
     """Whether an aside wrote to a tensor from before it."""
     pauses: int = 0
     """Those that an aside has come back from."""
+    folds_seeds: bool = False
+    """Whether a seed counts once, however many sites it goes to. Release 0.2.0 counted each."""
 
 
 class CutShort(BaseException):

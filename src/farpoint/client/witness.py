@@ -12,245 +12,33 @@ calls have made or written is watched, and only that is dry when it is run again
 """
 
 import contextlib
-import dataclasses
-import functools
 import threading
 import weakref
-from array import array
-from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any, TypeAlias, TypeVar
 
-import xxhash
 from torch import Tensor
 
 from farpoint import errors
-from farpoint.client.accounts import Account, CutShort, Kept, Reading, bytes_in
+from farpoint.client.accounts import Account, CutShort, Kept, bytes_in
 from farpoint.client.devices import place_of
 from farpoint.client.plans import Plan
 from farpoint.client.pointer import Pointer, location_of, point_at
-from farpoint.client.record_function import Function, name_and_writes, record
+from farpoint.client.record_function import Function, record
 from farpoint.client.site_streams import nowhere
 from farpoint.client.transport import issue
 from farpoint.client.transport.courier import dry_threads
 from farpoint.client.transport.storage import Place, Storage, empty_caches
-from farpoint.client.transport.stream import Note, Waiter
-from farpoint.wire import frames, operations, tensors
-from farpoint.wire import instructions as ins
+from farpoint.client.watched_calls import Aside, AsideSection, WatchedCall
+from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
-from farpoint.wire.replies import Answer, Failure
+from farpoint.wire.replies import Failure
 
 T = TypeVar("T")
 
-_HARMLESS = (ins.Open, ins.OpenPrivate, ins.Catalogue, ins.Mark)
-"""Requests that a dry call makes in earnest."""
-_REPEATABLE = (ins.Call, ins.Measure, ins.Fetch, ins.Send, ins.Receive)
 _KEYS_MAX = 1024
 _FOREIGN_MAX = 5000
 """An interval ends after this many instructions in a row that are none of its business."""
-
-
-class _Section(issue.Relay):
-    def __init__(self, call: "_Call", label: str, is_digested: bool) -> None:
-        super().__init__(issue.current_capture())
-        self.call, self.label, self.is_digested = call, label, is_digested
-        self.numbers: dict[int, int] = {}
-        self.is_diverted = issue.diversion_id() is not None
-
-    def take(self, *issued: issue.Issued) -> None:
-        passed = [sent for each in issued if (sent := self.call.see(self, each))]
-        if passed:
-            super().take(*passed)
-
-
-class _Call:
-    def __init__(self, witness: "Witness", past: Account | None) -> None:
-        self.witness, self.past, self.is_dry = witness, past, witness.is_dry
-        self.account, self.hash = Account(), xxhash.xxh3_64()
-        self.labels: list[str] = []
-        self.seen: dict[int, Kept] = {}
-        self.unmade: set[int] = set()
-        """The results of a function of one record, which exist nowhere."""
-        self.may_skip, self.checks_reads = True, False
-        self.guards: tuple[dict[Hashable, Any], Hashable] | None = None
-        self._unread = deque(past.readings if past else ())
-
-    def admits_skip(self, scope: object, key: Hashable) -> bool:
-        known = self.witness._watched.setdefault(scope, {})
-        self.guards = known, key
-        return self.may_skip and key in known
-
-    def mark(self, label: str | None, is_digested: bool) -> None:
-        self._count()
-        thread, inner = threading.get_ident(), issue.current_capture()
-        if isinstance(inner, _Section):
-            issue.set_capture(thread, inner.outer)
-        if label:
-            self.labels.append(label)
-            issue.set_capture(thread, _Section(self, label, is_digested))
-
-    def see(self, section: _Section, issued: issue.Issued) -> issue.Issued | None:
-        """Gives what is to be sent in its place."""
-        place, item, note, storages = issued
-        if isinstance(item, ins.SaveGenerator | ins.LoadGenerator):
-            # The client adds these wherever the thread holds a generator's state.
-            if not (self.is_dry and isinstance(item, ins.SaveGenerator)):
-                return issued
-            # That state may be loaded long after the dry call.
-            place.courier.submit(((place.stream, item, note),))
-            return None
-        self._count()
-        numbers = section.numbers
-        for storage in storages:
-            if storage.id not in numbers:
-                numbers[storage.id] = number = len(numbers)
-                if storage.id not in self.seen:
-                    self.seen[storage.id] = self._met(storage, section.label, number)
-        terms: Any = type(item).__name__
-        if isinstance(call := item.call if isinstance(item, ins.Measure) else item, ins.Call):
-            terms = note.definitions[0].signature, call.offsets, call.scalars
-            if section.is_diverted:
-                self.unmade.update(call.results)
-            else:
-                self._note_made(*call.results)
-            for at in name_and_writes(note.definitions[0])[1]:
-                self._note_written(self.seen[call.operands[at]])
-        elif isinstance(item, ins.Upload | ins.Receive):
-            terms = item.layout, getattr(item, "data", None)
-            self._note_made(item.result)
-        elif isinstance(item, ins.Fetch | ins.Send):
-            terms = terms, item.layout, item.offset
-        elif isinstance(item, ins.Seed):
-            terms = item.seed
-        if section.is_digested:
-            self.hash.update(frames.encode(terms))
-            self.hash.update(array("q", [numbers[each.id] for each in storages]))
-        if not self.is_dry:
-            is_read = isinstance(item, ins.Fetch | ins.Measure)
-            return (place, item, self._recording(note), storages) if is_read else issued
-        if isinstance(item, _HARMLESS):
-            place.courier.submit(((place.stream, item, note),))
-        elif note.waiter:
-            self._answer(item, note.waiter)
-        return None if note.waiter or isinstance(item, ins.Seed) else issued
-
-    def _met(self, storage: Storage, label: str, number: int) -> Kept:
-        known = self.witness._kept.get(storage)
-        return known or Kept(storage, self.witness.calls, len(self.labels), label, number)
-
-    def _note_made(self, *ids: int) -> None:
-        for each in ids:
-            self.seen[each].is_made, self.seen[each].is_hollow = True, self.is_dry
-
-    def _note_written(self, kept: Kept) -> None:
-        kept.is_written, kept.is_hollow, kept.is_of_aside = True, self.is_dry, False
-
-    def _count(self) -> None:
-        if self.past and not self.past.is_whole and self.account.events >= self.past.events:
-            raise CutShort
-        self.account.events += 1
-
-    def _recording(self, note: Note) -> Note:
-        witness, waiter, readings = self.witness, note.waiter, self.account.readings
-        assert waiter
-        at, digest = len(readings), self.hash.intdigest()
-        readings.append(None)
-
-        def keep(answer: Answer) -> None:
-            witness.room_bytes -= sum(map(len, answer.data))
-            if witness.room_bytes >= 0:
-                readings[at] = Reading(
-                    answer.failure, b"".join(answer.data), answer.layouts, digest
-                )
-            waiter.finish(answer)
-
-        return dataclasses.replace(note, waiter=Waiter(keep))
-
-    def _answer(self, request: ins.Instruction, waiter: Waiter) -> None:
-        if not isinstance(request, ins.Fetch | ins.Measure):
-            return waiter.finish(Answer(0))
-        reading = self._unread.popleft() if self._unread else None
-        if reading and isinstance(request, ins.Fetch) and not reading.failure:
-            is_same = len(reading.data) == tensors.packed(request.layout).span_bytes
-            reading = reading if is_same else None
-        if reading and self.checks_reads and reading.digest != self.hash.intdigest():
-            reading = None
-        self.account.readings.append(reading)
-        if reading is None:
-            raise CutShort
-        self.witness.room_bytes -= len(reading.data)
-        waiter.finish(Answer(0, reading.failure, [memoryview(reading.data)], reading.layouts))
-
-
-class Aside(_Call):
-    """Python between two calls. While it is dry, it may leave out all that is watched."""
-
-    def __init__(
-        self,
-        witness: "Witness",
-        serial: int,
-        past: Account | None,
-        known: Callable[[], list[Tensor]],
-    ) -> None:
-        """`known` gives tensors that are told apart by their places, whatever made them."""
-        super().__init__(witness, past)
-        self.is_dry, self.account.is_whole = past is not None, True
-        self.has_record = past is not None and (past.events > 0 or not past.is_whole)
-        self._serial = serial
-        self._places = functools.cache(
-            lambda: {location_of(each)[0]: str(at) for at, each in enumerate(known())}
-        )
-
-    @property
-    def differs(self) -> bool:
-        """Whether what it has issued so far is neither nothing nor all that it issued before."""
-        digest = self.hash.intdigest()
-        return bool(self.past and self.account.events and digest != self.past.digest)
-
-    def check_pause(self) -> None:
-        past = self.past
-        if self.is_dry and past and not past.is_whole and self.account.pauses >= past.pauses:
-            raise CutShort
-
-    def is_watched(self, storage: Storage) -> bool:
-        kept = self.witness._kept.get(storage)
-        return kept is not None and (kept.is_made or kept.is_written)
-
-    def see(self, section: _Section, issued: issue.Issued) -> issue.Issued | None:
-        _, item, note, storages = issued
-        if self.is_dry and (not isinstance(item, _REPEATABLE) or _draws(item, note)):
-            raise CutShort
-        sent = super().see(section, issued)
-        for storage in storages:
-            if (kept := self.seen[storage.id]).is_made or kept.is_written:
-                self.witness._kept.setdefault(storage, kept)
-        return None if self.is_dry else sent
-
-    def _met(self, storage: Storage, label: str, number: int) -> Kept:
-        if kept := self.witness._kept.get(storage):
-            self.hash.update(self._places().get(storage, kept.name).encode())
-        else:
-            kept = Kept(storage, self.witness.calls, -self._serial, label, number)
-        kept.is_of_aside |= not (kept.is_made or kept.is_written)
-        return kept
-
-    def _note_written(self, kept: Kept) -> None:
-        kept.is_written, kept.is_hollow = True, self.is_dry
-        self.account.writes |= not kept.name.startswith(f"{self.witness.calls}.{-self._serial}.")
-
-
-class _AsideSection(_Section):
-    call: Aside
-
-    def withholds(self, storages: Sequence[Storage]) -> bool:
-        aside = self.call
-        return aside.is_dry and aside.has_record and any(map(aside.is_watched, storages))
-
-    def take(self, *issued: issue.Issued) -> None:
-        if any(self.call.is_watched(storage) for each in issued for storage in each[3]):
-            super().take(*issued)
-        else:
-            issue.Relay.take(self, *issued)
 
 
 class Interval:
@@ -263,7 +51,7 @@ class Interval:
     def __init__(self, aside: Aside, refusal: str) -> None:
         """`refusal` is the error if a dry aside does what it cannot repeat."""
         self.end_any()
-        self._section: _AsideSection | None = _AsideSection(aside, "aside", True)
+        self._section: AsideSection | None = AsideSection(aside, "aside", True)
         self._foreign, self._refusal = 0, refusal
         aside.checks_reads = True
         if issue.current_capture() is not None or (aside.is_dry and not aside.has_record):
@@ -285,7 +73,7 @@ class Interval:
             aside.account.digest = aside.hash.intdigest()
             aside.witness._hide(aside)
 
-    def see(self, section: _AsideSection, issued: Sequence[issue.Issued]) -> None:
+    def see(self, section: AsideSection, issued: Sequence[issue.Issued]) -> None:
         events = section.call.account.events
         try:
             section.take(*issued)
@@ -305,7 +93,7 @@ class _Tap(issue.Relay):
         self._interval = interval
 
     @property
-    def section(self) -> _AsideSection | None:
+    def section(self) -> AsideSection | None:
         return interval._section if (interval := self._interval()) else None
 
     def withholds(self, storages: Sequence[Storage]) -> bool:
@@ -323,12 +111,6 @@ class _Tap(issue.Relay):
         if issue.current_capture() is self:
             issue.set_capture(threading.get_ident(), None)
         return True
-
-
-def _draws(item: ins.Instruction, note: Note) -> bool:
-    """Leaving it out would leave the script's generator behind."""
-    is_call = isinstance(item, ins.Call)
-    return is_call and operations.lookup(name_and_writes(note.definitions[0])[0]).random
 
 
 class Witness:
@@ -361,7 +143,11 @@ class Witness:
         self, function: Callable[..., T], *args: Any, past: Account | None, may_skip: bool = False
     ) -> T:
         """`past` is for a dry call. `may_skip` says that a plan's guards cover its digest."""
-        thread, outer, call = threading.get_ident(), issue.current_capture(), _Call(self, past)
+        thread, outer, call = (
+            threading.get_ident(),
+            issue.current_capture(),
+            WatchedCall(self, past),
+        )
         call.may_skip = may_skip and (past is None or past.is_whole)
         self.calls += 1
         try:
@@ -400,7 +186,7 @@ class Witness:
     def watching(self, aside: Aside) -> Iterator[None]:
         thread, outer = threading.get_ident(), issue.current_capture()
         try:
-            issue.set_capture(thread, _AsideSection(aside, "aside", True))
+            issue.set_capture(thread, AsideSection(aside, "aside", True))
             self._unhide(aside)
             yield
         finally:
@@ -414,7 +200,7 @@ class Witness:
         """Inside, the aside that this thread is in, if any, is not watched."""
         thread, capture = threading.get_ident(), issue.current_capture()
         section = capture.section if isinstance(capture, _Tap) else capture
-        if not isinstance(section, _AsideSection):
+        if not isinstance(section, AsideSection):
             if isinstance(capture, _Tap):
                 capture.makes_way()
             yield
@@ -485,7 +271,7 @@ class Witness:
         vector = recording.vector
         return recording.unpack(point_at(Storage(place, vector.span_bytes), vector))
 
-    def _close(self, call: _Call) -> None:
+    def _close(self, call: WatchedCall) -> None:
         account, labels = call.account, call.labels
         account.digest = call.hash.intdigest()
         if call.guards:

@@ -123,6 +123,16 @@ class Federation:
     def settings_digest(self) -> int:
         return xxhash.xxh3_64_intdigest(repr([member.groups() for member in self.members]).encode())
 
+    def moments_digest(self) -> int:
+        """Of which entries there are, and the values of those in this process, such as counts."""
+        states = [member.learner.optimizer.state for member in self.members]
+        forms = [
+            [(key, value.tolist() if _is_local(value) else None) for key, value in own.items()]
+            for member, state in zip(self.members, states, strict=True)
+            for own in (state.get(each, {}) for each in member.learner.held)
+        ]
+        return xxhash.xxh3_64_intdigest(repr(forms).encode())
+
     def outer_settings_digest(self) -> int:
         groups = [x for each in self.members if each.outer for x in each.outer[0].param_groups]
         return xxhash.xxh3_64_intdigest(repr([each | {"params": 0} for each in groups]).encode())
@@ -252,6 +262,10 @@ class Federation:
             means = [own for _, own in entries]
             is_used = self.members[0].learner.for_each_held(entries[0][0])
             self._underway.append(steps.Underway.of_means(is_used, means))
+
+
+def _is_local(value: Any) -> bool:
+    return isinstance(value, Tensor) and value.is_cpu and not value.dim()
 
 
 def parts_for(site: str, start: Snapshot, names: Sequence[str]) -> dict[str, Frozen]:

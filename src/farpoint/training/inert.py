@@ -17,6 +17,7 @@ import xxhash
 from torch import Tensor, nn
 
 from farpoint.training.fingerprint import of_tensor
+from farpoint.training.kept_local import named_tensors
 from farpoint.training.owned_generators import states_of
 from farpoint.training.reachable import (
     PLAIN,
@@ -36,6 +37,17 @@ def state_of(report: Callable[..., Any]) -> list[Any]:
     """It is equal before and after calls that change nothing."""
     found = found_from({"report": report})
     return [states_of(found), *((path, _outline(value)) for path, value, _ in found)]
+
+
+def python_of(model: nn.Module) -> list[Any]:
+    """All that it reaches, besides its mode and the values of parameters and buffers."""
+    weights = {id(each) for _, each in named_tensors(model)}
+    found = [
+        x
+        for x in found_from({"model": model})
+        if not x.path.endswith((".training", "['training']"))
+    ]
+    return [states_of(found), *(_outline(x.value) for x in found if id(x.value) not in weights)]
 
 
 def may_act(report: Callable[..., Any], timeline: Timeline) -> bool:

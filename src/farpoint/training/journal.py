@@ -36,6 +36,8 @@ class Stepped(_Entry, tag=0):
     """Only if its report used the run's tensors, or a loss cut it short."""
     outer_settings: int | None = None
     """The same digest for the outer optimizers. Format 2 has none."""
+    moments: int | None = None
+    """After the script has had a turn: a digest of the form of the optimizers' state."""
 
 
 class Regrouped(_Entry, tag=1):

@@ -21,7 +21,6 @@ from farpoint.training.fingerprint import UNKNOWN, Fingerprint
 from farpoint.training.journal import Look
 from farpoint.training.kept_local import named_tensors
 from farpoint.training.member import Member
-from farpoint.training.reachable import is_plain
 from farpoint.training.replication import copy_on, loose_tensors, renaming
 from farpoint.training.roster import log
 from farpoint.training.shelves import Folder, Saves
@@ -147,21 +146,6 @@ def decoded_model(data: bytes, member: Member) -> nn.Module:
         is_parameter = isinstance(own, nn.Parameter)
         given[id(own)] = nn.Parameter(value, own.requires_grad) if is_parameter else value
     return renaming(_CPU, copy_on(model, _CPU, given), member.site.device).eval()
-
-
-def outline_of(model: nn.Module) -> list[Any]:
-    """What its layers hold besides the values of parameters and buffers, as far as that shows."""
-
-    def outlined(value: Any) -> Any:
-        if isinstance(value, Tensor) and value.is_cpu and value.numel() <= 4096:
-            return value.tolist()
-        size = len(value) if isinstance(value, list | dict | set) else None
-        return repr(value) if is_plain(value) else (type(value).__name__, size)
-
-    return [
-        {name: outlined(value) for name, value in vars(layer).items() if name != "training"}
-        for layer in model.modules()
-    ]
 
 
 def view_of(start: Snapshot, timeline: Timeline) -> Federation:

@@ -54,7 +54,7 @@ class Resumption:
         self.leap: Leap | None = None
         self._session, self._timeline, self._is_strict = session, timeline, strict
         self._is_verified, self._runs_blind = bool(start.journal), False
-        self._position = 0
+        self._position, self._has_passed_over = 0, False
         self._to_restore: Restored | None = None
         self._given: dict[str | None, dict[str, Any]] = {}
         """For format 1: the objects from before the first step, the shared and each model's."""
@@ -329,6 +329,11 @@ class Resumption:
         outer_settings = federation.outer_settings_digest()
         if entry.account and entry.outer_settings not in (None, outer_settings):
             self._differs(f"the outer optimizer's settings in step {step}")
+        self._has_passed_over |= not entry.account
+        if entry.moments is not None and not (self._has_passed_over or self.is_known):
+            moments, entry.moments = entry.moments, federation.moments_digest()
+            if moments != entry.moments:
+                self._differs(f"the optimizer's state, such as its counts, in step {step}")
         entry.settings, entry.outer_settings = settings, outer_settings
         if entry.account or self._runs_blind:
             self._run_python(entry, step)

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
 import farpoint as fp
-from farpoint.training import kept, looks, not_finite
+from farpoint.training import inert, kept, not_finite
 from farpoint.training.checkpoints import AtSites
 from farpoint.training.events import Event, SiteLost, StepDone
 from farpoint.training.federation import Federation
@@ -66,6 +66,7 @@ class Run:
         self._outlives_sites = outlives_sites
         model_bytes = sum(each.nbytes for each in recipe.model.parameters())
         self._keeps_one_copy = outlives_sites and model_bytes >= ONE_COPY_BYTES_MIN
+        self._given_python = inert.python_of(recipe.model) if saving else []
         self._pace = Pace()
         self._show: Watch = lambda _: None
         self._is_fitting, self._turn = False, object()
@@ -196,6 +197,9 @@ class Run:
                 # This fit's edits are in the journal already.
                 self.script.remember_values()
         self._outliving(self._check_whole)
+        if self._reporter.report and self.timeline.unreported:
+            # Ctrl-C came while the last step was on its way.
+            self._outliving(self._catch_up)
         if is_new_fit and self.step < steps:
             self.timeline.note(self.script.beginning_of(steps))
             self._outliving(self._mark_edits)
@@ -400,12 +404,11 @@ class Run:
         more, digests = kept.for_checkpoint(timeline.witness, timeline.known_tensors(), sites)
         if digests:
             timeline.note(Compared(digests))
-        outlines = map(looks.outline_of, (members[0].learner.model, self._recipe.model))
         notes: dict[str, Any] = {
             "terms": self._saving.terms(),
             "spending": spending and dataclasses.asdict(spending),
             REPORTS_ARE_INERT: self.script.are_reports_inert(),
-            MODEL_CHANGED: next(outlines) != next(outlines),
+            MODEL_CHANGED: inert.python_of(members[0].learner.model) != self._given_python,
         }
         parts = {site: own | more[site] for site, own in snapshot.parts.items()}
         saved = Snapshot(snapshot.step, parts, notes, timeline.journal.encoded())

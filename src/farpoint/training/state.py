@@ -113,18 +113,35 @@ def load_optimizer(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:
 
 def load_groups(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:
     """The groups stay the same objects, since the script may hold them."""
-    groups = optimizer.param_groups
-    optimizer.load_state_dict({**saved, "state": {}})
-    for group, loaded in zip(groups, optimizer.param_groups, strict=True):
-        group.update(loaded)
-    optimizer.param_groups = groups
+    _load_keeping_groups(optimizer, {**saved, "state": {}})
 
 
 def load_moments(optimizer: Optimizer, saved: Mapping[str, Any]) -> None:
     """`load_state_dict` would move and cast them, NAdam's local `mu_product` included."""
+    kind = type(optimizer)
+    if (kind.state_dict, kind.load_state_dict) != (Optimizer.state_dict, Optimizer.load_state_dict):
+        # Only its own method knows where they go, as with one that wraps another.
+        groups = optimizer.state_dict()["param_groups"]
+        return _load_keeping_groups(optimizer, {**saved, "param_groups": groups})
     parameters = [each for group in optimizer.param_groups for each in group["params"]]
     for number, entries in saved["state"].items():
         optimizer.state[parameters[number]] = entries
+
+
+def _load_keeping_groups(optimizer: Optimizer, saved: dict[str, Any]) -> None:
+    earlier = [(each, each.param_groups) for each in _with_wrapped(optimizer)]
+    optimizer.load_state_dict(saved)
+    for each, groups in earlier:
+        for group, loaded in zip(groups, each.param_groups, strict=True):
+            group.update(loaded)
+        each.param_groups = groups
+
+
+def _with_wrapped(optimizer: Optimizer) -> list[Optimizer]:
+    found = [optimizer]
+    for each in found:
+        found += [x for x in vars(each).values() if isinstance(x, Optimizer) and x not in found]
+    return found
 
 
 def refuse_to_save(value: object) -> NoReturn:

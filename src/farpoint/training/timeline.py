@@ -111,6 +111,25 @@ class Timeline:
         known = set(map(id, self.known_tensors()))
         return {k: x for k, x in named.site_tensors(self.roots()).items() if id(x) not in known}
 
+    def is_given(self, tensor: Tensor) -> bool:
+        """Whether it is the script's. The run's own have no values while it catches up."""
+        if not fp.Witness.is_at_a_site(tensor):
+            return True
+        own = self.witness.kept_of(tensor)
+        is_of_steps = own is not None and (own.is_made or own.is_written)
+        return not is_of_steps and id(tensor) not in map(id, self.known_tensors())
+
+    @contextlib.contextmanager
+    def keeping_tensors(self) -> Iterator[None]:
+        """Undoes what calls of `loss` that are no step do to tensors at the sites."""
+        copies = kept.Copies(self.witness, self.known_tensors())
+        writes = named.FirstWrites(self.witness, self.named_tensors())
+        try:
+            yield
+        finally:
+            copies.restore(self.known_tensors())
+            writes.undo()
+
     def begin_step(self) -> None:
         """A tensor that the first round makes has no earlier value, so its variable goes back."""
         if not self.step:
@@ -132,6 +151,9 @@ class Timeline:
         self.federation.check_optimizers()
         entry = Stepped(None, self.federation.settings_digest() if self._is_saved else 0)
         entry.outer_settings = self.federation.outer_settings_digest() if self._is_saved else None
+        last = self.journal.entries[-1] if self._is_saved else None
+        if last and (not isinstance(last, Stepped) or last.is_reported):
+            entry.moments = self.federation.moments_digest()
         calls = self.witness.calls
         with self.changing():
             try:

@@ -1,10 +1,9 @@
 """The ready-made loop, as the researcher sees it."""
 
-import contextlib
 import functools
 import os
 import sys
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, Generic, Literal, ParamSpec, TypeVar, cast
 
 import msgspec
@@ -20,7 +19,6 @@ from farpoint.training import (
     consensus,
     format_1_state,
     independence,
-    kept,
     lineage,
     looks,
     private_steps,
@@ -35,7 +33,6 @@ from farpoint.training.journal import Look
 from farpoint.training.kept_local import Choice, named_tensors, names_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.link_watch import LinkBound, LinkWatch
-from farpoint.training.named import FirstWrites
 from farpoint.training.opening import Opening
 from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
@@ -252,7 +249,12 @@ class Trainer(Generic[M]):
                 f"a look at the model took this Trainer to step {self._skipped_to}, that of its "
                 f"checkpoint, so it cannot repeat the fit to step {steps}: look after the fits"
             )
-        self._has_fitted = True
+        if self._skipped_to and report and not self._run.script.are_reports_inert():
+            raise fp.SetupError(
+                f"a look at the model took this Trainer to step {self._skipped_to}, that of its "
+                "checkpoint, so its report cannot rebuild its state: look after the fits"
+            )
+        self._has_fitted, self._skipped_to = True, 0
         with fp.Witness.pausing():
             self._looks.shelve()
         with progress_bar(self._run.step, steps, progress) as show:
@@ -296,7 +298,11 @@ class Trainer(Generic[M]):
         call = f"evaluate{names, looks.rows_text(rows), local_statistics, bound}"
         functions = {"metric": metric, "summary": summary, "where": where}
         call += str([name for name, each in functions.items() if each])
-        code = Fingerprint(nn.Identity(), self._is_given, **functions) if self._saving else None
+        code = (
+            Fingerprint(nn.Identity(), self._run.timeline.is_given, **functions)
+            if self._saving
+            else None
+        )
         look = self._look(call, code.at_start() if code else {})
         is_paid = self._recipe.settings.privacy is not None
         if (saved := self._recalled(look, is_paid=is_paid)) is not None:
@@ -304,7 +310,7 @@ class Trainer(Generic[M]):
             return answers
 
         def measure() -> dict[str, Any]:
-            in_full = is_paid or (not metric and self._loss_has_state)
+            in_full = is_paid or self._loss_has_state
             federation = self._to_look_at(in_full=in_full)
             datasets = self._to_evaluate(dataset, rows, where)
             try:
@@ -367,15 +373,6 @@ class Trainer(Generic[M]):
             raise fp.ObjectLost(f"{site} was lost, and with it its own model")
         local = self._recipe.settings.keep_local if site else ()
         return consensus.fetched(federation, local, federation.names.index(site) if site else 0)
-
-    def _is_given(self, tensor: Tensor) -> bool:
-        """Whether it is the script's. The run's own have no values while it catches up."""
-        if not fp.Witness.is_at_a_site(tensor):
-            return True
-        timeline = self._run.timeline
-        own = timeline.witness.kept_of(tensor)
-        is_of_steps = own is not None and (own.is_made or own.is_written)
-        return not is_of_steps and id(tensor) not in map(id, timeline.known_tensors())
 
     def _look(self, call: str, code: dict[str, str]) -> Look:
         is_first = self._saving and not self._has_fitted and not self._step
@@ -440,7 +437,7 @@ class Trainer(Generic[M]):
         if bound is None or not settings.privacy:
             settle = self._run.roster.settle
             evaluation = Evaluation(metric, summary, recipe.model, settings, settle)
-            with untouched(found), self._keeping_tensors():
+            with untouched(found), self._run.timeline.keeping_tensors():
                 return evaluation.run(models, datasets)
         noise = self._run.pay_for_evaluation(datasets)
         with untouched(found):
@@ -453,17 +450,6 @@ class Trainer(Generic[M]):
         roots = {"loss": recipe.loss, "scheduler": recipe.scheduler, "model": recipe.model}
         weights = {id(each) for _, each in named_tensors(recipe.model)}
         return [each for each in found_from(roots) if id(each.value) not in weights]
-
-    @contextlib.contextmanager
-    def _keeping_tensors(self) -> Iterator[None]:
-        timeline = self._run.timeline
-        copies = kept.Copies(timeline.witness, timeline.known_tensors())
-        writes = FirstWrites(timeline.witness, timeline.named_tensors())
-        try:
-            yield
-        finally:
-            copies.restore(timeline.known_tensors())
-            writes.undo()
 
     def _spending(self, privacy: Privacy, spent: Any, datasets: list[Records]) -> Spending:
         recipe = self._recipe
