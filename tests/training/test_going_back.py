@@ -386,17 +386,16 @@ def test_so_does_a_site_that_is_lost_in_it(sites):
         assert trainer.sites == ["site-00", "site-02"] and len(trainer.losses) == 5
 
 
-@pytest.mark.parametrize("look", ["evaluate", "model"])
-def test_a_look_between_fits_outlives_a_site(sites, tmp_path, look):
+def test_evaluate_between_fits_outlives_a_site(sites, tmp_path):
     def script(session, steps, **more):
         given = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", **more}
         (trainer := trainer_on(session, **given)).fit(4)
         if sites.pids("site-01"):
             sites.kill("site-01")
-        answer = getattr(trainer, look)()
+        answer = trainer.evaluate()
         trainer.fit(steps)
         assert_same(trainer, expected.fit(steps))
-        return answer if look == "evaluate" else answer[1].running_mean.tolist()
+        return answer
 
     (expected := OneMachine(scheduler=cosine).fit(4)).drop("site-01")
     with sites.connect() as session:
@@ -463,3 +462,32 @@ def test_a_step_that_ctrl_c_left_on_its_way_is_reported_by_the_next_fit(make_tra
         trainer.fit(5, report)
     trainer.fit(5, report)
     assert seen == [1, 2, 3, 4, 5]
+
+
+def test_a_dropped_step_keeps_its_unfreezing_and_each_of_its_models(sites, tmp_path):
+    def script(session, **more):
+        def loss(model, batch):
+            calls[model] += 1
+            if calls[model] == 6:
+                model[0].requires_grad_(True)
+            return one_machine.loss(model, batch)
+
+        def report(event):
+            if isinstance(event, fp.StepDone) and event.step == 6:
+                seen.extend(trainer.model()[4].weight.tolist() for _ in range(2))
+            if event.step == 7 and sites.pids("site-01"):
+                sites.kill("site-01")
+
+        calls, seen, model = collections.Counter(), [], one_machine.network()
+        model[0].requires_grad_(False)
+        given = {"on_site_loss": "continue", "checkpoint": tmp_path / "run", "average_every": 4}
+        trainer = fp.Trainer(
+            session, model, "ward", loss=loss, optimizer=one_machine.adamw, **given, **more
+        )
+        trainer.fit(12, report)
+        assert not torch.equal(trainer.model()[0].weight, model[0].weight)
+        return seen
+
+    with sites.connect() as session:
+        first = script(session)
+        assert len(first) == 4 and script(session, sites=["site-00", "site-02"]) == first

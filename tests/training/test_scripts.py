@@ -205,3 +205,22 @@ def test_but_a_report_with_state_is_still_called_again(make_trainer, tmp_path, m
 
     script(3, "run")
     assert script(9, "run") == script(9, "whole")
+
+
+@pytest.mark.parametrize("sets_rate", [False, True])
+def test_a_site_that_joins_such_a_script_is_set_as_the_others(make_trainer, tmp_path, sets_rate):
+    def leg(sites):
+        optimizers = []
+        given = {"scheduler": None if sets_rate else one_machine.cosine, "sites": sites}
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / "run", **given)
+        step = trainer.step
+        for each in optimizers if sets_rate else ():
+            each.param_groups[0]["lr"] = 0.1 / (1 + step)
+        trainer.fit(step + 2)
+        members = trainer._run.timeline.members.values()
+        return {each.learner.optimizer.param_groups[0]["lr"] for each in members}
+
+    legs = (["site-00", "site-01"], ["site-00"], None, None)
+    rates = [leg(sites) for sites in legs]
+    assert [len(each) for each in rates] == [1] * 4
+    assert not sets_rate or rates[-1] == {0.1 / 7}

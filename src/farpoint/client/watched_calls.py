@@ -3,10 +3,11 @@
 import dataclasses
 import functools
 import threading
+import weakref
 from array import array
 from collections import deque
 from collections.abc import Callable, Hashable, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 import xxhash
 from torch import Tensor
@@ -21,12 +22,21 @@ from farpoint.wire import frames, operations, tensors
 from farpoint.wire import instructions as ins
 from farpoint.wire.replies import Answer
 
-if TYPE_CHECKING:
-    from farpoint.client.witness import Witness
-
 _HARMLESS = (ins.Open, ins.OpenPrivate, ins.Catalogue, ins.Mark)
 """Requests that a dry call makes in earnest."""
 _REPEATABLE = (ins.Call, ins.Measure, ins.Fetch, ins.Send, ins.Receive)
+
+
+class _Witness(Protocol):
+    calls: int
+    is_dry: bool
+    room_bytes: int
+    _kept: weakref.WeakKeyDictionary[Storage, Kept]
+    _watched: weakref.WeakKeyDictionary[Any, dict[Hashable, Any]]
+
+    def _hide(self, aside: "Aside | None" = None) -> None: ...
+
+    def _unhide(self, aside: "Aside | None" = None) -> None: ...
 
 
 class _Section(issue.Relay):
@@ -43,7 +53,7 @@ class _Section(issue.Relay):
 
 
 class WatchedCall:
-    def __init__(self, witness: "Witness", past: Account | None) -> None:
+    def __init__(self, witness: _Witness, past: Account | None) -> None:
         self.witness, self.past, self.is_dry = witness, past, witness.is_dry
         self.account = Account(folds_seeds=past is None or past.folds_seeds)
         self.hash = xxhash.xxh3_64()
@@ -171,7 +181,7 @@ class Aside(WatchedCall):
 
     def __init__(
         self,
-        witness: "Witness",
+        witness: _Witness,
         serial: int,
         past: Account | None,
         known: Callable[[], list[Tensor]],

@@ -7,6 +7,7 @@ own edits wait for the checkpoint's step, unless they may have built on those th
 
 import functools
 import operator
+import re
 import types
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
@@ -56,16 +57,21 @@ class Editor:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
         self._before: Edits = {}
+        self._sites: list[str] = []
         self._marks: dict[str, _First] = {}
 
     def remember(self) -> None:
         """Before the script has its turn."""
-        self._before = self._values()
+        self._before, self._sites = self._values(), list(self._timeline.members)
 
     def changes(self) -> Edits:
         """As text, so that NaN equals itself, and 1 is not 1.0."""
-        before = self._before
-        return {k: x for k, x in self._values().items() if repr(before.get(k, ())) != repr(x)}
+        before, newcomers = self._before, self._newcomers()
+        return {
+            path: value
+            for path, value in self._values().items()
+            if repr(before.get(path, ())) != repr(value) and _site_in(path, newcomers) is None
+        }
 
     def apply(self, edits: Mapping[str, Value]) -> None:
         slots = self._slots() if edits else {}
@@ -93,6 +99,9 @@ class Editor:
             if isinstance(slot.value, _First):
                 slot.put(float(slot.value))
         return assigned, {path for path in assigned if path.rpartition("[")[2] in used}
+
+    def _newcomers(self) -> list[str]:
+        return [name for name in self._timeline.members if name not in self._sites]
 
     def _values(self) -> Edits:
         return {path: _written(slot.value) for path, slot in self._slots().items()}
@@ -122,6 +131,7 @@ class Leap:
         self._own, self._first = editor._values(), dict(editor._before)
         self._edited = self._assigned | editor.changes().keys()
         self._earlier: list[Edits] = []
+        self._sites = editor._sites
         editor.apply({path: self._first[path] for path in self._edited & self._first.keys()})
 
     def repeat(self, edits: Edits) -> None:
@@ -131,6 +141,15 @@ class Leap:
     def land(self, *, is_between_fits: bool) -> str | None:
         """Makes the script's edits. Gives the path of one that may be wrong instead."""
         now, due = self._editor._values(), {}
+        joined = [name for name in self._editor._timeline.members if name not in self._sites]
+        for path in now:
+            # The script has not met this site's objects, and would treat them as the first's.
+            if site := _site_in(path, joined):
+                like = path.replace(f" at {site}", f" at {self._sites[0]}", 1)
+                for table in (self._own, self._first):
+                    table.update({path: table[like]} if like in table else {})
+                self._edited |= {path} if like in self._edited else set()
+                self._built_on |= {path} if like in self._built_on else set()
         paths = self._edited.union(*self._earlier) & now.keys() & self._own.keys()
         for path in sorted(paths):
             own, values = self._own[path], [x[path] for x in self._earlier if path in x]
@@ -154,9 +173,14 @@ class Leap:
             if not is_right:
                 return path
             due[path] = own
-        self._editor.remember()
         self._editor.apply(due if is_between_fits else {})
         return None
+
+
+def _site_in(path: str, sites: list[str]) -> str | None:
+    """The one of these whose model or optimizer the path begins at."""
+    rest = match[1] if (match := re.match("(?:model|(?:outer )?optimizer) at (.*)", path)) else ""
+    return next((x for x in sites if rest.startswith((f"{x}.", f"{x}["))), None)
 
 
 def _written(value: Any) -> Value:

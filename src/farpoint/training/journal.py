@@ -117,6 +117,8 @@ class Look(msgspec.Struct, array_like=True):
     """None if there was no room for it."""
     beside: str | None = None
     """The name under which it is then kept beside the checkpoint."""
+    same_as: int | None = None
+    """The number of an earlier look that has its result."""
 
 
 class Journal(msgspec.Struct, array_like=True):

@@ -64,9 +64,11 @@ class Looks:
     def keep_model(self, look: Look) -> None:
         """A step's model takes room once, however often it is asked for."""
         self.shelve()
-        of_step = itertools.takewhile(lambda each: each.step == look.step, reversed(self._all))
-        if look in of_step:
-            return
+        numbers = range(len(self._all) - 1, -1, -1)
+        for at in itertools.takewhile(lambda at: self._all[at].step == look.step, numbers):
+            if look.result and self._all[at].result == look.result:
+                look.result, look.same_as = None, at
+                return self.keep(look)
         data = look.result
         self.keep(look)
         if not look.result:
@@ -86,6 +88,7 @@ class Looks:
                 )
 
     def result_of(self, look: Look) -> bytes | None:
+        look = look if look.same_as is None else self._all[look.same_as]
         return self._shelf.take(look.beside) if look.beside and self._shelf else look.result
 
     def _answers(self, saved: Look, asked: Look) -> bool:

@@ -90,7 +90,10 @@ class Member:
             self.scheduler.load_state_dict(schedule)
 
     def load(self, parts: Mapping[str, Frozen], witness: fp.Witness, *, settings: bool) -> None:
-        """Without `settings`, the optimizer's groups and the schedule stay as Python has them."""
+        """Without `settings`, the optimizer's groups and the schedule stay as Python has them.
+
+        So does `requires_grad` in any case, since the Python that sets it does not go back.
+        """
         optimizer = self.learner.optimizer
         # First, since the old and the new need not fit together.
         optimizer.state.clear()
@@ -101,7 +104,6 @@ class Member:
         load_moments(optimizer, saved)
 
     def load_settings(self, parts: Mapping[str, Frozen], of_optimizer: Any = None) -> None:
-        self.load_flags(parts)
         saved = of_optimizer or parts["optimizer"].thawed(torch.device("cpu"))
         load_groups(self.learner.optimizer, saved)
         if self.scheduler:

@@ -203,13 +203,18 @@ class Resumption:
             for name, member in timeline.members.items():
                 if parts := self.start.parts.get(name):
                     member.load_settings(parts)
+                    member.load_flags(parts)
             timeline.note_settings()
-        if self.leap and (path := self.leap.land(is_between_fits=self._is_between_fits)):
-            with timeline.changing():
-                self._differs(f"{path}, which it edited in fits that this script leaves out")
         timeline.finite_step, self._position = self.start.step, len(self._entries)
         moment = Moment(len(timeline.journal.entries), -1, 0, has_settings=True)
         return dataclasses.replace(self.start, moment=moment)
+
+    def land(self) -> None:
+        """Once the run has its sites again, a script that left out fits gets its own edits."""
+        leap, self.leap = self.leap, None
+        if leap and (path := leap.land(is_between_fits=self._is_between_fits)):
+            with self._timeline.changing():
+                self._differs(f"{path}, which it edited in fits that this script leaves out")
 
     def _compare(self, digests: dict[str, str]) -> bool:
         timeline = self._timeline

@@ -152,7 +152,10 @@ class Run:
         return self.federation
 
     def looking(self, look: Callable[[], T]) -> T:
-        """Between fits it outlives a site as a `fit` would. A report is called again instead."""
+        """Between fits it outlives a site as a `fit` would. A report is called again instead.
+
+        It is for an answer that names its sites. A model would not show that one is missing.
+        """
         while True:
             try:
                 return look()
@@ -193,9 +196,10 @@ class Run:
                 return
             if self.resumption:
                 self._outliving(self._wake)
-            if self.step != first and not resumption.leap:
-                # This fit's edits are in the journal already.
+            if self.step != first:
+                # This fit's edits are in the journal already, or are still to be made.
                 self.script.remember_values()
+            resumption.land()
         self._outliving(self._check_whole)
         if self._reporter.report and self.timeline.unreported:
             # Ctrl-C came while the last step was on its way.

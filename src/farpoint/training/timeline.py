@@ -338,6 +338,7 @@ class Timeline:
         if start:
             parts = parts_for(site.name, start, list(entry.cohorts))
             member.load(parts, self.witness, settings=True)
+            member.load_flags(parts)
         self.members[site.name] = member
         if like and not is_dry:
             kept.copy_over(self.witness, self.known_tensors(), like.site.device, site.device)

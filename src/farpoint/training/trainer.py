@@ -298,11 +298,8 @@ class Trainer(Generic[M]):
         call = f"evaluate{names, looks.rows_text(rows), local_statistics, bound}"
         functions = {"metric": metric, "summary": summary, "where": where}
         call += str([name for name, each in functions.items() if each])
-        code = (
-            Fingerprint(nn.Identity(), self._run.timeline.is_given, **functions)
-            if self._saving
-            else None
-        )
+        is_given = self._run.timeline.is_given
+        code = Fingerprint(nn.Identity(), is_given, **functions) if self._saving else None
         look = self._look(call, code.at_start() if code else {})
         is_paid = self._recipe.settings.privacy is not None
         if (saved := self._recalled(look, is_paid=is_paid)) is not None:
@@ -345,7 +342,7 @@ class Trainer(Generic[M]):
         if (saved := self._recalled(look, is_paid=False)) is not None:
             model = looks.decoded_model(saved, self._federation.members[0])
         else:
-            model = self._run.looking(lambda: self._fetched(name))
+            model = self._fetched(name)
             if self._saving and not self._run.resumption:
                 look.result = looks.encoded_model(model)
                 self._looks.keep_model(look)
@@ -369,8 +366,6 @@ class Trainer(Generic[M]):
 
     def _fetched(self, site: str | None) -> Any:
         federation = self._to_look_at(in_full=False)
-        if site and site not in federation.names:
-            raise fp.ObjectLost(f"{site} was lost, and with it its own model")
         local = self._recipe.settings.keep_local if site else ()
         return consensus.fetched(federation, local, federation.names.index(site) if site else 0)
 
