@@ -295,3 +295,35 @@ def test_a_sum_that_fails_before_it_draws_poisons_the_generator(clinic, draws):
             each.cpu()
     if not draws:
         assert_same_bits(later, torch.rand(3, generator=torch.Generator().manual_seed(7)))
+
+
+def test_a_restored_state_undoes_a_sums_draws(clinic):
+    data = clinic.open(scans(8), release="aggregates")
+
+    def total():
+        return data.sum(lambda record: nn.Dropout()(record["x"]), range(ROWS), noise=0).tolist()
+
+    state = torch.get_rng_state()
+    first, second = total(), total()
+    torch.set_rng_state(state)
+    with torch.random.fork_rng():
+        assert total() == first != second
+    assert total() == first
+
+
+def test_an_upload_that_a_sums_function_wrote_to_and_kept_has_no_value(clinic):
+    fields, kept = scans(3), []
+    data = clinic.open(fields, release="aggregates")
+
+    def weighted(record):
+        if not kept:
+            kept.append(torch.tensor([1.0, 1.0, 2.0]).to(clinic.device))
+            kept[0] /= kept[0].sum()
+        return record["x"] * kept[0]
+
+    expected = fields["x"].sum(0) * torch.tensor([0.25, 0.25, 0.5])
+    torch.testing.assert_close(data.sum(weighted, range(ROWS), noise=0).cpu(), expected)
+    with pytest.raises(fp.PlanError, match="made and kept"):
+        data.sum(weighted, range(ROWS), noise=0)
+    with pytest.raises(fp.FarpointError):
+        kept[0].tolist()

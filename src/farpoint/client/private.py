@@ -9,6 +9,7 @@ import torch
 from torch import Tensor
 
 from farpoint import errors
+from farpoint.client import generators
 from farpoint.client.pointer import point_at
 from farpoint.client.record_function import Function, record
 from farpoint.client.transport import issue
@@ -89,6 +90,8 @@ class PrivateDataset:
         passes.check_terms(numbers, self._count, clip, noise)
         place = self._place
         recording = record(function, self._layouts, place)
+        if recording.is_random:
+            generators.before_drawing(place.stream)
         result = Storage(place, recording.vector.span_bytes)
         captured, calls = [item.id for item in recording.captured], recording.calls
 

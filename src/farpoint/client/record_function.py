@@ -59,6 +59,10 @@ class Recording:
     results: list[tuple[torch.Size, torch.dtype] | None]
     nesting: Any
 
+    @property
+    def is_random(self) -> bool:
+        return any(operations.lookup(name_and_writes(each)[0]).random for each in self.definitions)
+
     def unpack(self, vector: Tensor) -> Any:
         """The function's results, given the sum of its vectors. Each has a storage of its own."""
         sizes = [result[0].numel() for result in self.results if result]
@@ -126,7 +130,13 @@ def record(function: Function, fields: Mapping[str, Layout], place: Place) -> Re
     slots = {key: slot for slot, key in enumerate((*used.values(), *sink.storages, *sink.made))}
     uploaded = {upload.result for upload, _, _ in sink.uploads}
     _check(sink, sink.storages.keys() - uploaded)
+    # Only each record's copy is written to, so the function's own pointer never gets its value.
+    for key in uploaded & _written(sink).keys():
+        _never_made.add(own := sink.storages[key])
+        sink.storages[key] = Storage(place, own.size_bytes)
     for upload, note, storages in sink.uploads:
+        if (sent := sink.storages.get(upload.result)) and sent.id != upload.result:
+            upload, storages = msgspec.structs.replace(upload, result=sent.id), (sent,)
         issue.issue(place, upload, note, storages)
     return Recording(
         fields=list(used),
@@ -165,14 +175,21 @@ def _renumbered(call: ins.Call, slots: Mapping[int, int]) -> ins.Call:
     return ins.Call(call.definition, operands, call.offsets, call.scalars, results)
 
 
-def _check(sink: _Sink, captured: set[int]) -> None:
-    """The site checks this too. Here the error can come at once, and name the user's line."""
-    writers = []
+def _written(sink: _Sink) -> dict[int, list[str]]:
+    """By id, the calls that write to it."""
+    writers: dict[int, list[str]] = {}
     for call in sink.calls:
         definition = sink.definitions[call.definition]
         name, written = name_and_writes(definition)
-        if any(call.operands[at] in captured for at in written):
-            writers.append(f"{name} (first issued at {definition.line})")
+        for at in written:
+            writer = f"{name} (first issued at {definition.line})"
+            writers.setdefault(call.operands[at], []).append(writer)
+    return writers
+
+
+def _check(sink: _Sink, captured: set[int]) -> None:
+    """The site checks this too. Here the error can come at once, and name the user's line."""
+    writers = [each for key, own in _written(sink).items() if key in captured for each in own]
     if writers:
         cure = "Compute a new tensor instead"
         if any("batch_norm" in writer for writer in writers):
