@@ -193,7 +193,7 @@ def forget(buffer: Tensor) -> None:
 
 
 def first_copy(buffer: Tensor, moved: Tensor) -> Tensor:
-    """Modules that share a buffer share one wherever they go, though each moves alone."""
+    """Modules that share a buffer share one at each place, though each moves alone."""
     is_plain = type(buffer) is Pointer or (type(buffer) is Tensor and buffer.is_cpu)
     if not is_plain or buffer.requires_grad or moved.is_meta:
         return moved
