@@ -17,5 +17,8 @@ starts, and for workers that it feeds through a `queue.Queue`.
 Open: a thread that is woken by other means, and makes the next draw itself. It looks like one that drives a site of its own beside
 another's checkpoints, where undoing gives wrong masks and raising refuses ordinary programs.
 
+Seeding or restoring a lost site used to swallow its error, after which `synchronize` no longer raised the loss. The author of the
+trainer found it, when this change made `test_a_site_outside_the_run_is_left_to_the_session` fail. Lost sites are now passed over.
+
 Tests: `test_generators.py`. Two of its tests used a pool's task to stand for a thread with a site of its own, and now use such a
 thread. Cost: a Python call more for these methods of any generator, for `Queue.put` and `get`, and for each task of a pool.

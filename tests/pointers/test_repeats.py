@@ -227,7 +227,11 @@ def test_threads_and_finalizers_may_repeat_calls_at_once(session):
         assert list(pool.map(count, range(4))) == [
             [1000 * n + i for i in range(3)] for n in range(4)
         ]
-    gc.collect()
+    # It does nothing while the client's own thread is collecting, which may be inside a finalizer.
+    deadline = time.monotonic() + 30
+    while len(kept) < 400 and time.monotonic() < deadline:
+        gc.collect()
+        time.sleep(0.01)
     for device in devices:
         assert torch.cat([it for it in kept if it.device == device]).tolist() == [1] * 400
 

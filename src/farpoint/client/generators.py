@@ -152,7 +152,7 @@ def seed_all(value: int, *, spares_own: bool = False) -> None:
     for site in _open_sites():
         # A lost site must not stop the others from being seeded.
         with contextlib.suppress(errors.FarpointError):
-            if not (spares_own and site in _apart):
+            if not (_is_lost(site) or (spares_own and site in _apart)):
                 seed(site, value, is_own=False)
 
 
@@ -252,16 +252,21 @@ def restore(new_state: torch.Tensor) -> None:
         _thread.left_behind |= _thread.drawn_at
     for site, state in states.items():
         try:
-            _restore(site, state)
+            if not _is_lost(site):
+                _restore(site, state)
         except errors.FarpointError:
-            # A lost site has no generator left to restore, and its next use says so.
-            place = site.current_place()
-            if not (site.courier.is_stopped or (place and place.stream.failure)):
+            if not _is_lost(site):
                 raise
     if doubts:
         _doubts[actors.current()] = doubts
     else:
         _doubts.pop(actors.current(), None)
+
+
+def _is_lost(site: SiteStreams) -> bool:
+    """It has no generator left. Its next use says so, and an attempt here would count as that."""
+    place = site.current_place()
+    return bool(site.courier.is_stopped or (place and place.stream.failure))
 
 
 def _restore(site: SiteStreams, state: Saved | torch.Tensor) -> None:
@@ -283,6 +288,8 @@ def _by_site(listed: list[tuple[str, Any]]) -> dict[SiteStreams, Saved | torch.T
 
 def _fetched(site: SiteStreams, snapshot: _Snapshot) -> torch.Tensor | int | None:
     """None for a generator that is lost or poisoned."""
+    if _is_lost(site):
+        return None
     try:
         states, _ = snapshot.to_restore()
         saved = states[site] if site in states else _saved(site)
