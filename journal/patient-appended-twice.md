@@ -19,3 +19,6 @@ with named records.
 and it outlived `withdraw p003`. The map now also compares whose scan a name says it is, and a series that is named by its UID gets a second row
 with its patient's ID. An append refuses a bare name beside one with an ending. Two endings, as of a later visit, pass, and a withdrawal then
 asks for both. `tests/steward/test_record_map.py` shows these.
+
+The same tester appended an array with ten scans that the dataset had, in `operator-append_takes_ten_identical_scans`. The allowance for
+chance let them pass. Where scans all differ on either side, one repeat is now refused.

@@ -292,15 +292,6 @@ def test_erased_records_that_a_stalling_copy_brings_back_go_when_it_ends(
     assert not files_holding(tmp_path, OURS)
 
 
-def test_withdrawn_records_in_format_1_that_come_after_their_head_go_at_once(tmp_path):
-    config, backup = (released_site(tmp_path / name, "format 1") for name in ("site", "backup"))
-    (site := start(config)).withdraw("chest", [3])
-    paths = [each for each in files(backup.stores[0]) if _copies.key_of("chest") in each.parts]
-    paths.sort(key=lambda path: path.suffix == ".data")
-    bring(paths, backup.stores[0], config.stores[0], site.store, shutil.copyfile)
-    assert not files_holding(tmp_path / "site", first_release.CHEST["scans"][3])
-
-
 def test_a_save_that_was_lost_at_a_withdrawal_is_checked_when_it_returns(steward, tmp_path):
     key, disks = _copies.key_of("copy"), config_in(tmp_path).stores
     save(steward, "copy", slice(4))

@@ -1,15 +1,19 @@
 """A running site answers from the stores that are left, but only what it is sure of."""
 
+import os
+
 import pytest
 import torch
+from msgspec.structs import replace
 
 from farpoint.errors import AccessDenied, OperationFailed
 from farpoint.site.durable import sync_directory
 from farpoint.site.policy.steward import Steward
 from farpoint.site.store import _copies
-from tests.steward.helpers import back_up, restore
+from tests.steward.helpers import back_up, config_in, restore
 from tests.steward.test_folders import OURS, site_in, start
-from tests.steward.test_stopped_holders import frozen_in
+from tests.steward.test_stopped_holders import frozen_in, in_a_process
+from tests.store.helpers import files_holding
 
 
 @pytest.mark.parametrize("missing", [0, 1])
@@ -69,3 +73,45 @@ def test_a_dataset_opens_while_a_frozen_reader_holds_its_lock(tmp_path, monkeypa
     store = start(config := site_in(tmp_path)).store
     with frozen_in(monkeypatch, "format-2", hold):
         assert torch.equal(store.open("chest").fields["x"], OURS)
+
+
+WRITES = {
+    "delete": lambda site: site.delete_dataset("chest"),
+    "overwrite": lambda site: site.add_dataset("chest", {"x": -OURS}, overwrite=True),
+    "append": lambda site: site.append("chest", {"x": -OURS}),
+    "import": lambda site: site.add_dataset("knee", {"x": -OURS}),
+}
+
+
+@pytest.mark.parametrize("meanwhile", ["a start", "a withdrawal"])
+@pytest.mark.parametrize("write", WRITES)
+def test_a_mended_disk_never_carries_out_a_write_that_failed(tmp_path, write, meanwhile):
+    def crash_between_the_disks():
+        def sync_or_rename(call):
+            def wrapped(*given, **options):
+                if len(marks()) > 1:
+                    os._exit(0)
+                return call(*given, **options)
+
+            return wrapped
+
+        os.fsync, os.replace = sync_or_rename(os.fsync), sync_or_rename(os.replace)
+        WRITES[write](Steward(config))
+        os._exit(1)
+
+    def marks():
+        return list(config.stores[0].glob(f"format-2/datasets/*/{'[0-9]' * 20}.*"))
+
+    config, kept = config_in(tmp_path), OURS
+    in_a_process(lambda: site_in(tmp_path))
+    in_a_process(crash_between_the_disks)
+    without = replace(config, stores=config.stores[1:])
+    if meanwhile == "a start":
+        start(without)
+    else:
+        Steward(without).withdraw("chest", [15])
+        kept = OURS[:15]
+    site = start(config)
+    assert [each.name for each in site.store.list()] == ["chest"]
+    assert torch.equal(site.store.open("chest").fields["x"], kept)
+    assert not files_holding(tmp_path, -OURS)

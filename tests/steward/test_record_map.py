@@ -206,3 +206,12 @@ def test_the_map_and_the_saves_of_the_second_release_still_work(tmp_path, monkey
         assert withdraw("p35") == 0
         assert not files_holding(tmp_path, scans[35])
     assert Steward(cluster.config(name)).import_named("chest").records.withdrawn == [5, 23, 35, 39]
+
+
+@pytest.mark.parametrize("repeats", [1, 10])
+def test_an_array_with_a_few_scans_that_the_dataset_has_is_refused(site, repeats):
+    scans = np.random.default_rng(0).random((260, 1024), "float32")
+    np.save("old.npy", scans[:200])
+    np.save("new.npy", scans[200 - repeats :])
+    site("import d v=old.npy")
+    assert "already has" in site("import d v=new.npy --append", 1)

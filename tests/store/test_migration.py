@@ -103,7 +103,7 @@ def test_damage_to_every_copy_gets_no_new_checksum(tmp_path):
         store_on(folders, tmp_path).open("chest").readers["scans"].rows([0])
 
 
-def test_a_file_of_several_parts_with_holes(tmp_path, monkeypatch):
+def large_in_format_1(tmp_path, monkeypatch):
     """The fixture's files are small, so this one is made here, with parts of 2 MiB."""
     monkeypatch.setattr(_migration, "_PART_BYTES", 2 << 20)
     values = torch.randn(70, 30_001, generator=torch.Generator().manual_seed(0))
@@ -128,7 +128,25 @@ def test_a_file_of_several_parts_with_holes(tmp_path, monkeypatch):
         )
         (directory / f"{'ab' * 16}.data").write_bytes(content)
         flip_byte(directory / f"{'ab' * 16}.data", offset)
+    return folders, values
+
+
+def test_a_file_of_several_parts_with_holes(tmp_path, monkeypatch):
+    folders, values = large_in_format_1(tmp_path, monkeypatch)
     assert torch.equal(store_on(folders, tmp_path).open("d").fields["x"], values)
+
+
+def test_withdrawn_records_that_come_back_after_their_head_go_at_once(tmp_path, monkeypatch):
+    folders, values = large_in_format_1(tmp_path, monkeypatch)
+    backup = {path: path.read_bytes() for path in folders[0].glob("format-1/datasets/*/*")}
+    store = store_on(folders, tmp_path)
+    store.withdraw("d", store.recover()[0].version, [3])
+    for path in sorted(backup, key=lambda each: each.suffix == ".data"):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(backup[path])
+        store.erase_again(key_of("d"), lambda _: None)
+    assert not files_holding(tmp_path, values[3])
+    assert torch.equal(store.open("d").fields["x"][3:], values[4:])
 
 
 def test_format_1_folders_that_come_back_undo_nothing(tmp_path):

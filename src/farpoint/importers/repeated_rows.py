@@ -55,7 +55,13 @@ def require_new_records(stored: Stored, fields: Mapping[str, Field]) -> None:
     )
     # Records of a few values may be classes, or ages.
     lengths = _RUNS if sum(widths.values()) >= _VALUES_MIN else _RUNS[1:]
-    if any(_is_repeat(_runs(old, length), _runs(new, length), length) for length in lengths):
+    # Scans that all differ on either side are never alike by chance.
+    are_distinct = widths[names[0]] >= _SCAN_VALUES_MIN and all(
+        len(set(each)) == len(each) for each in (old, new)
+    )
+    if (are_distinct and not set(old).isdisjoint(new)) or any(
+        _is_repeat(_runs(old, length), _runs(new, length), length) for length in lengths
+    ):
         raise SetupError(
             f"{stored.name} already has some of these records, more than chance explains: append "
             "only the new ones, or add --yes if they are other patients'"

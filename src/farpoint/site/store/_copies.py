@@ -5,6 +5,9 @@
   ones from returning, and a deletion is an empty file, which fits on a full disk.
 - Segments are synced in every folder before their manifest appears in any, and the manifest in
   every folder before the catalogue names it. So a manifest that is newer than the entry is whole.
+- A disk that failed in the middle of a change must not carry it out when it comes back. So the
+  catalogue notes each commit first, and one whose mark no folder shows is abandoned. A deletion
+  writes nothing first, and is dropped if it had neither reached every folder nor removed anything.
 - A withdrawal goes the other way: it counts once the entry has it, and the manifest follows. That
   finishes an interrupted one, and repeats it on folders that come back old.
 - Nothing is answered from a mark, and nothing older is removed, until every folder has synced it
@@ -40,12 +43,15 @@ from farpoint.site.folders import change_name
 from farpoint.site.store import _migration
 from farpoint.site.store._changes import Changes
 from farpoint.site.store._entries import (
+    Attempt,
     Entry,
     all_entries,
+    attempts_at,
     is_superseded,
     make_room_for,
     read_entry,
     set_superseded,
+    write_attempt,
     write_entry,
 )
 from farpoint.site.store._erasure import (
@@ -164,10 +170,12 @@ class Copies(Files):
     def confirmed(self) -> tuple[Manifest | None] | None:
         """What `settle` would give, if that is certain without a lock or the other folders.
 
-        It is while the folders agree with the catalogue, and no commit has left its note.
+        It is while the folders agree with the catalogue, and no commit is under way or in doubt.
         """
         entry, manifest = self.entry(), self.newest()
         if self._changes.are_expected(self.key) or self._generations_ahead():
+            return None
+        if not all(each.is_abandoned for each in attempts_at(self._catalogue, self.key)):
             return None
         if entry is None or entry.version is None:
             return (None,)
@@ -190,6 +198,10 @@ class Copies(Files):
         If it `sweeps`, no segment waits for a manifest to arrive.
         """
         sweeps = sweeps or self._changes.are_expected(self.key)
+        attempts = attempts_at(self._catalogue, self.key)
+        for each in attempts:
+            if each.is_abandoned:
+                self._remove_attempt(each.generation, each.segment)
         self._migrate()
         # Once, since a newer one may arrive at any moment.
         mark = self._newest_mark()
@@ -198,7 +210,14 @@ class Copies(Files):
                 raise self._not_ours(generation_of(mark))
             self._require_own(mark)
             self._changes.begin(self.key)
+            if mark and self._is_half_made_deletion(mark):
+                self._remove([each / mark for each in self._directories], is_durable=True)
+                return self.settle(sweeps)
         manifest = self._settle(mark, sweeps)
+        for each in attempts:
+            if not each.is_abandoned and each.generation > generation_of(mark):
+                abandoned = replace(each, is_abandoned=True)
+                write_attempt(self._catalogue, self.key, abandoned, urgent=True)
         if self._changes.are_expected(self.key) and not self._generations_ahead():
             self._changes.end(self.key)
         return manifest
@@ -210,6 +229,8 @@ class Copies(Files):
         manifest = self._signed(manifest, self._next_generation())
         # Once it is published, the old version cannot stay.
         make_room_for(self._catalogue, Entry.of(manifest))
+        attempt = Attempt(manifest.generation, segment)
+        write_attempt(self._catalogue, self.key, attempt, urgent=False)
         self._publish(manifest, segment, data, wanted)
         self._confirm(Entry.of(manifest), "written")
         # It is durable. The next look at this dataset removes whatever this could not.
@@ -415,7 +436,11 @@ class Copies(Files):
 
     def _next_generation(self) -> int:
         entry = self.entry()
-        newest = max(generation_of(self._newest_mark()), entry.generation if entry else 0)
+        known: list[Attempt | Entry] = [
+            *attempts_at(self._catalogue, self.key),
+            *filter(None, [entry]),
+        ]
+        newest = max([generation_of(self._newest_mark()), *(each.generation for each in known)])
         # The clock only breaks ties with a disk that was away and holds a mark unseen here.
         return max(newest + _GENERATION_GAP, time.time_ns())
 

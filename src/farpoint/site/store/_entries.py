@@ -4,11 +4,12 @@ from collections.abc import Iterable
 
 import msgspec
 
-from farpoint.site.catalogue import Catalogue
+from farpoint.site.catalogue import Catalogue, Transaction, View
 from farpoint.site.store._manifest import Description, Manifest
 from farpoint.site.store._records import Records
 
 _PREFIX = "store/"
+_ATTEMPTS = "attempts/"
 _SUPERSEDED = "superseded/"
 
 
@@ -34,6 +35,16 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
         return Description(self.name, self.version or "", self.owner, b"", {}, records=self.records)
 
 
+class Attempt(msgspec.Struct, frozen=True):
+    """A commit, noted before any folder can have its mark."""
+
+    generation: int
+    segment: str
+    """The one that it adds."""
+    is_abandoned: bool = False
+    """The site has gone on without it. A disk that was away may yet bring its files."""
+
+
 _decode = msgspec.msgpack.Decoder(Entry).decode
 
 
@@ -44,8 +55,29 @@ def read_entry(catalogue: Catalogue, key: str) -> Entry | None:
 
 def write_entry(catalogue: Catalogue, key: str, entry: Entry, *, urgent: bool = False) -> None:
     """Needs the dataset's manifest lock."""
-    encoded = msgspec.msgpack.encode(entry)
-    catalogue.update(lambda transaction: transaction.put(_PREFIX + key, encoded), urgent=urgent)
+
+    def change(transaction: Transaction) -> None:
+        transaction.put(_PREFIX + key, msgspec.msgpack.encode(entry))
+        for each in attempts_at(transaction, key):
+            if each.generation <= entry.generation:
+                transaction.delete(_attempt_key(key, each))
+
+    catalogue.update(change, urgent=urgent)
+
+
+def attempts_at(view: View, key: str) -> list[Attempt]:
+    """Those that the dataset's entry does not yet outrank."""
+    found = view.scan(f"{_ATTEMPTS}{key}/").values()
+    return [msgspec.msgpack.decode(each, type=Attempt) for each in found]
+
+
+def write_attempt(catalogue: Catalogue, key: str, attempt: Attempt, *, urgent: bool) -> None:
+    name, encoded = _attempt_key(key, attempt), msgspec.msgpack.encode(attempt)
+    catalogue.update(lambda transaction: transaction.put(name, encoded), urgent=urgent)
+
+
+def _attempt_key(key: str, attempt: Attempt) -> str:
+    return f"{_ATTEMPTS}{key}/{attempt.generation}"
 
 
 def make_room_for(catalogue: Catalogue, entry: Entry) -> None:

@@ -148,6 +148,21 @@ class Files:
             if is_older and (old := read_manifest(path)):
                 yield path, old
 
+    def _is_half_made_deletion(self, mark: str) -> bool:
+        marked = {each for each in self._directories if (each / mark).exists()}
+        if not mark.endswith(".deleted") or len(marked) == len(self._directories):
+            return False
+        return marked <= {
+            path.parent
+            for path, old in self._older_manifests(generation_of(mark), set())
+            if all(path.with_name(segment_name(each)).exists() for each in old.segments)
+        }
+
+    def _remove_attempt(self, generation: int, segment: str) -> None:
+        files = self._all_but(set())
+        marks = [p for p in files if MARK.fullmatch(p.name) and generation_of(p.name) == generation]
+        self._remove([*(p for p in files if p.stem == segment), *marks], is_durable=True)
+
     def _remove_uncommitted(self) -> None:
         """What a crash left of a name's first commit."""
         files = self._all_but(set())
