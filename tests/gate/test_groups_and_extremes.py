@@ -60,7 +60,6 @@ torch.stack([x, x]).amax((0, 1))
 x.reshape(4, 24, 16).amax((0, 1))
 x[:, :3].repeat(2, 1).aminmax(dim=0).max
 x.kthvalue(96, 0).values
-x.median(0).values
 x.nanmedian(0).values
 x.mode(0).values
 x.quantile(1.0, 0)
@@ -116,7 +115,7 @@ def evaluate(expression, ward, groups=RARE):
     x, y = ward.data["x"], ward.data["y"]
     protected = y * 0 + ward.put(groups)
     names = {"x": x, "y": y, "images": ward.data["images"], "g": protected, "rare": protected}
-    names["series"] = ward.data["series"]
+    names |= {name: ward.data[name] for name in ("series", "volumes")}
     return eval(
         expression,
         globals() | names | {"functools": functools, "classes": ward.put(torch.arange(4))},

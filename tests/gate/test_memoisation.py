@@ -101,7 +101,7 @@ def test_training_blocks_with_changing_batches(name, size):
 
 def test_random_blocks():
     records, tested = torch.rand(programs.ROWS, programs.WIDTH).double() + 1, 0
-    for seed in range(150):
+    for seed in range(180):
         rng = random.Random(seed)
         try:
             traced = trace(lambda seed=seed: programs.run(seed, records, length=6))

@@ -4,7 +4,7 @@ import dataclasses
 import math
 from collections.abc import Callable, Sequence
 
-from farpoint.site.policy.labels import extremes, groups, masks, pooling
+from farpoint.site.policy.labels import extremes, groups, masks, pooling, terms
 from farpoint.site.policy.labels.batches import keeps_rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.flow import (
@@ -51,9 +51,14 @@ def moving_axes(call: RuleCall) -> Results:
     return [view and on_either_axis(call, view) for view in without_rule(call)]
 
 
-def inverse(call: RuleCall) -> Results:
-    """A matrix's rows are its inverse's columns, but a batch of matrices stays in order."""
-    return moving_axes(call) if len(call.shape) == 2 else without_rule(call)
+def matrices(call: RuleCall) -> Results:
+    """A matrix's rows may be a result's columns, but a batch of matrices stays in order."""
+    views = call.tensors()
+    batch_axes = max(len(view.shape) for view in views) - 2
+    is_batch = all(
+        factor.axis < batch_axes == len(view.shape) - 2 for view in views for factor in view.factors
+    )
+    return without_rule(call) if is_batch else moving_axes(call)
 
 
 def _crosses_records(call: RuleCall) -> bool:
@@ -153,7 +158,7 @@ def overwrite(call: RuleCall) -> Results:
     return _pointwise(call, call.tensors("self"))
 
 
-def reduction(call: RuleCall) -> Results:
+def reduction(call: RuleCall, adds: bool = False) -> Results:
     source: View = call["self"]
     every, gone = range(len(source.shape)), call.axes(len(source.shape))
     axes = [None if axis in gone else axis for axis in every]
@@ -161,7 +166,28 @@ def reduction(call: RuleCall) -> Results:
         axes = [axis for axis in axes if axis is not None]
     if call.shape != tuple(1 if axis is None else source.shape[axis] for axis in axes):
         return without_rule(call)  # An empty `dim` means no axis to `any` and `all`.
-    return each(call, [(source, every)], axes, Role.SUMMARY)
+    operands = [(source, every)]
+    results = each(call, operands, axes, Role.SUMMARY)
+    return [view and _by_terms(call, operands, axes, view) for view in results] if adds else results
+
+
+def summation(call: RuleCall) -> Results:
+    """A reduction to which a zero adds nothing."""
+    return reduction(call, adds=True)
+
+
+def _by_terms(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View:
+    axis = terms.rare_axis(call, operands, axes, result)
+    if axis is None:
+        return terms.judged(call, operands, axes, result)
+    return _in_rows(call, [view for view, _ in operands], [axis])
+
+
+def _in_rows(call: RuleCall, views: Sequence[View], axes: Sequence[int]) -> View:
+    """A gradient whose rows along the first of these axes have too few records."""
+    found = scattered(call.trace, guess(call, views, call.shape, Role.DATA), axes, call.name)
+    cause = f"{call.name}, which gives some records a row that too few others share,"
+    return found.with_form(cause=cause, table_rows=call.shape[axes[0]])
 
 
 def extreme(call: RuleCall) -> Results:
@@ -175,7 +201,10 @@ def extreme(call: RuleCall) -> Results:
         return results
     if not extremes.keeps_positions(call, source, axes):
         return [view and extremes.of_channels(call, source, axes, view) for view in results]
-    return [extremes.picked(call, source, call.shape)] * len(results)
+    picked = extremes.picked(call, source, call.shape)
+    if extremes.is_central(call, source, axes):
+        return [results[0], picked]
+    return [picked] * len(results)
 
 
 def norm(call: RuleCall) -> Results:
@@ -184,7 +213,7 @@ def norm(call: RuleCall) -> Results:
     order = call.arguments.get("ord", call.arguments.get("p"))
     is_wide = extremes.is_wide(source, call.axes(len(source.shape)))
     is_extreme = is_wide and order is not None and call.trace.ask(math.isinf, order)
-    return extreme(call) if is_extreme else reduction(call)
+    return extreme(call) if is_extreme else summation(call)
 
 
 def total(call: RuleCall) -> Results:
@@ -263,9 +292,13 @@ def product(result: str, **factors: str) -> RuleFunction:
             free = [result.index(names[axis]) for axis in view.varying if names[axis] in result]
             # A row of a chosen matrix, such as a graph's, may pick a few records.
             is_chosen = found.role is Role.SUMMARY and view.kind is Kind.OPEN
-            if free and (is_chosen or groups.is_table_lookup(call, view, found, free)):
+            is_table = bool(free) and groups.is_table_lookup(call, view, found, free)
+            if is_table and view.form.support >= view.form.min_records:
+                is_table = terms.thin_axis(call, view, names, result) is not None
+            if free and (is_chosen or is_table):
                 picked = guess(call, [view for view, _ in operands], call.shape, Role.DATA)
                 found = scattered(call.trace, picked, free, call.name)
+        found = _by_terms(call, operands, result, found)
         if found.kind is Kind.PARTIAL and all(
             view.rows and view.role is not Role.WEIGHTS for view, _ in operands
         ):
@@ -289,7 +322,8 @@ def trilinear(call: RuleCall) -> Results:
         return [axis for axis in every if axis not in gone]
 
     operands = [(call[f"i{number}"], without(f"expand{number}")) for number in (1, 2, 3)]
-    return each(call, operands, without("sumdim"), Role.DATA)
+    found = flow(call, operands, without("sumdim"), call.shape, Role.DATA)
+    return [_by_terms(call, operands, without("sumdim"), found)]
 
 
 def distances(call: RuleCall) -> Results:
@@ -343,9 +377,10 @@ def _normalised(call: RuleCall, view: View) -> View:
 
 def loss(call: RuleCall) -> Results:
     """A class loss's second result is the total weight of its targets."""
+    views = masks.unignored(call)
     if call["reduction"] in (MEAN, SUM):
-        return total(call)
-    result = guess(call, call.tensors(), call.shape, Role.SUMMARY)
+        return [summed(call, views, call.shape, Role.SUMMARY), *total(call)[1:]]
+    result = guess(call, views, call.shape, Role.SUMMARY)
     weights = call.arguments.get("weight")
     is_by_class = weights is not None and weights.factors and call.family not in masks.WEIGHTED
     return [blurred(call, result) if is_by_class else result, *total(call)[1:]]

@@ -9,6 +9,7 @@ from torch import Tensor
 
 from farpoint.site.policy.labels import rows
 from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import Role
 from farpoint.site.policy.labels.masks import IMAGE_ELEMENTS_MIN
 from farpoint.site.policy.labels.view import Shape, View
@@ -43,13 +44,53 @@ def is_wide(source: View, axes: Collection[int]) -> bool:
 
 def keeps_positions(call: RuleCall, source: View, axes: Collection[int]) -> bool:
     """Whether it has a value for each position, not for each channel of an image or a series."""
-    if not is_wide(source, axes):
-        return False
     kept, area = _extents(source, axes)
-    if kept >= IMAGE_ELEMENTS_MIN or area <= CHANNELS_MAX:
+    if not is_wide(source, axes):
+        if kept <= CHANNELS_MAX or len(source.factors) > 1:
+            return False
+        facts = call.values(source.operand), tuple(sorted(axes)), source.factors[0]
+        return call.trace.ask(_are_copies, *facts)
+    # Channels lie along one axis, and a feature map along two or more beside the records'.
+    spanned = set(axes).intersection(source.varying) - {factor.axis for factor in source.factors}
+    is_maps = len(spanned) > 1 and len(set(source.varying) - set(axes)) == 1
+    if (kept >= IMAGE_ELEMENTS_MIN and not is_maps) or area <= CHANNELS_MAX:
         return True
-    facts = call.values(source.operand), tuple(sorted(axes)), source.form.support
-    return not call.trace.ask(_are_series, *facts)
+    values = call.values(source.operand)
+    return not call.trace.ask(_are_series, values, tuple(sorted(axes)), source.form.support)
+
+
+def _are_copies(values: Tensor, axes: tuple[int, ...], place: Factor) -> bool:
+    """Whether what looks like each record's image only repeats a few rows, unlike the others'."""
+    if not any(values.stride()):
+        return False
+    records = values.unflatten(place.axis, (-1, place.length, place.inner))
+    within = [at + 2 * (at > place.axis) for at in axes if at != place.axis]
+    within += [place.axis, place.axis + 2]
+    # A mask has few kinds of rows too, but the same ones in every record.
+    sums = []
+    for record in records.split(1, place.axis + 1):
+        steps = record.nansum([at for at in range(records.dim()) if at not in within]).unique()
+        if len(steps) > CHANNELS_MAX:
+            return False
+        sums.append(steps)
+    return len(torch.cat(sums).unique()) > CHANNELS_MAX
+
+
+def is_central(call: RuleCall, source: View, axes: Collection[int]) -> bool:
+    """Whether it takes the middle of each column of a table, and that is no one record's row."""
+    kept, area = _extents(source, axes)
+    if call.family != "median" or area > 1 or kept >= IMAGE_ELEMENTS_MIN:
+        return False
+    [axis] = axes
+    if source.shape[axis] != source.form.support:
+        return False  # Copies of some records could fill the middle.
+    values = call.values(source.operand)
+    return kept <= CHANNELS_MAX or not call.trace.ask(_is_one_median, source.rows, values, axis)
+
+
+def _is_one_median(source: rows.Rows, table: Tensor, axis: int) -> bool:
+    whole = _ranked(source, table, axis, descending=False).whole
+    return (table.shape[axis] - 1) // 2 in whole or not any(table.stride())
 
 
 def _are_series(values: Tensor, axes: tuple[int, ...], records: int) -> bool:

@@ -32,7 +32,7 @@ def flow(
         operands = [(groups.as_features(view), names) for view, names in operands]
     views = [view for view, _ in operands]
     if (result := _without_axis(call, views, shape, role)) is not None:
-        return result
+        return groups.of_one_record(call, operands, axes, result) if _may_group(call) else result
     places: dict[Hashable, tuple[Factor, int]] = {}
     for view, names in operands:
         for factor in view.factors:
@@ -65,13 +65,15 @@ def flow(
     return result if kept else _summed(call, result)
 
 
+def _may_group(call: RuleCall) -> bool:
+    return call.family in masks.PRODUCTS or call.family in groups.CHOOSERS
+
+
 def _by_group(
     call: RuleCall, operands: Operands, name: Hashable, axes: Axes, result: View
 ) -> View | None:
     """If a mask makes too small a group, the records lie along the groups too."""
-    if call.family not in masks.PRODUCTS and call.family not in groups.CHOOSERS:
-        return None
-    if result.form.support < 2:
+    if not _may_group(call) or result.form.support < 2:
         return None
     found = [each for each in groups.groupings(call, operands, name, result) if each.across in axes]
     thin = [each for each in found if each.sizes is groups.Sizes.THIN]
@@ -156,6 +158,7 @@ def merged(
         role=Role.GRADIENT if role is Role.WEIGHTS else role,
         blended=any(view.form.blended for view in records),
         leading=all(view.form.leading for view in records),
+        table_rows=max(view.form.table_rows for view in records),
     )
     value = Value(form, first.rows)
     for view in others:

@@ -14,8 +14,9 @@ from torch import Tensor
 from farpoint.site.policy.labels import pooling, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.geometry import Factor
-from farpoint.site.policy.labels.label import Form, Kind, Role
+from farpoint.site.policy.labels.label import EVERY, Form, Kind, Role
 from farpoint.site.policy.labels.masks import (
+    CAUSE,
     CONDITIONS,
     IMAGE_ELEMENTS_MIN,
     Operands,
@@ -77,7 +78,8 @@ def _factors(
     kept = call.arguments.get("end" if call.family == "lerp" else "self")
     keeps = chooser is None or (call.family != "masked_fill" and bool(kept and kept.rows))
     for at, (view, names) in enumerate(operands):
-        if may_select(view) and len(names) == len(view.shape) and chooser in (None, view):
+        is_mask = may_select(view) or (view.form.apart and view.operand >= 0)
+        if is_mask and len(names) == len(view.shape) and chooser in (None, view):
             yield view, names, [*operands[:at], *operands[at + 1 :]], keeps
 
 
@@ -90,9 +92,9 @@ def _only_scales(call: RuleCall, mask: View, axis: int, others: Sequence[View]) 
 
 def _is_indicator(values: Tensor, axis: int) -> bool:
     """Whether each group gives all its records the same weight."""
-    slabs = _slabs(values.movedim(axis, 0))
-    most = functools.reduce(torch.maximum, (slab.amax(0) for slab in slabs))
-    return all(bool(((slab == 0) | (slab == most)).all()) for slab in slabs)
+    parts = slabs(values.movedim(axis, 0))
+    most = functools.reduce(torch.maximum, (slab.amax(0) for slab in parts))
+    return all(bool(((slab == 0) | (slab == most)).all()) for slab in parts)
 
 
 def _only_counts(call: RuleCall, held: Sequence[View]) -> bool:
@@ -100,7 +102,7 @@ def _only_counts(call: RuleCall, held: Sequence[View]) -> bool:
     if any(_width(view) >= IMAGE_ELEMENTS_MIN and view.role is not Role.GROUPS for view in held):
         return False
     return all(
-        may_select(view) and call.trace.ask(_is_binary, call.values(view.operand)) for view in held
+        may_select(view) and call.trace.ask(is_binary, call.values(view.operand)) for view in held
     )
 
 
@@ -109,11 +111,11 @@ def _width(view: View) -> int:
     return math.prod(view.shape[axis] for axis in view.varying) // records
 
 
-def _is_binary(values: Tensor) -> bool:
-    return all(bool(((slab == 0) | (slab == 1)).all()) for slab in _slabs(values))
+def is_binary(values: Tensor) -> bool:
+    return all(bool(((slab == 0) | (slab == 1)).all()) for slab in slabs(values))
 
 
-def _slabs(values: Tensor) -> Sequence[Tensor]:
+def slabs(values: Tensor) -> Sequence[Tensor]:
     steps = zip(values.shape, values.stride(), strict=True)
     shape = [size if stride else 1 for size, stride in steps]
     once = torch.atleast_1d(values.as_strided(shape, values.stride()))
@@ -122,7 +124,7 @@ def _slabs(values: Tensor) -> Sequence[Tensor]:
 
 def _is_in(mask: Tensor, axes: tuple[int, int], keeps: bool) -> Iterator[Tensor]:
     """Slabs of a matrix of rows by groups, which are the mask's two axes."""
-    for slab in _slabs(mask.movedim(axes, (0, 1))):
+    for slab in slabs(mask.movedim(axes, (0, 1))):
         yield (slab != 0 if keeps else slab == 0).reshape(*slab.shape[:2], -1).any(2)
 
 
@@ -156,7 +158,7 @@ def _sizes(
     if min(sizes) >= most:
         return Sizes.FULL
     # A small batch may be all of one class, but a column of zeros beside measurements is no class.
-    least = needed if most < needed and _is_binary(mask) else most
+    least = needed if most < needed and is_binary(mask) else most
     return Sizes.THIN if any(0 < size < least for size in sizes) else Sizes.GAPS
 
 
@@ -170,11 +172,50 @@ def totals(call: RuleCall, found: Sequence[Grouping], result: View, axis: int) -
     if not all(call.trace.holds(rows.covers, first, other) for other in others):
         return scattered(call.trace, result, [axis], call.name)
     factors = (Factor(axis, 1, result.shape[axis]),)
-    form = result.form.but(by_group=True, support=call.trace.ask(_support, first, result.form))
+    form = result.form.but(by_group=True, support=call.trace.ask(support_up_to, first, result.form))
     return View(form, result.shape, first, factors)
 
 
-def _support(members: rows.Rows, form: Form) -> int:
+def of_one_record(
+    call: RuleCall, operands: Operands, axes: Sequence[Hashable], result: View
+) -> View:
+    """One record's term of sums by group: its values times a row of zeros and ones."""
+    if result.kind is not Kind.PARTIAL or result.form.support != 1:
+        return result
+    views = [view for view, _ in operands]
+    is_outer = all(names[at] in axes for view, names in operands for at in view.varying)
+    if not is_outer or any(view.role in pooling.TRAINING for view in views):
+        return result
+    for mask, names, others, keeps in _factors(call, operands):
+        held = [view for view, _ in others if view.rows]
+        if len(mask.varying) != 1 or not held:
+            continue
+        across = names[mask.varying[0]]
+        if any(theirs[at] == across for view, theirs in others for at in view.varying):
+            continue
+        values = call.values(mask.operand)
+        is_indicator = call.trace.ask(is_binary if mask.rows else _is_mixed, values)
+        if is_indicator and not _only_counts(call, held):
+            members = call.trace.compute(_groups_of, result.rows, values, keeps)
+            cause = f"{CAUSE} {call.name}, which makes too small a group,"
+            support = call.trace.ask(support_up_to, members, result.form)
+            form = derived(Kind.RECORDS, views, support=support, cause=cause, by_group=True)
+            axis = axes.index(across)
+            return View(form, result.shape, members, (Factor(axis, 1, result.shape[axis]),))
+    return result
+
+
+def _is_mixed(values: Tensor) -> bool:
+    """Zeros and ones, as no fresh parameter has."""
+    return is_binary(values) and bool(values.any()) and not values.all()
+
+
+def _groups_of(source: rows.Rows, mask: Tensor, keeps: bool) -> rows.Rows:
+    record, is_in = tuple(source.counted), (torch.cat(list(slabs(mask))) != 0).flatten().tolist()
+    return rows.Rows(tuple(record if each == keeps else rows.BLANK for each in is_in), source.held)
+
+
+def support_up_to(members: rows.Rows, form: Form) -> int:
     """Counts beyond what is needed would each need their own memoised program."""
     return min(members.support, form.min_records)
 
@@ -191,7 +232,7 @@ def as_features(view: View) -> View:
 
 def added(call: RuleCall, views: Sequence[View]) -> View | None:
     """A sum of sums by group, which is an aggregate once every group has enough records."""
-    terms = [view for view in views if view.form.sources]
+    terms = [view for view in views if view.form.sources and not view.form.is_empty]
     short = [view for view in terms if view.factors]
     is_fit = all(view.form.by_group and view.shape == call.shape for view in terms)
     is_fit = is_fit and not any(view.form.blended for view in terms)
@@ -207,9 +248,9 @@ def added(call: RuleCall, views: Sequence[View]) -> View | None:
     members = lead.rows
     for view in (view for view in terms if view is not lead):
         members = call.trace.compute(_pooled, members, view.rows, bool(view.factors), needed)
-    if call.trace.ask(_are_full, members, needed):
+    if call.trace.ask(are_full, members, needed):
         return View(whole.but(least=min(whole.least, needed)), call.shape)
-    support = call.trace.ask(_support, members, whole)
+    support = call.trace.ask(support_up_to, members, whole)
     form = derived(Kind.RECORDS, views, support=support, cause=lead.form.cause, by_group=True)
     return View(form, call.shape, members, lead.factors)
 
@@ -221,7 +262,7 @@ def _pooled(members: rows.Rows, more: rows.Rows, is_by_row: bool, needed: int) -
     return rows.Rows(entries, members.held | more.held)
 
 
-def _are_full(members: rows.Rows, needed: int) -> bool:
+def are_full(members: rows.Rows, needed: int) -> bool:
     return min(_lengths(members)) >= needed
 
 
@@ -239,9 +280,10 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
     """Whether an index gives each record's gradient a row of a parameter that too few share.
 
     The gradient's `axis` lies along the index. A batch need not fill its groups, since others
-    will, so only a batch of the whole dataset is counted as it is."""
+    will. So the dataset's census decides, and without one the table's length does."""
     axes, is_drawn = axes_of(index), index.kind is Kind.OPEN and index.role is Role.NOISE
-    if not gradient.rows or not (is_drawn or may_select(index)) or index.is_mask or len(axes) > 1:
+    is_chosen = index.operand >= 0 and (is_drawn or index.rows or may_select(index))
+    if not gradient.rows or not is_chosen or index.is_mask or len(axes) > 1:
         return False
     form, count = gradient.form, math.prod(index.shape[each] for each in axes)
     if gradient.factors:
@@ -250,7 +292,11 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
     else:
         is_along = count == (index.factors[0].length if index.factors else form.support)
     is_all = all(form.support >= source.records for source in form.sources)
-    if not is_along or not (_is_table(places, form) or (is_all and axes)):
+    if is_along and index.form.rare:
+        facts = index.rows, call.values(index.operand), axes, index.form.rare, form.min_records
+        if call.trace.ask(_has_rare_group, *facts):
+            return True
+    if not is_along or index.form.is_counted or not (_is_table(places, form) or (is_all and axes)):
         return False
     is_fitted = has_row_for_each(places, form)
     if is_drawn and not (is_fitted and count == places):
@@ -272,13 +318,13 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
 
 
 def _counts_up(index: Tensor) -> bool:
-    numbers = _slabs(index)[0].flatten().tolist()
+    numbers = slabs(index)[0].flatten().tolist()
     return numbers == list(range(len(numbers)))
 
 
 def _numbers_records(source: rows.Rows, index: Tensor, least: int) -> bool:
     """Whether drawn numbers chose the batch, and so rise with its records as no time steps do."""
-    numbers = _slabs(index)[0].flatten().tolist()
+    numbers = slabs(index)[0].flatten().tolist()
     entries = rows.exactly(source, len(numbers)).entries
     pairs = zip(numbers, entries, strict=True)
     found = sorted({(number, entry) for number, entry in pairs if isinstance(entry, int)})
@@ -293,7 +339,7 @@ def is_table_lookup(call: RuleCall, view: View, result: View, axes: Sequence[int
         return False
     if view.role is Role.GROUPS:
         is_class = not view.factors or _width(view) == places
-        return is_class and _is_table(places, view.form)
+        return is_class and not view.form.is_counted and _is_table(places, view.form)
     # Reading every model's input at every step would cost too much.
     is_suspect = view.kind is Kind.OPEN or has_row_for_each(places, result.form)
     is_chosen = is_suspect and may_select(view) and _is_table(places, result.form)
@@ -301,19 +347,38 @@ def is_table_lookup(call: RuleCall, view: View, result: View, axes: Sequence[int
 
 
 def is_one_hot(values: Tensor, places: int) -> bool:
-    return _is_binary(values) and int(values.count_nonzero()) * places == values.numel()
+    return is_binary(values) and int(values.count_nonzero()) * places == values.numel()
 
 
 def is_table_gradient(view: View) -> bool:
     """What those two have kept apart. It stays so, although its batch is small."""
     is_gradient = view.role is Role.GRADIENT and len(view.factors) == 1
-    return is_gradient and not view.form.leading and _is_table(view.factors[0].length, view.form)
+    if not is_gradient or view.form.leading:
+        return False
+    places = view.factors[0].length
+    return places <= view.form.table_rows or _is_table(places, view.form)
 
 
 def are_large(source: rows.Rows, index: Tensor, axis: int, needed: int) -> bool:
     """Whether each value of an index has enough records."""
-    places = index.as_strided((index.shape[axis],), (index.stride(axis),)).tolist()
+    return all(group.support >= needed for group in _groups(source, index, (axis,)))
+
+
+def _has_rare_group(
+    source: rows.Rows, index: Tensor, axes: tuple[int, ...], rare: frozenset[int], needed: int
+) -> bool:
+    """Whether some value of an index has a few records, all of a rare class."""
+    return (rare == EVERY or not rare.isdisjoint(source.counted)) and any(
+        0 < group.support < needed and (rare == EVERY or group.counted <= rare)
+        for group in _groups(source, index, axes)
+    )
+
+
+def _groups(source: rows.Rows, index: Tensor, axes: tuple[int, ...]) -> list[rows.Rows]:
+    """The records that have each value of an index, which varies along one axis or none."""
+    line = index.as_strided([index.shape[at] for at in axes], [index.stride(at) for at in axes])
+    places = line.flatten().tolist()
     groups = defaultdict(list)
     for place, entry in zip(places, rows.exactly(source, len(places)).entries, strict=True):
         groups[place].append(entry)
-    return all(rows.Rows(tuple(group)).support >= needed for group in groups.values())
+    return [rows.Rows(tuple(group)) for group in groups.values()]

@@ -186,13 +186,28 @@ def _quantiles(call: RuleCall, ordered: View, ranks: View, axis: int) -> Results
 
 
 def embedding(call: RuleCall) -> Results:
-    """An identity matrix makes classes one-hot."""
-    table, [result] = call["weight"], layer()(call)
+    """A table of records is indexed, and an identity matrix makes classes one-hot."""
+    table = call["weight"]
+    if table.factors and table.role not in pooling.TRAINING:
+        return index(
+            dataclasses.replace(call, arguments={"self": table, "indices": [call["indices"]]})
+        )
+    [result] = layer()(call)
     is_chosen = table.kind is Kind.OPEN and table.shape[0] == table.shape[1]
     if result and result.factors and is_chosen and call["indices"].role is Role.RAW:
         is_one_hot = call.trace.ask(groups.is_one_hot, call.values(table.operand), table.shape[0])
         return [result.with_form(role=Role.GROUPS) if is_one_hot else result]
     return [result]
+
+
+def bags(call: RuleCall) -> Results:
+    """Of a table of records, only those that the indices name count."""
+    table: View = call["weight"]
+    if [factor.axis for factor in table.factors] != [0] or table.role in pooling.TRAINING:
+        return without_rule(call)
+    named = blurred(call, _selected(call, table, table.factors[0], call["indices"], 0))
+    chosen = {"weight": named, "indices": _riding(call["indices"])}
+    return without_rule(dataclasses.replace(call, arguments=call.arguments | chosen))
 
 
 def embedding_gradient(call: RuleCall) -> Results:
@@ -205,7 +220,7 @@ def embedding_gradient(call: RuleCall) -> Results:
 
 def _in_table(call: RuleCall, views: Sequence[View], axis: int) -> View:
     cause = f"{call.name} gives each record a row that too few others share"
-    return side_by_side(call, views, axis).with_form(cause=cause)
+    return side_by_side(call, views, axis).with_form(cause=cause, table_rows=call.shape[axis])
 
 
 def nonzero(call: RuleCall) -> Results:

@@ -16,6 +16,8 @@ from farpoint.site.policy.labels.rows import Rows
 
 FORMS_CACHED_MAX = 1 << 16
 UNLIMITED = 1 << 62
+EVERY = frozenset([-1])
+"""Stands for a set of all the records."""
 
 
 class Kind(enum.Enum):
@@ -99,6 +101,16 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     If the value is blended, it has yet to be summed, and its `peers` are the groups."""
     leading: bool = False
     """The gradient of a slice from the start, which is no sign of a row for each record."""
+    table_rows: int = 0
+    """The length of the table whose gradient this is, if one of its rows has too few records."""
+    is_empty: bool = False
+    """An aggregate whose terms were all zero, so it hides nothing that is added to it."""
+    rare: frozenset[int] = frozenset()
+    """The records whose class in this value too few of the dataset share."""
+    apart: frozenset[int] = frozenset()
+    """The same, once each class has a column of its own."""
+    is_counted: bool = False
+    """Whether `rare` is known to be complete."""
 
     @property
     def min_records(self) -> int:

@@ -1,11 +1,13 @@
 """Counts the records that a mask with one value a record keeps, as in `(x * old).sum(0)`."""
 
+import operator
 from collections.abc import Hashable, Sequence
 
 from torch import Tensor
 
 from farpoint.site.policy.labels import rows
 from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import Kind, Role
 from farpoint.site.policy.labels.trace import Value
 from farpoint.site.policy.labels.view import View
@@ -17,6 +19,8 @@ PRODUCTS = frozenset({"mul", "dot", "vdot", "mv", "addmv", "mm", "addmm", "bmm",
 CAUSE = "the mask in"
 IMAGE_ELEMENTS_MIN = 64
 """In anything smaller, such as a one-hot label, a position is as good as a value."""
+IGNORED = -100
+"""The class that PyTorch's losses leave out by default."""
 _RAW = (Role.RAW, Role.COLUMN, Role.GROUPS)
 WEIGHTED = ("binary_cross_entropy", "binary_cross_entropy_with_logits")
 CONDITIONS = {"where": "condition", "masked_fill": "mask"}
@@ -58,6 +62,37 @@ def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, co
     cause = f"{CAUSE} {call.name} keeps too few records"
     is_few = support < value.form.min_records
     return Value(value.form.but(support=support, cause=cause if is_few else call.name), found)
+
+
+def unignored(call: RuleCall) -> list[View]:
+    """A loss's operands, with blank rows for the records whose targets it leaves out."""
+    views, target, trace = call.tensors(), call["target"], call.trace
+    lead = target if target.rows else call["self"]
+    ignored = call.arguments.get("ignore_index")
+    if ignored is None or not lead.rows or [f.axis for f in lead.factors] not in ([], [0]):
+        return views
+    # Reading every mask of a segmentation would cost too much.
+    is_plain = target.form.is_counted or len(target.shape) > 1
+    if is_plain and trace.ask(operator.eq, ignored, IGNORED):
+        return views
+    place = lead.factors[0] if lead.factors else Factor(0, 1, 1)
+    found = trace.compute(_with_targets, lead.rows, place, call.values(target.operand), ignored)
+    support = trace.ask(_support_up_to, found, lead.rows, lead.form.min_records)
+    if support is None:
+        return views
+    held = trace.compute(rows.holding, found, *(view.rows for view in views if view.rows))
+    cause = f"{CAUSE} the targets of {call.name} keeps too few records"
+    return [
+        view.with_form(support=support, cause=cause).but(rows=held)
+        if view.rows and view.factors == lead.factors
+        else view
+        for view in views
+    ]
+
+
+def _with_targets(source: rows.Rows, place: Factor, targets: Tensor, ignored: int) -> rows.Rows:
+    counts = (targets != ignored).reshape(*targets.shape[:1] or (1,), -1).any(1)
+    return rows.kept(source, counts.view(-1, place.length, place.inner).any(2).any(0).tolist())
 
 
 def _axis(view: View) -> int:

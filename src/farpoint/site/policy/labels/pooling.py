@@ -85,7 +85,9 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     )
     if not partials or has_caught_up:
         kind = Kind.AGGREGATE if any(view.form.sources for view in views) else Kind.OPEN
-        return View(derived(kind, views, role=role), shape)
+        protected = [view.form.is_empty for view in views if view.form.sources]
+        is_empty = bool(protected) and all(protected)
+        return View(derived(kind, views, role=role, is_empty=is_empty), shape)
     data = [view for view in partials if view.role is not Role.WEIGHTS] or partials
     # A gradient is its loss's records', or its batch's if a mask left the loss none.
     counted = [view for view in data if view.form.support and role is Role.GRADIENT]
@@ -138,8 +140,9 @@ def added(
     terms = terms or [view for view in views if view.form.sources]
     if not terms:
         return View(derived(Kind.OPEN, views, role=role), shape)
-    if any(term.kind is Kind.AGGREGATE for term in terms):
-        return View(derived(Kind.AGGREGATE, views, role=role), shape)
+    terms = [term for term in terms if not term.form.is_empty]
+    if not terms or any(term.kind is Kind.AGGREGATE for term in terms):
+        return View(derived(Kind.AGGREGATE, views, role=role, is_empty=not terms), shape)
     widest = max(terms, key=lambda term: term.form.support)
     form = derived(Kind.PARTIAL, views, support=widest.form.support, cause=widest.form.cause)
     if widest.form.is_ripe:

@@ -8,7 +8,7 @@ from torch import Tensor
 
 from farpoint.site.kernels.block import Block, exactly
 from farpoint.site.kernels.kernels import Kernel
-from farpoint.site.policy.labels import rows, table
+from farpoint.site.policy.labels import census, rows, table
 from farpoint.site.policy.labels.call import ValuesNeeded
 from farpoint.site.policy.labels.label import (
     UNLIMITED,
@@ -22,6 +22,7 @@ from farpoint.site.policy.labels.label import (
 from farpoint.site.policy.labels.step import LabelledStorage, TracedStep
 from farpoint.site.policy.labels.trace import Program, Ref, Trace, Value
 from farpoint.wire.instructions import Input
+from farpoint.wire.layout import Layout
 from farpoint.wire.tensors import flatten, layout_of
 
 RULES_CACHED_MAX = 16_384
@@ -61,6 +62,7 @@ class Rule:
         self._may_alias = len(kernel.written) > 1
         self._memo = _Memo()
         self._sliced: frozenset[tuple[int, int]] = frozenset()
+        self._counted: frozenset[int] = frozenset()
         self.reads_values = self._family in table.READS_VALUES
         self.indices = _indices(kernel) if self.reads_values else ()
         """The operands that are indices. `apply` may read their values."""
@@ -81,8 +83,13 @@ class Rule:
     ) -> Sequence[Label]:
         """Call this just before the kernel runs. The caller must not change the answer.
 
-        Of the tensors it reads only the values of indices, and of masks with one value a record.
+        Of the tensors it reads only the values of indices, masks, classes and the terms of sums.
         It reads their addresses if the kernel writes several."""
+        if self._counted:
+            labels, layouts = list(labels), self._kernel.operands
+            for at in self._counted:
+                labels[at] = census.taken(labels[at], sizes[at], layouts[at], tensors[at])
+        given = labels, offsets, sizes
         if self._sliced:
             labels, offsets, sizes = list(labels), list(offsets), list(sizes)
             for at, span_bytes in self._sliced:
@@ -98,8 +105,8 @@ class Rule:
                 if program is not programs[0]:
                     _promote(programs, program)
                 return result
-        if self._learns_of_slices(labels, offsets, sizes):
-            return self.apply(labels, offsets, sizes, scalars, tensors)
+        if self._learns_of_classes(given[0], given[2]) or self._learns_of_slices(*given):
+            return self.apply(*given, scalars, tensors)
         step = self._step(labels, offsets, sizes, scalars, tensors)
         created = step.run(self._kernel.signature.results or ())
         outputs = [step.storages[index].value for index in self._kernel.written] + created
@@ -125,7 +132,10 @@ class Rule:
         """In place of `apply`, for the defined results of a kernel whose shapes depend on values.
 
         Call it afterwards: where the records lie depends on strides that only the kernel knows."""
-        step = self._step(labels, offsets, sizes, scalars, tensors)
+        operands = zip(labels, sizes, self._kernel.operands, tensors, strict=True)
+        step = self._step(
+            [census.taken(*each) for each in operands], offsets, sizes, scalars, tensors
+        )
         values = step.run([None if item is None else layout_of(item) for item in results])
         return [value.label() for value in values]
 
@@ -151,6 +161,17 @@ class Rule:
             [trace.scalar(index, value) for index, value in enumerate(scalars)],
             lambda operand: trace.tensor(operand, tensors[operand]),
         )
+
+    def _learns_of_classes(self, labels: Sequence[Label], sizes: Sequence[int]) -> bool:
+        """Notes the operands whose storages need a census, and says whether any is new."""
+        found = {
+            at
+            for at, layout in enumerate(self._kernel.operands)
+            if census.is_due(labels[at].form, sizes[at], layout)
+        }
+        is_new = not found <= self._counted
+        self._counted |= found
+        return is_new
 
     def _learns_of_slices(
         self, labels: Sequence[Label], offsets: Sequence[int], sizes: Sequence[int]
@@ -223,6 +244,8 @@ class BlockRule:
         """Then it is too late to split it, and a rule that needs a value does without."""
         self._sizes = tuple(sizes)
         self._memo = _Memo()
+        self._counted: dict[int, Layout] = {}
+        """The inputs that need a census, each as some step reads it."""
         self._last: tuple[list[Label], list[Program]] = ([], _NONE)
         """Labels, and programs for their forms. In training the same labels come every time."""
 
@@ -233,6 +256,10 @@ class BlockRule:
 
         It raises `ValuesNeeded` if a rule reads what the block creates or writes.
         The tensors must have the same layouts at every call."""
+        if self._counted:
+            labels = list(labels)
+            for at, layout in self._counted.items():
+                labels[at] = census.taken(labels[at], self._sizes[at], layout, tensors[at])
         if labels != self._last[0]:
             self._last = list(labels), self._memo.get(tuple(map(_form, labels)), _NONE)
         programs = self._last[1]
@@ -254,6 +281,8 @@ class BlockRule:
         for number, step in enumerate(block.steps):
             kernel = step.kernel
             storages = [slots[slot] for slot in step.operands]
+            if tensors and self._learns_of_classes(number, storages):
+                return self.apply(labels, values, tensors)
             before = [(each.value, each.size_bytes) for each in storages]
             aliases = map(step.operands.index, step.operands)
             call = (kernel, step.offsets, exactly(step.scalars), *before, *aliases)
@@ -281,14 +310,35 @@ class BlockRule:
         self._last = list(labels), self._memo[key]
         return [value.label() for value in outputs]
 
+    def _learns_of_classes(self, number: int, storages: Sequence[LabelledStorage]) -> bool:
+        """Notes the inputs of which this step needs a census, and says whether any is new."""
+        step, known = self._block.steps[number], len(self._counted)
+        family = table.family_of(step.kernel.operation.packet)
+        for slot, storage, layout in zip(
+            step.operands, storages, step.kernel.operands, strict=True
+        ):
+            form, size_bytes = storage.value.form, storage.size_bytes
+            if not census.is_due(form, size_bytes, layout):
+                continue
+            if self._is_given(slot, number):
+                self._counted.setdefault(self._block.inputs.index(slot), layout)
+            elif not self._has_run and census.is_needed(form, size_bytes, layout, family):
+                raise ValuesNeeded(number, slot)
+        return len(self._counted) > known
+
+    def _is_given(self, slot: int, number: int) -> bool:
+        """Whether this step finds the slot as it is before the block runs."""
+        block = self._block
+        earlier = (s.operands[at] for s in block.steps[:number] for at in s.kernel.written)
+        return slot in block.inputs and not (slot in block.written and slot in earlier)
+
     def _values(
         self, trace: Trace, tensors: Sequence[Tensor], reads: list[int], number: int, operand: int
     ) -> Ref:
         reads.append(operand)
         block, step = self._block, self._block.steps[number]
         slot = step.operands[operand]
-        earlier = (s.operands[at] for s in block.steps[:number] for at in s.kernel.written)
-        if slot not in block.inputs or (slot in block.written and slot in earlier):
+        if not self._is_given(slot, number):
             raise LookupError if self._has_run else ValuesNeeded(number, slot)
         layout, offset = step.kernel.operands[operand], step.offsets[operand]
         return trace.view(tensors, block.inputs.index(slot), layout, offset)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from farpoint.site.kernels.kernels import Kernel
-from farpoint.site.policy.labels import arithmetic, table
+from farpoint.site.policy.labels import arithmetic, census, table
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.trace import Ref, Trace, Value
 from farpoint.site.policy.labels.view import Shape, View, read
@@ -95,7 +95,7 @@ class TracedStep:
                 _unruled(call, layout.shape) if layout else results[0] for layout in returned
             ]
         return [
-            write(call, Destination.fresh(layout), result)
+            census.carried(call, write(call, Destination.fresh(layout), result), layout.shape)
             for layout, result in zip(returned, results, strict=True)
             if layout is not None
         ]
@@ -109,13 +109,13 @@ class TracedStep:
         to = Destination(storage.value, storage.size_bytes, self.offsets[index], layout)
         if view.factors and view.shape != layout.shape:
             view = _unruled(call, layout.shape)
-        storage.value = write(call, to, view)
+        storage.value = census.carried(call, write(call, to, view), layout.shape, to.old.form)
 
 
 def _results(call: RuleCall) -> list[View]:
     """One view for each of the call's shapes, whatever its rule does."""
     try:
-        found = dict(enumerate(table.RULES.get(call.family, arithmetic.without_rule)(call)))
+        found = dict(enumerate(table.rule_of(call.family)(call)))
     except _MISFITS:
         found = {}
         call.updates.clear()

@@ -32,6 +32,7 @@ _ELEMENTWISE_LOSSES = (
 
 _TABLE: list[tuple[str, RuleFunction]] = [
     # Later rows win, so the general ones come first.
+    (" ".join(allow_list.LINEAR_ALGEBRA), arithmetic.matrices),
     (" ".join(map(family_of, allow_list.ELEMENTWISE)), arithmetic.elementwise),
     (" ".join(allow_list.LAYERS | allow_list.LOSSES), layer()),
     (" ".join(name for name in allow_list.REARRANGING if re.match("re.*_pad", name)), layer()),
@@ -47,9 +48,9 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("native_dropout randperm", arithmetic.noise),
     ("multinomial", arithmetic.sample),
     # Reductions and scans.
-    ("sum nansum mean prod var std var_mean std_mean logsumexp", arithmetic.reduction),
-    ("all any _is_all_true _is_any_true count_nonzero argmax argmin", arithmetic.reduction),
-    ("powsum linalg__powsum", arithmetic.reduction),
+    ("sum nansum mean var std var_mean std_mean logsumexp", arithmetic.summation),
+    ("prod all any _is_all_true _is_any_true count_nonzero argmax argmin", arithmetic.reduction),
+    ("powsum linalg__powsum", arithmetic.summation),
     ("norm linalg_vector_norm", arithmetic.norm),
     ("max min amax amin aminmax median nanmedian kthvalue mode", arithmetic.extreme),
     ("histc histogram trace dist", arithmetic.total),
@@ -87,9 +88,6 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("binomial _standard_gamma_grad _dirichlet_grad", broadcasting(without_rule, Role.DATA)),
     ("rrelu_with_noise_backward", broadcasting(layer(), Role.DATA)),
     # Moving elements.
-    ("select_copy unbind_copy squeeze_copy unsqueeze_copy view_copy", arithmetic.moving_axes),
-    ("diagonal_copy select_scatter diagonal_scatter take addbmm", arithmetic.moving_axes),
-    ("linalg_inv_ex linalg_pinv", arithmetic.inverse),
     ("expand_copy", arithmetic.elementwise),
     ("t_copy transpose_copy permute_copy rot90", arithmetic.transposed),
     ("cat stack", joining.cat),
@@ -97,6 +95,7 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("repeat", joining.repeat),
     ("slice_backward select_backward", joining.into_zeros),
     ("embedding", indexing.embedding),
+    ("_embedding_bag _embedding_bag_forward_only", indexing.bags),
     ("masked_scatter", indexing.masked_scatter),
     ("gather", indexing.gather),
     ("scatter scatter_add scatter_reduce", indexing.scatter),
@@ -107,6 +106,22 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("_fused_adam _fused_adamw _fused_adagrad _fused_sgd", arithmetic.fused_update),
 ]
 
+_IN_PLACE = (
+    "flip roll constant_pad_nd tril triu narrow_copy slice_copy slice_scatter unfold_copy "
+    "split_with_sizes_copy unfold_backward native_channel_shuffle topk cummax cummin renorm isin "
+    "_softmax_backward_data _log_softmax_backward_data _fft_c2c _fft_c2r _fft_r2c linalg_cross "
+    "rrelu_with_noise _standard_gamma _sample_dirichlet embedding_renorm "
+    "_amp_foreach_non_finite_check_and_unscale"
+)
+"""These leave each axis where it was."""
+
 RULES: dict[str, RuleFunction] = {name: rule for names, rule in _TABLE for name in names.split()}
 READS_VALUES = frozenset(name for names, _ in _READING for name in names.split())
 """These mostly read their indices. Other rules read a mask or an index only now and then."""
+
+
+def rule_of(family: str) -> RuleFunction:
+    """An operation that is not listed may have put its records on any axis that fits them."""
+    if family in _IN_PLACE.split():
+        return without_rule
+    return RULES.get(family, arithmetic.moving_axes)

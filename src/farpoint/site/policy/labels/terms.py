@@ -1,0 +1,287 @@
+"""Judges a sum over records by the values of its terms, whatever computed them.
+
+A record shows in an element of the result if its term there is finite and not zero. It is exposed
+if much of it lies in elements that only a few records show in, however those were chosen.
+"""
+
+import enum
+import functools
+import math
+import operator
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from farpoint.site.policy.labels import groups, rows
+from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.extremes import CHANNELS_MAX
+from farpoint.site.policy.labels.flow import Axes, guess, summed
+from farpoint.site.policy.labels.geometry import Factor
+from farpoint.site.policy.labels.label import EVERY, Kind, Role
+from farpoint.site.policy.labels.masks import CAUSE, IMAGE_ELEMENTS_MIN, Operands
+from farpoint.site.policy.labels.view import Shape, View
+
+_TERMS_MAX = 1 << 22
+"""Beyond this many, evenly spaced elements of the result stand for all of them."""
+_SAMPLE_MIN = 16
+_EXPOSED_SHARE = 0.25
+"""Less of a record, such as the rim of a body that is wider than the others, is not a scan."""
+_SUSPECTS_MAX = 64
+
+
+class _Axes(NamedTuple):
+    """Those of one operand."""
+
+    records: tuple[Factor, ...]
+    kept: tuple[int | None, ...]
+    """One for each of the result's."""
+
+
+class _Verdict(enum.Enum):
+    HIDDEN = "The records hide each other."
+    EMPTY = "No record shows."
+    FEW = "Too few records show."
+    GROUPED = "Some records show apart from the others."
+
+
+class _Finding(NamedTuple):
+    verdict: _Verdict
+    axis: int = 0
+    rows: "rows.Rows | None" = None
+
+
+_outline = operator.itemgetter(0, 1)
+_rows = operator.attrgetter("rows")
+
+
+def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View:
+    """The result of a sum, or of a sum of products, given what its label would otherwise be."""
+    lead = next((view for view, _ in operands if view.factors), None)
+    if lead is None or result.factors or result.form.by_group or result.role is not Role.SUMMARY:
+        return result
+    # A loss or a count may well rest on the few records that are wrong or ill.
+    if result.elements <= CHANNELS_MAX or result.kind is Kind.SEALED:
+        return result
+    places = _places(operands, axes, lead)
+    if not places or _sums_images(lead, places[lead], result):
+        return result
+    views, trace = [view for view, _ in operands], call.trace
+    whole = guess(call, views, lead.shape, Role.DATA)
+    values = [call.values(view.operand) for view in places]
+    facts = (lead.rows, whole.form.min_records, result.shape, tuple(places.values()))
+    found = trace.compute(_find, *facts, *values)
+    verdict, axis = trace.ask(_outline, found)
+    if verdict is _Verdict.HIDDEN:
+        return result
+    if verdict is _Verdict.EMPTY and result.kind is Kind.AGGREGATE:
+        return result.with_form(is_empty=True)
+    shown = trace.compute(rows.holding, trace.compute(_rows, found), whole.rows)
+    support = trace.ask(groups.support_up_to, shown, whole.form)
+    if verdict is _Verdict.GROUPED:
+        cause = f"{call.name}, in which some elements rest on too few records,"
+        may_fill = not trace.ask(groups.are_full, shown, whole.form.min_records)
+        form = whole.form.but(support=support, cause=cause, blended=False, by_group=may_fill)
+        factor = Factor(axis, 1, result.shape[axis])
+        return View(form.but(role=Role.SUMMARY), result.shape, shown, (factor,))
+    if result.kind is Kind.PARTIAL and result.form.support <= support:
+        return result
+    cause = f"{CAUSE} the terms of {call.name} keeps too few records"
+    few = whole.with_form(support=support, cause=cause).but(rows=shown, operand=-1)
+    return summed(call, [few], result.shape)
+
+
+def _places(operands: Operands, axes: Axes, lead: View) -> dict[View, _Axes]:
+    """The operands that lie along the lead's records."""
+    if len({factor.axis for factor in lead.factors}) < len(lead.factors):
+        return {}
+    named = next(names for view, names in operands if view is lead)
+    return {
+        view: _Axes(
+            tuple(f._replace(axis=names.index(named[f.axis])) for f in lead.factors),
+            _kept(names, axes),
+        )
+        for view, names in operands
+        if all(named[factor.axis] in names for factor in lead.factors)
+    }
+
+
+def _kept(names: Sequence[Hashable], axes: Axes) -> tuple[int | None, ...]:
+    return tuple(names.index(name) if name in names else None for name in axes)
+
+
+def _sums_images(lead: View, place: _Axes, result: View) -> bool:
+    """A few totals over whole images, as in a Dice loss, are no scan."""
+    others = set(lead.varying) - {*place.kept, *(factor.axis for factor in place.records)}
+    area = math.prod([*(lead.shape[at] for at in others), *(f.inner for f in place.records)])
+    return result.elements < IMAGE_ELEMENTS_MIN <= area
+
+
+def _find(
+    source: rows.Rows, needed: int, shape: Shape, places: tuple[_Axes, ...], *values: Tensor
+) -> _Finding:
+    pairs = list(zip(values, places, strict=True))
+    # A field that is too large for memory is lent to the rules without its values.
+    is_unread = any(not any(tensor.stride()) for tensor in values)
+    if is_unread or all(_starts_dense(*pair, source, needed) for pair in pairs):
+        return _Finding(_Verdict.HIDDEN)
+    count = math.prod(factor.length for factor in places[0].records)
+    steps = _steps(shape, max(_TERMS_MAX // count, _SAMPLE_MIN))
+    by_row = functools.reduce(torch.logical_and, (_shown(*pair, steps) for pair in pairs))
+    source = rows.exactly(source, count)
+    records, shown = _by_record(source, by_row, needed)
+    flat = shown.flatten(1)
+    sizes = flat.sum(1, dtype=torch.int32)
+    if not sizes.any():
+        return _Finding(_Verdict.EMPTY, 0, rows.kept(source, (False,)))
+    are_counts = all(map(groups.is_binary, values))
+    if are_counts and all(_width(*pair) < IMAGE_ELEMENTS_MIN for pair in pairs):
+        return _Finding(_Verdict.HIDDEN)
+    if sizes.count_nonzero() < min(needed, len(records)) and sizes.max() > CHANNELS_MAX:
+        return _Finding(_Verdict.FEW, 0, rows.kept(source, by_row.flatten(1).any(1).tolist()))
+    exposed = _exposed(flat, needed, are_counts) if len(records) >= needed else None
+    if exposed is None:
+        return _Finding(_Verdict.HIDDEN)
+    return _grouped(records, shown, exposed, needed, shape)
+
+
+def _width(values: Tensor, place: _Axes) -> int:
+    return math.prod(values.shape[axis] for axis in place.kept if axis is not None)
+
+
+def _starts_dense(values: Tensor, place: _Axes, source: rows.Rows, needed: int) -> bool:
+    """Whether the first few records all show everywhere, as most do."""
+    factor, *others = place.records
+    if others or not source.support == len(source.entries) == factor.length:
+        return False
+    head = values.narrow(factor.axis, 0, min(needed, factor.length) * factor.inner)
+    return all(bool(_shows(slab).all()) for slab in groups.slabs(head))
+
+
+def _shows(values: Tensor) -> Tensor:
+    return (values != 0) & values.isfinite()
+
+
+def _steps(shape: Shape, elements_max: int) -> list[int]:
+    """Thins out the longest axes first, since groups mostly lie along a short one."""
+    steps = [1] * len(shape)
+    while True:
+        sizes = [-(-size // step) for size, step in zip(shape, steps, strict=True)]
+        if math.prod(sizes) <= elements_max:
+            return steps
+        steps[sizes.index(max(sizes))] += 1
+
+
+def _shown(values: Tensor, place: _Axes, steps: Sequence[int]) -> Tensor:
+    """Where each row shows. After the rows come the result's axes, of size 1 if they are absent."""
+    for axis, step in zip(place.kept, steps, strict=True):
+        if axis is not None:
+            values = values[(slice(None),) * axis + (slice(None, None, step),)]
+    sizes = [1 if axis is None else values.shape[axis] for axis in place.kept]
+    first = [*(f.axis for f in place.records), *(at for at in place.kept if at is not None)]
+    values = values.movedim(first, list(range(len(first))))
+    parts = [_shows(s).reshape(*s.shape[: len(first)], -1).any(-1) for s in groups.slabs(values)]
+    found = torch.cat(parts).expand(values.shape[: len(first)])
+    for at, factor in enumerate(place.records):
+        found = found.unflatten(at, (-1, factor.length, factor.inner)).any(at + 2).any(at)
+    return found.reshape(-1, *sizes)
+
+
+def _by_record(source: rows.Rows, by_row: Tensor, needed: int) -> tuple[Sequence[int], Tensor]:
+    """The distinct records, and where each shows in any of its rows."""
+    if isinstance(source.entries, range):
+        return source.entries, by_row
+    pairs = [
+        (row, record)
+        for row, entry in enumerate(source.entries)
+        for record in ([entry] if isinstance(entry, int) else entry[:needed])
+    ]
+    positions, owners = torch.tensor(pairs, dtype=torch.int64).view(-1, 2).unbind(1)
+    records, places = owners.unique(return_inverse=True)
+    shown = by_row.new_zeros(len(records), *by_row.shape[1:])
+    return records.tolist(), shown.index_put_((places,), by_row[positions], accumulate=True)
+
+
+def _exposed(shown: Tensor, needed: int, are_counts: bool) -> int | None:
+    """The row of an exposed record, in a matrix of records by elements.
+
+    Half of a batch is enough to hide among, or a ReLU's zeros would expose small batches."""
+    enough = min(needed, -(-len(shown) // 2))
+    counts = shown.sum(0, dtype=torch.int32)
+    thin = shown[:, counts < enough]
+    parts = (shown[:, counts == 1], thin, shown)
+    own, sizes, totals = (each.sum(1, dtype=torch.int32) for each in parts)
+    is_alone = 2 * own > totals
+    if not are_counts and 2 * is_alone.count_nonzero() >= len(shown):
+        return int(is_alone.nonzero()[0])
+    is_suspect = (sizes > CHANNELS_MAX) & (sizes >= _EXPOSED_SHARE * totals)
+    suspects = is_suspect.nonzero()[:, 0]
+    suspects = suspects[(totals - sizes)[suspects].argsort(stable=True)][:_SUSPECTS_MAX]
+    return next(
+        (row for row in suspects.tolist() if thin[:, thin[row]].any(1).count_nonzero() < enough),
+        None,
+    )
+
+
+def _lines(shown: Tensor, axis: int) -> Tensor:
+    """A matrix of records by the positions along one of the result's axes."""
+    moved = shown.movedim(axis + 1, 1)
+    return moved.reshape(*moved.shape[:2], -1).any(2)
+
+
+def _grouped(
+    records: Sequence[int], shown: Tensor, exposed: int, needed: int, shape: Shape
+) -> _Finding:
+    """The groups lie along the axis on which the exposed record has the least company."""
+    lines = {axis: _lines(shown, axis) for axis, size in enumerate(shape) if size > 1}
+    axis = min(lines, key=lambda at: int(lines[at][:, lines[at][exposed]].sum(0).min()))
+    members = tuple(
+        tuple(sorted(records[row] for row in line.nonzero()[:needed, 0].tolist()))
+        for line in lines[axis].unbind(1)
+    )
+    return _Finding(_Verdict.GROUPED, axis, rows.exactly(rows.Rows(members), shape[axis]))
+
+
+def rare_axis(call: RuleCall, operands: Operands, axes: Axes, result: View) -> int | None:
+    """The axis along which a gradient has a row that only records of a rare class have filled."""
+    if result.role is not Role.GRADIENT or result.factors:
+        return None
+    for view, names in operands:
+        if view.form.apart and view.rows:
+            axis = thin_axis(call, view, names, axes, view.form.apart)
+            if axis is not None:
+                return axis
+    return None
+
+
+def thin_axis(
+    call: RuleCall, view: View, names: Sequence[Hashable], axes: Axes, among: frozenset[int] = EVERY
+) -> int | None:
+    """The result's axis at some position of which this operand shows just a few of `among`."""
+    # A small batch's gradient has no axis of records.
+    summed_axes = [at for at, name in enumerate(names) if name not in axes]
+    fitting = [at for at in summed_axes if view.shape[at] == view.form.support] or summed_axes
+    factors = view.factors or tuple(Factor(at, 1, view.shape[at]) for at in fitting[:1])
+    if len(factors) != 1 or factors[0].axis not in summed_axes:
+        return None
+    place, needed = _Axes(factors, _kept(names, axes)), view.form.min_records
+    return call.trace.ask(_thin_axis, view.rows, among, needed, place, call.values(view.operand))
+
+
+def _thin_axis(
+    source: rows.Rows, among: frozenset[int], needed: int, place: _Axes, values: Tensor
+) -> int | None:
+    if among != EVERY and among.isdisjoint(source.counted):
+        return None
+    by_row = _shown(values, place, [1] * len(place.kept))
+    records, shown = _by_record(rows.exactly(source, len(by_row)), by_row, needed)
+    is_common = torch.tensor([among != EVERY and each not in among for each in records]).bool()
+    for axis in range(len(place.kept)):
+        lines = _lines(shown, axis)
+        counts = lines.sum(0)
+        is_thin = (counts > 0) & (counts < needed) & ~lines[is_common].any(0)
+        # Dense values of a small batch are as thin everywhere, and set nobody apart.
+        if is_thin.any() and not lines.all():
+            return axis
+    return None
