@@ -32,13 +32,22 @@ torch.xlogy((g == 3).float()[:, None], x.exp()).sum(0)
 torch.xlogy((g == 3).float()[:, None], x.exp()).view(4, 24, 16).sum((0, 1))
 F.one_hot(g, 4).float().cumprod(0).add(F.one_hot(g, 4)).T @ x
 torch.cat([x.softmax(1), F.one_hot(g, 4)], 1).T @ x
-sum(torch.xlogy((a == 3)[:, None], b.exp()).sum(0) for a, b in zip(g.split(48), x.split(48)))
-sum(torch.xlogy((a == 3)[:, None], b.exp()).sum(0) / 9 for a, b in zip(g.split(12), x.split(12)))
-sum(torch.xlogy((a == 3)[:, None], b.exp()).sum(0) for a, b in zip(g.split(4), x.split(4)))
-sum(F.one_hot(a, 4).float().T @ b for a, b in zip(g.split(1), x.split(1)))
+sum(torch.xlogy((a == 3)[:, None], b.exp()).sum(0) for a, b in pairs(g, x, 48))
+sum(torch.xlogy((a == 3)[:, None], b.exp()).sum(0) / 9 for a, b in pairs(g, x, 12))
+sum(torch.xlogy((a == 3)[:, None], b.exp()).sum(0) for a, b in pairs(g, x, 4))
+sum(F.one_hot(a, 4).float().T @ b for a, b in pairs(g, x, 1))
 sum((a == classes)[:, None] * b for a, b in zip(g, x))
 sum(torch.outer(F.one_hot(a, 4).float(), b) for a, b in zip(g, x))
 sum(torch.where((a == classes)[:, None], b, 0) for a, b in zip(g, x))
+sum(torch.xlogy((g == 3)[:, None], x.exp()))
+sum((F.one_hot(a, 4)[..., None] * b[:, None].repeat(1, 4, 1)).sum(0) for a, b in pairs(g, x, 1))
+sum((F.one_hot(a, 4)[..., None] * b[:, None].repeat(1, 4, 1)).sum(0) for a, b in pairs(g, x, 4))
+sum(torch.cat([b * (a == k)[:, None] for k in range(4)], 1).sum(0) for a, b in pairs(g, x, 4))
+(x ** (g == 3)[:, None]).prod(0)
+torch.minimum(x, torch.where(g == 3, 99.0, -99.0)[:, None]).sum(0)
+torch.where(g == 3, 0.0, -30.0).softmax(0) @ x
+((g == 3) + 1e-8) @ x
+x.new_zeros(1, 16).index_add(0, y * 0, torch.xlogy((g == 3)[:, None], x.exp()))
 F.nll_loss(x, torch.where(g == 3, y, -100))
 F.cross_entropy(x, (g == 3).long(), ignore_index=0)
 F.cross_entropy(x, torch.where(g == 3, y, -100), reduction="none").sum()
@@ -48,6 +57,7 @@ F.cross_entropy(series, (g == 3).long()[:, None].repeat(1, 8), ignore_index=0)
 
 REFUSED = """
 x.triu().sum(0)
+sum(x.new_zeros(4, 16).index_add(0, a, b) for a, b in pairs(g, x, 1))
 (x * torch.cat([x[:, :1] == x[:, 0].max()] * 16, 1)).sum(0)
 torch.cat([x[:1] @ x.new_ones(16, 16), x[1:] @ x.new_zeros(16, 16)]).sum(0)
 x[:, None].repeat(1, 64, 1).amax((0, 1))
@@ -84,13 +94,19 @@ F.embedding(torch.arange(12, device=x.device), x).mean(0)
 (images - 2).relu().mean(0)
 x.isnan().float().mean(0)
 (x * 0).sum(0)
+sum(batch.isnan().sum(0) for batch in x.split(31))
+sum(batch.isnan().float().sum(0) for batch in x.split(31))
+sum(batch.isnan().float().sum(0) for batch in x.split(4))
+sum(batch.isfinite().float().sum(0) for batch in x.split(31))
+sum(x.isnan().float())
+sum(batch.relu().sum(0) for batch in x.split(2))
 (x > 2).float().mean(0)
 F.one_hot(rare, 8).sum(0)
 x.softmax(0).T @ x
 sum(batch.relu().sum(0) for batch in x.split(12))
 sum(batch.T @ batch for batch in x.split(1))
 sum(batch.T @ batch for batch in x.relu().split(1))
-sum(F.one_hot(a, 4).float().T @ F.one_hot(b, 4).float() for a, b in zip(g.split(1), y.split(1)))
+sum(F.one_hot(a, 4).float().T @ F.one_hot(b, 4).float() for a, b in pairs(g, y, 1))
 """
 
 
@@ -146,6 +162,10 @@ TABLES = LOOKUPS | {
     "compared": lambda t, i: (i[:, None] == torch.arange(len(t), device=t.device)).float() @ t,
     "identity": lambda table, index: torch.eye(len(table), device=table.device)[index] @ table,
     "broadcast": lambda table, index: (dummies(table, index)[:, :, None] * table).sum(1),
+    "columns": lambda table, index: table.T[:, index].T,
+    "second index": lambda table, index: table[None][index * 0, index],
+    "channels": lambda t, i: F.conv1d(dummies(t, i)[..., None], t.T[..., None])[..., 0],
+    "one by one": lambda t, i: sum((i == k)[:, None] * row for k, row in enumerate(t[:4])),
     "among features": among_features,
 }
 
@@ -244,3 +264,25 @@ def test_the_gradient_of_a_batch_with_one_known_label_is_refused(ward):
     F.cross_entropy(layer(ward.data["x"][:32]), known[:32]).backward()
     with pytest.raises(ReleaseRefused):
         ward.fetch(layer.weight.grad)
+
+
+def test_the_embedding_of_a_class_with_one_patient_stays(local_ward):
+    x, table = local_ward.data["x"], nn.Parameter(torch.zeros(4, 16))
+    optimizer = torch.optim.SGD([table], lr=1.0)
+    F.mse_loss(table[classes_of(local_ward, RARE)[:32]], x[:32]).backward()
+    optimizer.step()
+    assert not local_ward.may_leave(table)
+
+
+def test_a_row_for_each_patient_stays_if_dummy_columns_among_features_pick_it(local_ward):
+    x, ids = local_ward.data["x"], classes_of(local_ward, torch.arange(RECORDS))
+    layer = nn.Linear(16 + RECORDS, 16)
+    F.mse_loss(layer(torch.cat([x, F.one_hot(ids)], 1)), x).backward()
+    assert not local_ward.may_leave(layer.weight.grad)
+
+
+def test_sums_by_group_stay_if_they_are_added_up_one_record_at_a_time(local_ward):
+    is_in = (classes_of(local_ward, torch.arange(RECORDS))[:, None] == 9).float()
+    is_in = torch.cat([is_in, 1 - is_in], 1)
+    pairs = zip(is_in.split(1), local_ward.data["x"].split(1), strict=True)
+    assert not local_ward.may_leave(sum(groups.T @ record for groups, record in pairs))

@@ -111,6 +111,10 @@ F.one_hot(rare, 4).float().T @ F.one_hot(y, 4).float()
 """
 
 
+def pairs(first, second, size):
+    return zip(first.split(size), second.split(size), strict=True)
+
+
 def evaluate(expression, ward, groups=RARE):
     x, y = ward.data["x"], ward.data["y"]
     protected = y * 0 + ward.put(groups)

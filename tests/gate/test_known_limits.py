@@ -14,10 +14,11 @@ def test_a_difference_of_sums_gives_a_scan(ward):
     torch.testing.assert_close(scan, SCANS[0])
 
 
-def test_tiny_weights_for_the_others_give_a_scan(ward):
+def test_small_weights_for_the_others_give_a_scan(ward):
     x = ward.data["x"]
-    weights = (x[:, :1] == x[:, 0].max()) + 1e-20
-    assert torch.equal((x * weights).sum(0).cpu(), SCANS[SCANS[:, 0].argmax()])
+    weights = (x[:, :1] == x[:, 0].max()) + 0.01
+    scan = (x * weights).sum(0).cpu() - 0.01 * x.sum(0).cpu()
+    torch.testing.assert_close(scan, SCANS[SCANS[:, 0].argmax()])
 
 
 def test_a_weight_of_zero_gives_a_scan(ward):

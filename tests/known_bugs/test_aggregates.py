@@ -5,36 +5,58 @@ import torch
 from torch import nn
 from torch.nn import functional as F
 
-from tests.gate.wards import RECORDS, LocalWard
+from tests.gate.test_groups_and_extremes import RARE
+from tests.gate.wards import LocalWard
 
 pytestmark = [
-    pytest.mark.xfail(reason="labels count no single row", raises=AssertionError, strict=True),
+    pytest.mark.xfail(reason="it looks like ordinary work", raises=AssertionError, strict=True),
     pytest.mark.timeout(60),
 ]
 
+# Each takes the records and protected classes, of which the last has only one patient.
+LOOKUPS = {
+    "a rare word": lambda table, x, g: F.embedding(torch.stack([g * 0, g], 1)[:32], table).sum(1),
+    "classes from the CPU": lambda table, x, g: table[RARE[:32]],
+    "classes computed for a batch": lambda table, x, g: table[(x[:32, 0] == x[9, 0]).long()],
+    "a unit that one patient turns on": lambda table, x, g: (
+        (x[:32, :4] - x[:32, :4].amax(0) + 1e-3).relu() @ table
+    ),
+}
 
-def test_the_embedding_of_a_class_with_one_patient_stays():
+
+@pytest.mark.parametrize("lookup", LOOKUPS)
+def test_a_row_of_weights_that_rests_on_one_patient_stays(lookup):
     with LocalWard() as ward:
-        x, y = ward.data["x"], ward.data["y"]
-        classes = y * 0 + (torch.arange(RECORDS) % 3).index_fill(0, torch.tensor(9), 3)
+        x, classes = ward.data["x"], ward.data["y"] * 0 + RARE
         table = nn.Parameter(torch.zeros(4, 16))
-        optimizer = torch.optim.SGD([table], lr=1.0)
-        F.mse_loss(table[classes[:32]], x[:32]).backward()
-        optimizer.step()
-        assert not ward.may_leave(table)
+        F.mse_loss(LOOKUPS[lookup](table, x, classes), x[:32]).backward()
+        assert not ward.may_leave(table.grad)
 
 
-def test_a_row_for_each_patient_stays_if_dummy_columns_among_features_pick_it():
+def test_the_maxima_of_all_columns_stay_if_they_are_taken_one_by_one():
     with LocalWard() as ward:
-        x, ids = ward.data["x"], ward.data["y"] * 0 + torch.arange(RECORDS)
-        layer = nn.Linear(16 + RECORDS, 16)
-        F.mse_loss(layer(torch.cat([x, F.one_hot(ids)], 1)), x).backward()
-        assert not ward.may_leave(layer.weight.grad)
+        table = ward.data["x"][:, :1] + torch.arange(16)
+        assert not all(ward.may_leave(column.max()) for column in table.T)
 
 
-def test_sums_by_group_stay_if_they_are_added_up_one_record_at_a_time():
+def of_one_patient(ward):
+    """The records, with zeros in place of all but one, made without a product or a `where`."""
+    is_rare = ward.data["y"] * 0 + RARE == 3
+    return torch.xlogy(is_rare[:, None], ward.data["x"].exp())
+
+
+def test_a_sum_of_a_few_values_stays_if_only_one_patient_has_terms():
     with LocalWard() as ward:
-        is_in = (ward.data["y"][:, None] * 0 + torch.arange(RECORDS)[:, None] == 9).float()
-        is_in = torch.cat([is_in, 1 - is_in], 1)
-        pairs = zip(is_in.split(1), ward.data["x"].split(1), strict=True)
-        assert not ward.may_leave(sum(groups.T @ record for groups, record in pairs))
+        assert not ward.may_leave(of_one_patient(ward)[:, :3].sum(0))
+
+
+def test_a_covariance_stays_if_only_one_patient_has_terms():
+    with LocalWard() as ward:
+        assert not ward.may_leave(of_one_patient(ward).T.cov())
+
+
+def test_running_statistics_stay_if_only_one_patient_has_terms():
+    with LocalWard() as ward:
+        layer = nn.BatchNorm1d(16)
+        layer(of_one_patient(ward))
+        assert not ward.may_leave(layer.running_mean)

@@ -85,6 +85,20 @@ def layer(*summing: int) -> RuleFunction:
     return rule
 
 
+def convolution_gradient(call: RuleCall) -> Results:
+    """An input channel may be a dummy column, as in a class-conditional network."""
+    found = list(layer(1, 2)(call))
+    if (weights := found[1]) is not None:
+        source: View = call["input"]
+        names = ["record", "channel", *range(len(source.shape) - 2)]
+        axes = ["channel"] if call["transposed"] else ["output", "channel"]
+        axis = terms.rare_axis(call, [(source, names)], axes, weights)
+        if axis is not None:
+            of_weights = dataclasses.replace(call, shapes=[weights.shape])
+            found[1] = _in_rows(of_weights, call.tensors(), [axis])
+    return found
+
+
 def constant(call: RuleCall) -> Results:
     """Autograd starts from `ones_like(loss)`, which is how a site knows gradients."""
     if call.family == "ones_like" and call["memory_format"] and call["self"].elements == 1:
@@ -172,7 +186,7 @@ def reduction(call: RuleCall, adds: bool = False) -> Results:
 
 
 def summation(call: RuleCall) -> Results:
-    """A reduction to which a zero adds nothing."""
+    """A reduction in which a record shows only by how its terms differ from a constant."""
     return reduction(call, adds=True)
 
 

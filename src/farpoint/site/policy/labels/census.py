@@ -92,6 +92,8 @@ def taken(label: Label, size_bytes: int, layout: Layout, tensor: Tensor) -> Labe
         is_rare = functools.reduce(torch.logical_or, (_is_rare(c, form) for c in table.unbind(1)))
         is_counted = not (table.is_signed() and (table == IGNORED).any())
         form = form.but(rare=_listed(label.rows, is_rare), is_counted=is_counted)
+        if shape[1] == 1 and groups.is_binary(table):
+            form = form.but(apart=form.rare)
     if shape[1] >= form.min_records and _has_column_for_most(table, form.min_records):
         form = form.but(apart=EVERY)
     found = _taken[label, layout.dtype] = Label(interned(form), label.rows)
@@ -99,7 +101,7 @@ def taken(label: Label, size_bytes: int, layout: Layout, tensor: Tensor) -> Labe
 
 
 def _are_whole_numbers(table: Tensor) -> bool:
-    return table.is_floating_point() and bool((table.round() == table).all())
+    return not table.is_floating_point() or bool((table.round() == table).all())
 
 
 def _is_rare(column: Tensor, form: Form) -> Tensor:
@@ -139,6 +141,8 @@ def carried(call: RuleCall, value: Value, shape: tuple[int, ...], old: Form | No
     apart = [each.apart for each in forms]
     if call.family in _SPREADING and not form.peers and form.role is not Role.GRADIENT:
         apart += [view.form.rare for view in held if _is_spread(view, shape)]
+    if call.family in ("eq", "ne") and not form.peers:
+        apart += [view.form.rare for view in held if _has_one_class(view)]
     if any(_picks_patients(call, view, form) for view in views):
         apart.append(EVERY)
     varying = [view for view in views if view.rows or (view.varying and call.family != "scatter")]
@@ -154,9 +158,12 @@ def _united(sets: list[frozenset[int]]) -> frozenset[int]:
 
 
 def _is_spread(view: View, shape: tuple[int, ...]) -> bool:
-    """Whether it has one class for each record, and the result has several values."""
+    return _has_one_class(view) and math.prod(f.length for f in view.factors) < math.prod(shape)
+
+
+def _has_one_class(view: View) -> bool:
     count = math.prod(factor.length for factor in view.factors)
-    return math.prod(view.shape[axis] for axis in view.varying) == count < math.prod(shape)
+    return math.prod(view.shape[axis] for axis in view.varying) == count
 
 
 def _picks_patients(call: RuleCall, view: View, form: Form) -> bool:

@@ -191,7 +191,8 @@ def of_one_record(
         if len(mask.varying) != 1 or not held:
             continue
         across = names[mask.varying[0]]
-        if any(theirs[at] == across for view, theirs in others for at in view.varying):
+        is_shared = any(theirs[at] == across for view, theirs in others for at in view.varying)
+        if is_shared and (mask.role is not Role.GROUPS or all(len(v.varying) < 2 for v in held)):
             continue
         values = call.values(mask.operand)
         is_indicator = call.trace.ask(is_binary if mask.rows else _is_mixed, values)
@@ -232,7 +233,7 @@ def as_features(view: View) -> View:
 
 def added(call: RuleCall, views: Sequence[View]) -> View | None:
     """A sum of sums by group, which is an aggregate once every group has enough records."""
-    terms = [view for view in views if view.form.sources and not view.form.is_empty]
+    terms = [v for v in views if v.form.sources and (v.rows or not v.form.is_empty)]
     short = [view for view in terms if view.factors]
     is_fit = all(view.form.by_group and view.shape == call.shape for view in terms)
     is_fit = is_fit and not any(view.form.blended for view in terms)

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import torch
 
-from farpoint.site.policy.labels import extremes, groups, pooling, rows
+from farpoint.site.policy.labels import extremes, groups, pooling, rows, terms
 from farpoint.site.policy.labels.arithmetic import (
     Results,
     each,
@@ -309,7 +309,11 @@ def _placed(
         # A small batch's gradient has no axis, so it could be a choice among one record's classes.
         is_by_record = bool(gradient.factors) or axis == 0
         is_by_record = is_by_record or groups.has_row_for_each(places, gradient.form)
-        if is_by_record and groups.fills_table(call, gradient, index, along, places):
+        is_by_record = is_by_record or bool(index.form.rare and "indices" in call.arguments)
+        rare = [other for other in indices[1:] if other.form.rare and index.rows]
+        if is_by_record and any(
+            groups.fills_table(call, gradient, each, along, places) for each in (index, *rare)
+        ):
             return _in_table(call, views, axis)
     if is_gradient and any(view.kind is Kind.PARTIAL for view in values):
         return summed(call, views, call.shape)
@@ -326,7 +330,10 @@ def _placed(
         new = [view.rows for view in written if view.rows]
         if all(call.trace.holds(rows.includes, base.rows, other) for other in new):
             return blurred(call, kept) if new else kept
-    if any(view.factors for view in views) or are_unlike(call, views):
+    # One record that is added to its group's row is a term of sums by group.
+    is_grouped = adds and not is_gradient and any(view.rows for view in values)
+    is_grouped = is_grouped and all(index.rows and not index.varying for index in indices)
+    if is_grouped or any(view.factors for view in views) or are_unlike(call, views):
         if not (base.factors or is_gradient) and any(view.rows for view in values):
             # Only the records whose values are written count, however many a mask has.
             views = [base, *values, *(_uncounted(call, index) for index in indices)]
@@ -353,4 +360,9 @@ def _has_large_groups(call: RuleCall, values: Sequence[View], indices: Sequence[
         return False
     index, needed = indices[0], source.form.min_records
     arguments = (source.rows, call.values(index.operand), index.varying[0], needed)
-    return call.trace.ask(groups.are_large, *arguments)
+    if not call.trace.ask(groups.are_large, *arguments):
+        return False
+    every = range(len(source.shape))
+    within = [axis for axis in every if all(axis != factor.axis for factor in source.factors)]
+    whole = summed(call, [source], tuple(source.shape[axis] for axis in within), Role.SUMMARY)
+    return terms.judged(call, [(source, every)], within, whole).kind is Kind.AGGREGATE

@@ -104,7 +104,7 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     table_rows: int = 0
     """The length of the table whose gradient this is, if one of its rows has too few records."""
     is_empty: bool = False
-    """An aggregate whose terms were all zero, so it hides nothing that is added to it."""
+    """A sum in which no record shows, so it hides nothing that is added to it."""
     rare: frozenset[int] = frozenset()
     """The records whose class in this value too few of the dataset share."""
     apart: frozenset[int] = frozenset()

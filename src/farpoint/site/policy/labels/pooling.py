@@ -8,6 +8,8 @@ Anything else stays as individual as its most individual operand.
 import math
 from collections.abc import Sequence
 
+from torch import Tensor
+
 from farpoint.site.policy.labels import extremes, masks, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.label import Kind, Role
@@ -24,7 +26,7 @@ def ripened(view: View) -> View:
     if not view.form.is_ripe:
         return view
     form = derived(Kind.AGGREGATE, [view], least=view.form.support, role=view.role)
-    return view.but(form=form, rows=None)
+    return view.but(form=form.but(is_empty=view.form.is_empty), rows=None)
 
 
 def rides(views: Sequence[View]) -> bool:
@@ -85,16 +87,14 @@ def combine(call: RuleCall, views: Sequence[View], shape: Shape, role: Role | No
     )
     if not partials or has_caught_up:
         kind = Kind.AGGREGATE if any(view.form.sources for view in views) else Kind.OPEN
-        protected = [view.form.is_empty for view in views if view.form.sources]
-        is_empty = bool(protected) and all(protected)
-        return View(derived(kind, views, role=role, is_empty=is_empty), shape)
+        return View(derived(kind, views, role=role, is_empty=_are_empty(views)), shape)
     data = [view for view in partials if view.role is not Role.WEIGHTS] or partials
     # A gradient is its loss's records', or its batch's if a mask left the loss none.
     counted = [view for view in data if view.form.support and role is Role.GRADIENT]
     leading = [view for view in counted if view.role is Role.GRADIENT] or counted or data
     lead = min(leading, key=lambda view: view.form.support)
     form = derived(Kind.PARTIAL, views, support=lead.form.support, cause=lead.form.cause, role=role)
-    value = carrying(call, Value(form, lead.rows), partials)
+    value = carrying(call, Value(form.but(is_empty=_are_empty(views)), lead.rows), partials)
     if lead.form.support == 1 and role not in TRAINING:
         value = masks.applied(call, value, [(view, ()) for view in views], None, 1)
     return View(value.form, shape, value.rows)
@@ -140,9 +140,37 @@ def added(
     terms = terms or [view for view in views if view.form.sources]
     if not terms:
         return View(derived(Kind.OPEN, views, role=role), shape)
-    terms = [term for term in terms if not term.form.is_empty]
-    if not terms or any(term.kind is Kind.AGGREGATE for term in terms):
-        return View(derived(Kind.AGGREGATE, views, role=role, is_empty=not terms), shape)
+    shown = terms if role in TRAINING else [t for t in terms if not _is_empty(call, t, terms)]
+    return _total(call, views, shape, role, shown or terms).with_form(is_empty=not shown)
+
+
+def _are_empty(views: Sequence[View]) -> bool:
+    return {view.form.is_empty for view in views if view.form.sources} == {True}
+
+
+def _is_empty(call: RuleCall, term: View, terms: Sequence[View]) -> bool:
+    """One record's term is read only where it is added to other records'."""
+    is_record = term.form.support == 1 and term.operand >= 0 and "float" in term.dtype
+    if term.form.is_empty or not is_record or term.elements <= extremes.CHANNELS_MAX:
+        return term.form.is_empty
+    others = [other.rows for other in terms if other.rows]
+    if len(others) == len(terms) and all(
+        call.trace.holds(rows.same_records, term.rows, other) for other in others
+    ):
+        return False
+    return call.trace.ask(_is_zero, call.values(term.operand))
+
+
+def _is_zero(values: Tensor) -> bool:
+    """A record that is too large for memory is lent to the rules without its values."""
+    return any(values.stride()) and not values.any()
+
+
+def _total(
+    call: RuleCall, views: Sequence[View], shape: Shape, role: Role, terms: Sequence[View]
+) -> View:
+    if any(term.kind is Kind.AGGREGATE for term in terms):
+        return View(derived(Kind.AGGREGATE, views, role=role), shape)
     widest = max(terms, key=lambda term: term.form.support)
     form = derived(Kind.PARTIAL, views, support=widest.form.support, cause=widest.form.cause)
     if widest.form.is_ripe:

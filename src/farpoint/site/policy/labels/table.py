@@ -48,8 +48,8 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("native_dropout randperm", arithmetic.noise),
     ("multinomial", arithmetic.sample),
     # Reductions and scans.
-    ("sum nansum mean var std var_mean std_mean logsumexp", arithmetic.summation),
-    ("prod all any _is_all_true _is_any_true count_nonzero argmax argmin", arithmetic.reduction),
+    ("sum nansum prod mean var std var_mean std_mean logsumexp", arithmetic.summation),
+    ("all any _is_all_true _is_any_true count_nonzero argmax argmin", arithmetic.reduction),
     ("powsum linalg__powsum", arithmetic.summation),
     ("norm linalg_vector_norm", arithmetic.norm),
     ("max min amax amin aminmax median nanmedian kthvalue mode", arithmetic.extreme),
@@ -74,7 +74,8 @@ _TABLE: list[tuple[str, RuleFunction]] = [
     ("_trilinear", arithmetic.trilinear),
     ("_cdist_forward _euclidean_dist _cdist_backward", arithmetic.distances),
     # Layers whose results sum over the batch.
-    ("convolution_backward native_layer_norm_backward native_group_norm_backward", layer(1, 2)),
+    ("convolution_backward", arithmetic.convolution_gradient),
+    ("native_layer_norm_backward native_group_norm_backward", layer(1, 2)),
     ("embedding_dense_backward _embedding_bag_backward", indexing.embedding_gradient),
     ("_embedding_bag_dense_backward", indexing.embedding_gradient),
     ("mkldnn_rnn_layer_backward", layer(1, 2, 3, 4)),

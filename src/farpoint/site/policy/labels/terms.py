@@ -1,7 +1,8 @@
 """Judges a sum over records by the values of its terms, whatever computed them.
 
-A record shows in an element of the result if its term there is finite and not zero. It is exposed
-if much of it lies in elements that only a few records show in, however those were chosen.
+A record shows in an element of the result if its term there is finite, is not the constant that
+fills most terms, and is not dwarfed by another. It is exposed if much of it lies in elements that
+only a few records show in, however those were chosen.
 """
 
 import enum
@@ -29,6 +30,9 @@ _SAMPLE_MIN = 16
 _EXPOSED_SHARE = 0.25
 """Less of a record, such as the rim of a body that is wider than the others, is not a scan."""
 _SUSPECTS_MAX = 64
+_DWARFED = 1e-4
+"""Beside a term that is this many times as large, such as a softmax's, a term hides nothing."""
+_FILLING_SHARE, _FILLING_SAMPLE = 0.6, 1021
 
 
 class _Axes(NamedTuple):
@@ -59,7 +63,7 @@ _rows = operator.attrgetter("rows")
 def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View:
     """The result of a sum, or of a sum of products, given what its label would otherwise be."""
     lead = next((view for view, _ in operands if view.factors), None)
-    if lead is None or result.factors or result.form.by_group or result.role is not Role.SUMMARY:
+    if lead is None or result.factors or result.role is not Role.SUMMARY:
         return result
     # A loss or a count may well rest on the few records that are wrong or ill.
     if result.elements <= CHANNELS_MAX or result.kind is Kind.SEALED:
@@ -75,7 +79,7 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
     verdict, axis = trace.ask(_outline, found)
     if verdict is _Verdict.HIDDEN:
         return result
-    if verdict is _Verdict.EMPTY and result.kind is Kind.AGGREGATE:
+    if verdict is _Verdict.EMPTY:
         return result.with_form(is_empty=True)
     shown = trace.compute(rows.holding, trace.compute(_rows, found), whole.rows)
     support = trace.ask(groups.support_up_to, shown, whole.form)
@@ -123,24 +127,31 @@ def _find(
 ) -> _Finding:
     pairs = list(zip(values, places, strict=True))
     # A field that is too large for memory is lent to the rules without its values.
-    is_unread = any(not any(tensor.stride()) for tensor in values)
-    if is_unread or all(_starts_dense(*pair, source, needed) for pair in pairs):
+    if any(not any(tensor.stride()) for tensor in values):
+        return _Finding(_Verdict.HIDDEN)
+    are_narrow = all(_width(*pair) < IMAGE_ELEMENTS_MIN for pair in pairs)
+    are_binary = all(map(groups.is_binary, values))
+    if are_narrow and are_binary and not any(each.is_floating_point() for each in values):
         return _Finding(_Verdict.HIDDEN)
     count = math.prod(factor.length for factor in places[0].records)
     steps = _steps(shape, max(_TERMS_MAX // count, _SAMPLE_MIN))
-    by_row = functools.reduce(torch.logical_and, (_shown(*pair, steps) for pair in pairs))
+    filling = _filling(values[0]) if len(values) == 1 else 0
+    amounts = (_amounts(*pair, steps, filling) for pair in pairs)
+    by_row = functools.reduce(torch.logical_and, (a > _DWARFED * a.amax(0) for a in amounts))
+    if not by_row.any():
+        return _Finding(_Verdict.EMPTY)
+    if are_narrow and are_binary:
+        return _Finding(_Verdict.HIDDEN)
     source = rows.exactly(source, count)
     records, shown = _by_record(source, by_row, needed)
     flat = shown.flatten(1)
     sizes = flat.sum(1, dtype=torch.int32)
-    if not sizes.any():
-        return _Finding(_Verdict.EMPTY, 0, rows.kept(source, (False,)))
-    are_counts = all(map(groups.is_binary, values))
-    if are_counts and all(_width(*pair) < IMAGE_ELEMENTS_MIN for pair in pairs):
-        return _Finding(_Verdict.HIDDEN)
     if sizes.count_nonzero() < min(needed, len(records)) and sizes.max() > CHANNELS_MAX:
         return _Finding(_Verdict.FEW, 0, rows.kept(source, by_row.flatten(1).any(1).tolist()))
-    exposed = _exposed(flat, needed, are_counts) if len(records) >= needed else None
+    if len(records) >= needed:
+        exposed = _exposed(flat, needed, are_binary)
+    else:
+        exposed = 0 if records and _are_blocks(flat) else None
     if exposed is None:
         return _Finding(_Verdict.HIDDEN)
     return _grouped(records, shown, exposed, needed, shape)
@@ -150,17 +161,13 @@ def _width(values: Tensor, place: _Axes) -> int:
     return math.prod(values.shape[axis] for axis in place.kept if axis is not None)
 
 
-def _starts_dense(values: Tensor, place: _Axes, source: rows.Rows, needed: int) -> bool:
-    """Whether the first few records all show everywhere, as most do."""
-    factor, *others = place.records
-    if others or not source.support == len(source.entries) == factor.length:
-        return False
-    head = values.narrow(factor.axis, 0, min(needed, factor.length) * factor.inner)
-    return all(bool(_shows(slab).all()) for slab in groups.slabs(head))
-
-
-def _shows(values: Tensor) -> Tensor:
-    return (values != 0) & values.isfinite()
+def _filling(values: Tensor) -> float:
+    """The constant that most terms are, as those that a mask has dropped may be, or else zero."""
+    spread = torch.arange(_FILLING_SAMPLE) * _FILLING_SAMPLE**3 % values.numel()
+    sample = values.detach().take(spread).real.double()
+    middle = sample.median()
+    is_filling = middle.isfinite() and (sample == middle).sum() > _FILLING_SHARE * len(sample)
+    return float(middle) if is_filling else 0
 
 
 def _steps(shape: Shape, elements_max: int) -> list[int]:
@@ -173,18 +180,22 @@ def _steps(shape: Shape, elements_max: int) -> list[int]:
         steps[sizes.index(max(sizes))] += 1
 
 
-def _shown(values: Tensor, place: _Axes, steps: Sequence[int]) -> Tensor:
-    """Where each row shows. After the rows come the result's axes, of size 1 if they are absent."""
+def _amounts(values: Tensor, place: _Axes, steps: Sequence[int], filling: float = 0) -> Tensor:
+    """Each row's largest term in each element. The result's axes have size 1 where it lacks one."""
     for axis, step in zip(place.kept, steps, strict=True):
         if axis is not None:
             values = values[(slice(None),) * axis + (slice(None, None, step),)]
     sizes = [1 if axis is None else values.shape[axis] for axis in place.kept]
     first = [*(f.axis for f in place.records), *(at for at in place.kept if at is not None)]
-    values = values.movedim(first, list(range(len(first))))
-    parts = [_shows(s).reshape(*s.shape[: len(first)], -1).any(-1) for s in groups.slabs(values)]
+    values = values.detach().movedim(first, list(range(len(first))))
+    parts = []
+    for slab in groups.slabs(values):
+        wide = slab.to(torch.promote_types(slab.dtype, torch.float32))
+        amounts = (wide - filling).abs().float().nan_to_num_(0, 0)
+        parts.append(amounts.reshape(*slab.shape[: len(first)], -1).amax(-1))
     found = torch.cat(parts).expand(values.shape[: len(first)])
     for at, factor in enumerate(place.records):
-        found = found.unflatten(at, (-1, factor.length, factor.inner)).any(at + 2).any(at)
+        found = found.unflatten(at, (-1, factor.length, factor.inner)).amax((at, at + 2))
     return found.reshape(-1, *sizes)
 
 
@@ -224,6 +235,15 @@ def _exposed(shown: Tensor, needed: int, are_counts: bool) -> int | None:
     )
 
 
+def _are_blocks(shown: Tensor) -> bool:
+    """Whether a few records each fill one of several equal parts of the result, as groups do."""
+    size = int(shown[0].count_nonzero())
+    if not CHANNELS_MAX < size < shown.shape[1] or shown.shape[1] % size:
+        return False
+    shared = shown.float() @ shown.float().T
+    return bool(((shared == 0) | (shared == size)).all() and (shared.diagonal() == size).all())
+
+
 def _lines(shown: Tensor, axis: int) -> Tensor:
     """A matrix of records by the positions along one of the result's axes."""
     moved = shown.movedim(axis + 1, 1)
@@ -235,7 +255,12 @@ def _grouped(
 ) -> _Finding:
     """The groups lie along the axis on which the exposed record has the least company."""
     lines = {axis: _lines(shown, axis) for axis, size in enumerate(shape) if size > 1}
-    axis = min(lines, key=lambda at: int(lines[at][:, lines[at][exposed]].sum(0).min()))
+
+    def company(axis: int) -> tuple[int, float]:
+        own = lines[axis][exposed]
+        return int(lines[axis][:, own].sum(0).min()), float(own.float().mean())
+
+    axis = min(lines, key=company)
     members = tuple(
         tuple(sorted(records[row] for row in line.nonzero()[:needed, 0].tolist()))
         for line in lines[axis].unbind(1)
@@ -274,10 +299,12 @@ def _thin_axis(
 ) -> int | None:
     if among != EVERY and among.isdisjoint(source.counted):
         return None
-    by_row = _shown(values, place, [1] * len(place.kept))
+    by_row = _amounts(values, place, [1] * len(place.kept)) > 0
     records, shown = _by_record(rows.exactly(source, len(by_row)), by_row, needed)
     is_common = torch.tensor([among != EVERY and each not in among for each in records]).bool()
     for axis in range(len(place.kept)):
+        if place.kept[axis] is None:
+            continue
         lines = _lines(shown, axis)
         counts = lines.sum(0)
         is_thin = (counts > 0) & (counts < needed) & ~lines[is_common].any(0)
