@@ -29,14 +29,8 @@ Marking the gradient of a table's first rows as blended let the gradient of `los
 **Cost.** `x.T @ x` reads `x` once more, and is refused if a column has 1 to 9 records that are not zero. With batches under
 `min_records`, the other weights of a model with such a table may be refused too. The time was not measured.
 
-**Limit.** Labels keep no count for each row of a gradient across batches. So a rare class in a small table passes unless one batch is the whole
-dataset (`tests/known_bugs/test_aggregates.py`). A count for each row would have to hold the table back until every class had enough
-records, so no class embedding could be averaged at each step. It would not end the leak either: an ordinary classifier's row for a rare class
-shows that patient's features in the same way.
+**Limit.** These rules knew spellings, and others passed: see [terms-and-census.md](terms-and-census.md).
 
 A second try counted each batch's groups in every table, however small. That holds the rare class back, but it also refuses a table of four
 even classes at batches of 12, in `test_a_parameter_with_a_row_for_each_class_leaves`. Listing each row's records, as for sums by
 group, would not mend that for a gradient that is sent on at each step. Only a count over the whole dataset tells the two apart, and a rule sees one batch.
-
-Two more forms are in that file. A product of one record has no axis of records, so its groups are not read. Dummy columns among other
-features look like sparse features, which must train, and finding them would mean reading every model's input at every step.

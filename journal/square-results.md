@@ -17,4 +17,7 @@ layer whose weight or bias holds records now put the records on both axes of tha
 **Cost.** For the doubted operations, the right mean is refused too when the lengths coincide.
 
 **Not taken.** Doubting every axis of equal length in every guess would refuse a batch of 16 matrices of 16 by 16. So the operations
-were found by reading the list of those without a rule, and by probing some 55 calls. Others may remain, above all in `torch.linalg`.
+were found by reading the list of those without a rule, and by probing some 55 calls.
+
+**The default.** A review of 0.2.0 pointed out that others remained, such as `linalg.solve` and `put`. So doubt is now the default for an operation without a
+rule, and those that leave each axis in place are listed instead. In linear algebra, only records along a batch axis are trusted.

@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from farpoint.site.policy.labels import OPEN, BlockRule, Label, Rule, Source, ValuesNeeded, rule_for
-from farpoint.site.policy.labels.label import interned, of_field
+from farpoint.site.policy.labels.label import Tiling, interned, of_field
 from farpoint.site.policy.labels.rows import Rows
 from farpoint.wire.instructions import Input
 from farpoint.wire.tensors import layout_of, view
@@ -17,12 +17,14 @@ from tests.gate.families import FAMILIES
 from tests.gate.wards import MIN_RECORDS, LocalWard
 
 SOURCE = Source("ward", MIN_RECORDS)
+DATASET_RECORDS = 4096
 
 
 def batch_label(tensor, entries):
     rows = Rows(entries if isinstance(entries, range) else tuple(entries))
-    form = of_field(SOURCE, "x", len(tensor), tensor[0].nbytes).form
-    return Label(interned(form.but(support=rows.support)), rows)
+    form = of_field(SOURCE, "x", DATASET_RECORDS, tensor[0].nbytes).form
+    tiling = Tiling(tensor[0].nbytes, len(tensor))
+    return Label(interned(form.but(support=rows.support, tiling=tiling)), rows)
 
 
 def step_by_step(traced, labels, rule_of):

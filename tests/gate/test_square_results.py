@@ -29,7 +29,7 @@ IN_COLUMNS = {
     "soft_margin_loss_backward": lambda z, v, x: aten.soft_margin_loss_backward(z, z, v, NONE),
     "addr": lambda z, v, x: torch.addr(z, z[0], v),
     "addr's first operand": lambda z, v, x: torch.addr(v, z[0], z[0]),
-    "binomial": lambda z, v, x: torch.binomial(z * 2000, v.mul(-1e6).clamp(0, 1)),
+    "binomial": lambda z, v, x: torch.binomial(v.abs().mul(1e3).ceil(), z * 2),
     "_standard_gamma_grad": lambda z, v, x: aten._standard_gamma_grad(z, v.abs()),
     "_dirichlet_grad": lambda z, v, x: aten._dirichlet_grad(z, z, v.abs() + 1),
     "rrelu's gradient": lambda z, v, x: aten.rrelu_with_noise_backward(z, z, v, 0, 1, True, False),

@@ -16,7 +16,7 @@ pytestmark = [
 # Each takes the records and protected classes, of which the last has only one patient.
 LOOKUPS = {
     "a rare word": lambda table, x, g: F.embedding(torch.stack([g * 0, g], 1)[:32], table).sum(1),
-    "classes from the CPU": lambda table, x, g: table[RARE[:32]],
+    "classes from the CPU": lambda table, x, g: F.embedding(RARE[:32], table),
     "classes computed for a batch": lambda table, x, g: table[(x[:32, 0] == x[9, 0]).long()],
     "a unit that one patient turns on": lambda table, x, g: (
         (x[:32, :4] - x[:32, :4].amax(0) + 1e-3).relu() @ table
@@ -31,6 +31,14 @@ def test_a_row_of_weights_that_rests_on_one_patient_stays(lookup):
         table = nn.Parameter(torch.zeros(4, 16))
         F.mse_loss(LOOKUPS[lookup](table, x, classes), x[:32]).backward()
         assert not ward.may_leave(table.grad)
+
+
+def test_a_parameter_times_a_rare_flag_stays_after_batches_of_one():
+    with LocalWard() as ward:
+        is_rare, effect = ward.data["y"] * 0 + RARE == 3, nn.Parameter(torch.zeros(16))
+        for row in range(12):
+            F.mse_loss(is_rare[row] * effect, ward.data["x"][row]).backward()
+        assert not ward.may_leave(effect.grad)
 
 
 def test_the_maxima_of_all_columns_stay_if_they_are_taken_one_by_one():

@@ -180,6 +180,10 @@ def reduction(call: RuleCall, adds: bool = False) -> Results:
         axes = [axis for axis in axes if axis is not None]
     if call.shape != tuple(1 if axis is None else source.shape[axis] for axis in axes):
         return without_rule(call)  # An empty `dim` means no axis to `any` and `all`.
+    if source.form.by_group and source.factors and source.elements == math.prod(call.shape):
+        # One record's term of sums by group, summed over its batch of one.
+        results = each(call, [(source, every)], axes, Role.SUMMARY)
+        return [view and view.with_form(by_group=True) for view in results]
     operands = [(source, every)]
     results = each(call, operands, axes, Role.SUMMARY)
     return [view and _by_terms(call, operands, axes, view) for view in results] if adds else results

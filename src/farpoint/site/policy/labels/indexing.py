@@ -310,11 +310,10 @@ def _placed(
         is_by_record = bool(gradient.factors) or axis == 0
         is_by_record = is_by_record or groups.has_row_for_each(places, gradient.form)
         is_by_record = is_by_record or bool(index.form.rare and "indices" in call.arguments)
-        rare = [other for other in indices[1:] if other.form.rare and index.rows]
-        if is_by_record and any(
-            groups.fills_table(call, gradient, each, along, places) for each in (index, *rare)
-        ):
-            return _in_table(call, views, axis)
+        for at, one in enumerate(indices if is_by_record else (), axis):
+            is_judged = call.shape[at] > 1 and (one is index or (one.form.rare and index.rows))
+            if is_judged and groups.fills_table(call, gradient, one, along, call.shape[at]):
+                return _in_table(call, views, at)
     if is_gradient and any(view.kind is Kind.PARTIAL for view in values):
         return summed(call, views, call.shape)
     if adds and not base.factors and not any(_keeps_apart(index) for index in indices):

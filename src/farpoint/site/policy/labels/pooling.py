@@ -6,6 +6,7 @@ Anything else stays as individual as its most individual operand.
 """
 
 import math
+import operator
 from collections.abc import Sequence
 
 from torch import Tensor
@@ -153,6 +154,9 @@ def _is_empty(call: RuleCall, term: View, terms: Sequence[View]) -> bool:
     is_record = term.form.support == 1 and term.operand >= 0 and "float" in term.dtype
     if term.form.is_empty or not is_record or term.elements <= extremes.CHANNELS_MAX:
         return term.form.is_empty
+    # An optimizer's step may well be zero, and has a step size.
+    if call.family != "add" or call.trace.ask(operator.ne, call.arguments.get("alpha", 1), 1):
+        return False
     others = [other.rows for other in terms if other.rows]
     if len(others) == len(terms) and all(
         call.trace.holds(rows.same_records, term.rows, other) for other in others

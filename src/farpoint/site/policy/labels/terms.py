@@ -288,7 +288,7 @@ def thin_axis(
     summed_axes = [at for at, name in enumerate(names) if name not in axes]
     fitting = [at for at in summed_axes if view.shape[at] == view.form.support] or summed_axes
     factors = view.factors or tuple(Factor(at, 1, view.shape[at]) for at in fitting[:1])
-    if len(factors) != 1 or factors[0].axis not in summed_axes:
+    if len(factors) != 1 or factors[0].axis not in summed_axes or len(summed_axes) == len(names):
         return None
     place, needed = _Axes(factors, _kept(names, axes)), view.form.min_records
     return call.trace.ask(_thin_axis, view.rows, among, needed, place, call.values(view.operand))
