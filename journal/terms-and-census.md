@@ -29,7 +29,17 @@ is averaged at every step, and every language model for good.
 a value of one record. Time steps from the CPU cannot be told from patients' numbers. A codebook of 10 or more rows with one code for each record passes
 only if the dataset has 10 records a row, or each code that the batch uses has 10.
 
-**Cost.** COSTS
+**Cost.** These are the best of 7, in each of two runs on a local cluster and a busy machine, for a field of 4,096 by 256.
+
+| Work | 0.2.0 | Now |
+|---|---|---|
+| A planned step of a small classifier on 32 records | 0.34 to 0.40 ms | 0.35 to 0.45 ms |
+| `x[:32].mean(0)` | 0.08 to 0.10 ms | 0.50 to 0.59 ms |
+| `x.mean(0)` | 0.6 to 1.1 ms | 8 to 14 ms |
+| `x.T @ x` | 13 to 14 ms | 37 to 40 ms |
+
+A plan's block is cut where it reads terms. Up to about four million terms are held outside the session's quota while they are counted.
+A model with a row for a rare class is refused, and so is an atlas of sparse masks that is added up batch by batch.
 
 **Limits.** `tests/known_bugs/test_aggregates.py` has these.
 

@@ -96,7 +96,7 @@ def measure_batches():
     tanh = rule_for(Call("tanh.default", {"self": scans[:32]}).prepare((layout_of(scans[:32]),))[0])
     show(
         "a call on a slice of a dataset",
-        lambda n: tanh.apply([field], [n * 2048], sizes[:1], [], ()),
+        lambda n: tanh.apply([field], [n * 2048], sizes[:1], [], [scans]),
         2000,
     )
 

@@ -205,6 +205,21 @@ def test_a_table_may_have_more_rows_than_there_are_classes(ward, lookup, size):
     assert ward.fetch(fitted(ward, TABLES[lookup], ward.data["y"], 50, size)).any()
 
 
+@pytest.mark.parametrize("size", [4, 12])
+def test_columns_of_categories_may_share_a_table_if_none_is_rare(ward, size):
+    def lookup(table, codes):
+        return F.embedding(codes + ward.put(torch.tensor([0, 4])), table).sum(1)
+
+    def table_for(groups):
+        codes = torch.stack([ward.data["y"], classes_of(ward, groups)], 1)
+        return fitted(ward, lookup, codes, 100, size)
+
+    assert ward.fetch(table_for(EVEN)).any()
+    for table in map(table_for, (RARE, torch.arange(RECORDS))):
+        with pytest.raises(ReleaseRefused):
+            ward.fetch(table)
+
+
 def test_a_rare_class_may_be_merged_with_another_or_left_out(ward):
     rare = classes_of(ward, RARE)
     assert ward.fetch(fitted(ward, TABLES["index"], rare.clamp(max=2), 4, 4)).any()

@@ -28,6 +28,8 @@ from farpoint.site.policy.labels.view import View, derived, scattered
 CHOOSERS = CONDITIONS | {"lerp": "weight"}
 _DRAWS_MIN = 12
 """So many draws are in the order of their records once in 12! times."""
+_COLUMN_MIN = 4
+"""The words of fewer records may lie in rising ranges by chance."""
 _SLAB_ELEMENTS_MAX = 1 << 20
 """A mask is read in slabs, since what that takes is outside the session's quota."""
 
@@ -363,6 +365,23 @@ def is_table_gradient(view: View) -> bool:
 def are_large(source: rows.Rows, index: Tensor, axis: int, needed: int) -> bool:
     """Whether each value of an index has enough records."""
     return all(group.support >= needed for group in _groups(source, index, (axis,)))
+
+
+def has_rare_category(call: RuleCall, index: View) -> bool:
+    """Whether a rare class is in one of several columns that each have a range of a table's rows."""
+    is_columns = len(index.shape) == len(index.varying) == 2 and index.shape[0] >= _COLUMN_MIN
+    if not (is_columns and index.form.rare and index.factors == (Factor(0, 1, index.shape[0]),)):
+        return False
+    facts = index.rows, call.values(index.operand), index.form.rare, index.form.min_records
+    return call.trace.ask(_has_rare_column, *facts)
+
+
+def _has_rare_column(source: rows.Rows, index: Tensor, rare: frozenset[int], needed: int) -> bool:
+    """Words are no categories: they turn up in any column, and some are always rare."""
+    low, high = index.aminmax(dim=0)
+    return bool((high[:-1] < low[1:]).all()) and any(
+        _has_rare_group(source, column, (0,), rare, needed) for column in index.unbind(1)
+    )
 
 
 def _has_rare_group(

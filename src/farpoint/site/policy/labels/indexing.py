@@ -213,7 +213,8 @@ def bags(call: RuleCall) -> Results:
 def embedding_gradient(call: RuleCall) -> Results:
     gradient, indices = call.tensors()[0], call["indices"]
     axis = min(axes_of(indices), default=0)
-    if groups.fills_table(call, gradient, indices, axis, call.shape[0]):
+    is_rare = groups.has_rare_category(call, indices)
+    if is_rare or groups.fills_table(call, gradient, indices, axis, call.shape[0]):
         return [_in_table(call, [gradient, indices], 0)]
     return [summed(call, call.tensors(), call.shape, Role.DATA)]
 
