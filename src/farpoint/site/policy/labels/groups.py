@@ -368,7 +368,7 @@ def are_large(source: rows.Rows, index: Tensor, axis: int, needed: int) -> bool:
 
 
 def has_rare_category(call: RuleCall, index: View) -> bool:
-    """Whether a rare class is in one of several columns that each have a range of a table's rows."""
+    """Whether a rare class is in one of several columns, each with its own range of rows."""
     is_columns = len(index.shape) == len(index.varying) == 2 and index.shape[0] >= _COLUMN_MIN
     if not (is_columns and index.form.rare and index.factors == (Factor(0, 1, index.shape[0]),)):
         return False
