@@ -502,3 +502,25 @@ def test_a_script_that_goes_on_after_a_nan_does_so_again(make_trainer, tmp_path)
     assert script(6, "run") == script(6, "run")
     assert script(9, "run")[0] == script(9, "whole")[0]
     assert len(errors) == 4 and errors[0] == errors[1]
+
+
+def test_models_at_a_site_give_way_to_the_checkpoint(make_cluster, without_room):
+    def script(session):
+        trainer = fp.Trainer(
+            *(session, nn.Linear(12, 20_000), "ward"),
+            loss=loss,
+            optimizer=lambda model: torch.optim.SGD(model.parameters(), 0.1),
+            checkpoint="run",
+            checkpoint_at="sites",
+        )
+        for steps in range(1, 8):
+            trainer.fit(steps)
+            trainer.model()
+        return trainer
+
+    cluster = make_cluster(sites=1, rtt_ms=0, researcher_disk_bytes=4 << 20)
+    one_machine.add_wards(cluster)
+    with cluster.connect() as session:
+        assert script(session).step == 7
+        names = list(session.sites["site-00"].datasets())
+        assert 0 < sum("@model-" in name for name in names) < 6

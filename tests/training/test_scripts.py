@@ -123,7 +123,7 @@ def from_its_step(before=None, after=None, **settings):
 
 
 def rate(group, _, epoch):
-    group["lr"] = 0.01 / (1 + epoch // 2)
+    group["lr"] = 0.01 / (1 + (epoch + 1) // 2)
 
 
 def weight(_, state, epoch):
@@ -163,6 +163,21 @@ def test_one_whose_edits_build_on_those_it_leaves_out_is_refused(
         outcome(script, saved, 6)
     with pytest.raises(fp.SetupError, match="fits that this script leaves out"):
         outcome(script, saved)
+
+
+def test_so_is_a_first_edit_that_could_also_be_the_next(make_trainer, tmp_path):
+    def script(steps):
+        optimizers = []
+        given = {"optimizer": keeping(optimizers), "scheduler": one_machine.cosine}
+        trainer = make_trainer(checkpoint=tmp_path / "run", **given)
+        assert trainer.step < steps
+        for each in optimizers:
+            each.param_groups[0]["lr"] = 0.5
+        trainer.fit(steps)
+
+    script(2)
+    with pytest.raises(fp.SetupError, match="fits that this script leaves out"):
+        script(4)
 
 
 def test_a_script_that_asks_for_its_step_logs_each_step_once(make_trainer, tmp_path):

@@ -9,7 +9,7 @@ import functools
 import operator
 import re
 import types
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -39,6 +39,9 @@ class _First(float):
     """An optimizer's first setting, of which the script may believe that it is the checkpoint's."""
 
     is_used = False
+
+    def __reduce__(self) -> tuple[type, tuple[float]]:
+        return float, (float(self),)
 
 
 def _noting(name: str) -> Callable[..., Any]:
@@ -141,40 +144,45 @@ class Leap:
     def land(self, *, is_between_fits: bool) -> str | None:
         """Makes the script's edits. Gives the path of one that may be wrong instead."""
         now, due = self._editor._values(), {}
+        self._extend_to_newcomers(now)
+        paths = self._edited.union(*self._earlier) & now.keys() & self._own.keys()
+        for path in sorted(each for each in paths if self._own[each] != now[each]):
+            if is_between_fits:
+                if not self._is_new(path, now[path]):
+                    return path
+                due[path] = self._own[path]
+                continue
+            # The fit that was under way goes on, so it must be set as it was then.
+            is_set = path in self._edited or not path.startswith(_GROUP)
+            if is_set and self._own[path] != self._values_of(path)[-1]:
+                return path
+        self._editor.apply(due)
+        return None
+
+    def _is_new(self, path: str, now: Value) -> bool:
+        """Whether the script has set it for the next fit, and from nothing that it lacks."""
+        own, later = self._own[path], self._earlier[1:]
+        if not path.startswith(_GROUP):
+            is_reset = bool(later) and all(each.get(path) == own for each in later)
+            return is_reset or own not in self._values_of(path)
+        is_stale = path in self._built_on and now != self._first.get(path)
+        # It may be the edit that came before the first fit, in a script that now trains for longer.
+        is_first = own == self._values_of(path)[-1] and not any(path in each for each in later)
+        return path in self._edited and not is_stale and not is_first
+
+    def _values_of(self, path: str) -> list[Value]:
+        return [self._first.get(path), *(each[path] for each in self._earlier if path in each)]
+
+    def _extend_to_newcomers(self, paths: Iterable[str]) -> None:
+        """The script has not met their objects, and would treat them as the first site's."""
         joined = [name for name in self._editor._timeline.members if name not in self._sites]
-        for path in now:
-            # The script has not met this site's objects, and would treat them as the first's.
+        for path in paths:
             if site := _site_in(path, joined):
                 like = path.replace(f" at {site}", f" at {self._sites[0]}", 1)
                 for table in (self._own, self._first):
                     table.update({path: table[like]} if like in table else {})
                 self._edited |= {path} if like in self._edited else set()
                 self._built_on |= {path} if like in self._built_on else set()
-        paths = self._edited.union(*self._earlier) & now.keys() & self._own.keys()
-        for path in sorted(paths):
-            own, values = self._own[path], [x[path] for x in self._earlier if path in x]
-            is_setting = path.startswith(_GROUP)
-            if own == now[path] or (
-                is_setting and not is_between_fits and path not in self._edited
-            ):
-                continue
-            if not is_between_fits:
-                # The fit that was under way goes on, so it must be set as it was then.
-                is_right = own == (values or [self._first.get(path)])[-1]
-            elif is_setting:
-                is_right = path in self._edited and (
-                    path not in self._built_on or now[path] == self._first.get(path)
-                )
-            else:
-                is_reset = len(self._earlier) > 1 and all(
-                    x.get(path) == own for x in self._earlier[1:]
-                )
-                is_right = is_reset or own not in (self._first.get(path), *values)
-            if not is_right:
-                return path
-            due[path] = own
-        self._editor.apply(due if is_between_fits else {})
-        return None
 
 
 def _site_in(path: str, sites: list[str]) -> str | None:
