@@ -53,6 +53,8 @@ class Sources:
     frames: int | None = None
     inherited: Collection[str] = ()
     """The fields whose type in `dtypes` is a dataset's, and not the steward's word."""
+    same_visits: Collection[str] = ()
+    """The fields whose files are of their record's one visit, though their names differ."""
 
     def __post_init__(self) -> None:
         size = self.size
@@ -86,7 +88,8 @@ class Sources:
         return [
             *(*self.pad_values, *self.dtypes, *self.patterns, *self.masks, *self.own_grids),
             *(*self.classes, *self.channels, *self.units, *self.modalities, *self.colours),
-            *(*self.non_finite, *(self.labels.classes if self.labels else ())),
+            *(*self.non_finite, *self.same_visits),
+            *(self.labels.classes if self.labels else ()),
         ]
 
 
