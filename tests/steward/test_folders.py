@@ -181,13 +181,15 @@ def test_the_first_releases_commands_cannot_lock_their_grants(north):
 RELEASES = {
     "format 1": (test_migration.unpack, first_release.CHEST["scans"]),
     "format 2": (second_release.unpack, second_release.KEPT),
+    "0.2.0": (lambda root: second_release.unpack(root, "174b1c1"), second_release.KEPT),
 }
 
 
 def released_site(root, release):
     RELEASES[release][0](root)
     home = root / first_release.SITE
-    return replace(config_in(home), stores=[home / "store-0", home / "store-1"])
+    name = first_release.SITE if release == "0.2.0" else "north"
+    return replace(config_in(home), name=name, stores=[home / "store-0", home / "store-1"])
 
 
 @pytest.mark.parametrize("gone", ["folder", "mount"])
@@ -224,8 +226,13 @@ def test_a_disk_that_goes_during_a_save_takes_no_later_one(tmp_path, monkeypatch
     assert point > 50
 
 
-@pytest.mark.parametrize("release", RELEASES)
-def test_an_upgrade_that_is_killed_at_any_point_loses_nothing(tmp_path, monkeypatch, release):
+@pytest.mark.parametrize(
+    ("release", "part", "every"),
+    [*((each, "policy", 1) for each in RELEASES), ("format 1", "stores", 13)],
+)
+def test_an_upgrade_that_is_killed_at_any_point_loses_nothing(
+    tmp_path, monkeypatch, release, part, every
+):
     def upgrade(config, fatal_call):
         calls = itertools.count()
 
@@ -236,6 +243,8 @@ def test_an_upgrade_that_is_killed_at_any_point_loses_nothing(tmp_path, monkeypa
             setattr(os, name, wrap(getattr(os, name)))
         steward = Steward(config)
         recover_policy(config.state, steward.catalogue, steward.audit)
+        if part == "stores":
+            steward.store.recover()
 
     def holdings(steward):
         names = [(each.name, each.version, each.fields) for each in steward.store.list()]
@@ -244,13 +253,13 @@ def test_an_upgrade_that_is_killed_at_any_point_loses_nothing(tmp_path, monkeypa
     # A kill loses nothing that was written, and these are many starts.
     monkeypatch.setattr(os, "fsync", lambda _: None)
     expected = holdings(start(released_site(tmp_path / "whole", release)))
-    for fatal_call in itertools.count():
+    for fatal_call in itertools.count(0, every):
         config = released_site(tmp_path / "site", release)
         code = exit_code(start_process(upgrade, config, fatal_call))
         assert holdings(steward := start(config)) == expected
         assert torch.equal(steward.store.open("chest").fields["scans"], RELEASES[release][1])
         assert steward.audit.verify().problem is None
-        assert all((each / "belongs-to-north").exists() for each in Folders(config).paths)
+        assert all((each / f"belongs-to-{config.name}").exists() for each in Folders(config).paths)
         shutil.rmtree(tmp_path / "site")
         if code != CRASHED:
             break
