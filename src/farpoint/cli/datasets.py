@@ -47,6 +47,9 @@ def import_dataset(
     own_grid: Annotated[
         _Texts, _option(_RECORDS, "FIELD", "It need not line up with the other fields.")
     ] = None,
+    same_visit: Annotated[
+        _Texts, _option(_RECORDS, "FIELD", "The words in its paths name no other visit.")
+    ] = None,
     spacing: Annotated[str | None, _option(_FITTING, "X,Y,Z", "Resample to these mm.")] = None,
     shape: Annotated[
         str | None, _option(_FITTING, "X,Y,Z", "Crop or pad each scan about its centre.")
@@ -117,6 +120,7 @@ def import_dataset(
         each_scan=each_scan,
         masks=mask or (),
         own_grids=own_grid or (),
+        same_visits=same_visit or (),
         classes=_field_lists("--classes", classes, "labels"),
         channels=_field_lists("--channels", channels, "scans"),
         units=named("--units", units, "scans"),
