@@ -24,3 +24,5 @@ of a newer backup. It stayed until a restart or for an hour: in 24 of 85 random 
 remembers an import's superseded segments, and a save's if they are absent when their manifest goes. It also remembers that a head of format 1
 came without its data. Such a file goes as soon as it appears. The keeper also looks again if a file came while it was erasing. That costs one
 key for each superseded segment of an import.
+
+A tester of the operator's tools found the same with a copy that keeps its times, in `operator-backup_with_its_times_keeps_a_withdrawn_record`.

@@ -11,3 +11,6 @@ steward's commands still need every store, since the missing one may be the only
 **Test.** `tests/steward/test_missing_store.py`.
 
 **Cost.** None while the disks work. A dataset that is opened this way is not repaired, and its pointers read only the stores that were there.
+
+**Another form.** A tester of the operator's tools suspected that a store whose listing fails would crash each new executor. It did, in the
+check for a later format, which now passes over such a store.

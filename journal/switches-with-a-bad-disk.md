@@ -12,3 +12,6 @@ than another. They do without `state` if the catalogue says that this is where i
 
 **Left.** Reading the settings resolves each store's path, which waits for a file server that answers nothing at all. If `state` hangs only
 in writes, the command takes effect and then waits for the audit log.
+
+**Two more forms,** which the same tester suspected while reading. The switches now leave out a store that is another site's. A change of a
+grant, which keeps the terms that it does not name, fails if the grant was revoked meanwhile. Its entry stays in the audit log.

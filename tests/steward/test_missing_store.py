@@ -1,5 +1,6 @@
 """A running site answers from the stores that are left, but only what it is sure of."""
 
+import errno
 import os
 
 import pytest
@@ -7,7 +8,9 @@ import torch
 from msgspec.structs import replace
 
 from farpoint.errors import AccessDenied, OperationFailed
+from farpoint.site.catalogue import Embedded
 from farpoint.site.durable import sync_directory
+from farpoint.site.executor.keeper import open_store
 from farpoint.site.policy.steward import Steward
 from farpoint.site.store import _copies
 from tests.steward.helpers import back_up, config_in, restore
@@ -115,3 +118,20 @@ def test_a_mended_disk_never_carries_out_a_write_that_failed(tmp_path, write, me
     assert [each.name for each in site.store.list()] == ["chest"]
     assert torch.equal(site.store.open("chest").fields["x"], kept)
     assert not files_holding(tmp_path, -OURS)
+
+
+def test_a_new_executor_reads_on_while_a_store_gives_errors(tmp_path, monkeypatch):
+    def wrap(call):
+        def wrapped(path, *rest, **options):
+            if str(path).startswith(str(config.stores[0])):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return call(path, *rest, **options)
+
+        return wrapped
+
+    config = site_in(tmp_path)
+    for name in ("open", "listdir", "scandir"):
+        monkeypatch.setattr(os, name, wrap(getattr(os, name)))
+    store = open_store(config, Embedded.of(config))
+    assert [each.name for each in store.list_for("ada", ["chest"])] == ["chest"]
+    assert torch.equal(store.open("chest").fields["x"], OURS)

@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 import threading
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -74,3 +75,19 @@ def test_a_backup_of_state_never_writes_to_the_live_stores(tmp_path, is_behind, 
         Steward(backup, for_switches=for_switches)
     assert [contents(store) for store in config.stores] == before
     assert is_whole(config)
+
+
+def test_they_pass_another_sites_disk_and_leave_it_alone(tmp_path):
+    config, south = site_in(tmp_path / "north"), site_in(tmp_path / "south", "south")
+    before = contents(south.stores[0])
+    mistaken = replace(config, stores=[south.stores[0], config.stores[1]])
+    Steward(mistaken, for_switches=True).stop_releases(True)
+    assert start(config).grants.releases_stopped() and contents(south.stores[0]) == before
+
+
+def test_a_slow_change_of_a_grant_never_undoes_a_revocation(tmp_path, monkeypatch):
+    (steward := start(config := site_in(tmp_path))).grant("chest", "ada", "aggregates")
+    monkeypatch.setattr(steward, "_record", lambda *_: Steward(config).revoke("chest", "ada"))
+    with pytest.raises(OperationFailed, match="changed or revoked meanwhile"):
+        steward.grant("chest", "ada", expires=time.time() + 1000)
+    assert not steward.grants.list()

@@ -123,6 +123,12 @@ class Folders:
         if cause := self._strangers(_names_in(folder)):
             raise SetupError(f"{folder} {cause}")
 
+    def strangers_stores(self) -> set[Path]:
+        """Those that are another site's, beside a `state` that is this one's."""
+        if self.state not in self.paths or self._stamp not in _names_in(self.state):
+            return set()
+        return {each for each in self._stores if self._strangers(_names_in(each))} - {self.state}
+
     def _refuse_a_second_state(self, lookup: Lookup) -> None:
         """Whatever it wrote to the stores would part them from the real one."""
         home = Path(os.fsdecode(lookup(HOME) or bytes(self.state)))

@@ -66,11 +66,12 @@ class Embedded:
     def of(cls, config: SiteConfig, *, for_switches: bool = False) -> "Embedded":
         """It refuses a site that is not there.
 
-        One `for_switches` also does without `state`, and without any folder that does not answer.
+        One `for_switches` also does without `state`, a silent folder and another site's store.
         """
         site = Folders(config)
         if for_switches:
-            site = Folders(config, stalls.silent(site.paths, _read_through))
+            silent = stalls.silent(site.paths, _read_through)
+            site = Folders(config, silent | Folders(config, silent).strangers_stores())
         catalogue = cls(site.paths, site)
         site.check_site(catalogue.get, needs_state=not for_switches)
         return catalogue

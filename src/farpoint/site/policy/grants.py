@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from farpoint.accounting import DELTA, EPSILON
 from farpoint.config import MIN_RECORDS_DEFAULT
+from farpoint.errors import OperationFailed
 from farpoint.site.catalogue import Catalogue, Transaction, View
 
 STALE_SECONDS_MAX = 0.1
@@ -85,14 +86,18 @@ class Grants:
         self._found: dict[tuple[str, str], tuple[float, Grant]] = {}
         self._releasing_until = -math.inf
 
-    def put(self, grant: Grant) -> None:
+    def put(self, grant: Grant, revises: Grant | None = None) -> None:
         """Add a grant, or replace the one for the same dataset and researcher.
+
+        If it `revises` one, and so has some of its terms, that must still be on record.
 
         Its count of overruns starts again, unless only its expiry has moved.
         """
 
         def change(transaction: Transaction) -> None:
             old = grant_on_record(transaction, grant.dataset, grant.researcher)
+            if revises and old != revises:
+                raise OperationFailed("the grant was changed or revoked meanwhile: grant again")
             if not old or old == grant or replace(old, expires=grant.expires) != grant:
                 transaction.delete(overruns_key(grant.dataset, grant.researcher))
             put_grant(transaction, grant)

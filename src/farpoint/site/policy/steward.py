@@ -208,7 +208,7 @@ class Steward:
             epsilon=epsilon,
         )
         self._record("grant", researcher, [dataset], terms.in_words(grant))
-        self.grants.put(grant)
+        self.grants.put(grant, earlier)
         # A steward who gives one researcher more than the cap has chosen to let that much leave.
         budgets = cost_of(grant.epsilon, grant.delta) / default_budget()
         if epsilon is not None and budgets > self.budgets.cap(dataset):

@@ -77,7 +77,11 @@ class Folder:
     """`admit` raises unless the site may use the folder. A disk can be swapped at any time."""
 
     def __init__(self, path: Path, admit: Callable[[Path], None]) -> None:
-        for other in path.glob("format-*"):
+        formats = []
+        # A disk that fails is reported to those who need it.
+        with contextlib.suppress(OSError):
+            formats = list(path.glob("format-*"))
+        for other in formats:
             if other.name not in (FORMAT, _EARLIER_FORMAT):
                 raise SetupError(
                     f"the store in {path} is in {other.name}, and this release reads {FORMAT}: "
