@@ -309,3 +309,15 @@ def test_an_append_rounds_no_whole_number_unasked(imported, grown, tmp_path):
     assert grown(**more, dtypes={"x": "float32"})["x"].tolist() == [3, 16777216]
     imported(**table_of(tmp_path / "t.csv", ["3"], "seen"), dtypes={"x": "float64"})
     assert grown(**more)["x"].tolist() == [3, 16777217]
+
+
+@pytest.mark.parametrize("dtype", ["int64", "int32", "float64"])
+def test_an_array_s_append_rounds_no_whole_number_unasked(imported, grown, tmp_path, dtype):
+    np.save(tmp_path / "x.npy", np.float32([3]))
+    imported(tmp_path / "x.npy")
+    np.save(tmp_path / "x.npy", np.array([16777217], dtype))
+    with pytest.raises(SetupError, match="would round"):
+        grown(tmp_path / "x.npy")
+    assert grown(tmp_path / "x.npy", dtypes={"x": "float32"})["x"].tolist() == [3, 16777216]
+    np.save(tmp_path / "x.npy", np.float64([0.1, 7]))
+    assert grown(tmp_path / "x.npy")["x"].tolist()[2:] == [np.float32(0.1), 7]

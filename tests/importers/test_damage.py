@@ -80,3 +80,25 @@ def test_rle_with_more_values_than_pixels_is_refused(imported, scans):
     image.save_as(scans / "a.dcm")
     with pytest.raises(SetupError, match="RLE data is damaged"):
         imported(scans)
+
+
+@pytest.mark.parametrize("options", [{}, {"progressive": True}, {"restart_marker_rows": 1}])
+@pytest.mark.parametrize("share", [2, 8])
+def test_zeros_up_to_the_end_marker_are_no_padding(imported, scans, options, share):
+    colours = np.stack([NOISE, NOISE[::-1], NOISE.T], -1)
+    write_picture(scans / "a.jpg", colours, quality=95, subsampling=0, **options)
+    content = (scans / "a.jpg").read_bytes()
+    size = len(content) // share
+    (scans / "a.jpg").write_bytes(content[: -size - 2] + bytes(size) + content[-2:])
+    with pytest.raises(SetupError, match="JPEG data is damaged"):
+        imported(scans)
+
+
+@pytest.mark.parametrize(("start", "size"), [(1871, 344), (964, 392), (1199, 101)])
+def test_lossless_codes_that_end_early_are_refused(imported, scans, start, size):
+    image = pydicom.dcmread(get_testdata_file("SC_rgb_jpeg_gdcm.dcm", download=False))
+    [frame] = generate_frames(image.PixelData, number_of_frames=1)
+    image.PixelData = encapsulate([frame[:start] + bytes(size) + frame[start + size :]])
+    image.save_as(scans / "a.dcm")
+    with pytest.raises(SetupError, match="JPEG data is damaged"):
+        imported(scans)

@@ -149,3 +149,18 @@ def test_a_mask_with_units_keeps_its_fractions(imported, scans):
     write_nifti(scans / "p.nii", ORGAN / 4)
     found = imported(("masks", scans), units={"masks": "probability"})
     assert found["masks"].unique().tolist() == [0, 0.5]
+
+
+def test_an_atlas_with_a_value_to_ignore_is_never_blended(imported, scans):
+    atlas = np.arange(400).repeat(64).reshape(20, 20, 64)
+    write_nifti(scans / "p.nii", np.where(atlas, atlas, -100).astype(np.int16))
+    with pytest.raises(SetupError, match="--mask scans"):
+        imported(scans, spacing=(0.7,))
+
+
+def test_few_values_beside_a_mask_are_blended_only_as_a_stated_modality(imported, tmp_path):
+    write_nifti(tmp_path / "a/p.nii", (ORGAN // 2 * 100).astype(np.int16))
+    write_nifti(tmp_path / "b/p.nii", ORGAN)
+    fields = ("scans", tmp_path / "a"), ("masks", tmp_path / "b")
+    assert imported(*fields, spacing=(0.7,))["scans"].unique().tolist() == [0, 100]
+    assert len(imported(*fields, spacing=(0.7,), modalities={"scans": "MR"})["scans"].unique()) > 2

@@ -275,3 +275,144 @@ def test_a_file_that_may_be_a_record_is_never_passed_over(imported, scans, names
 def test_a_pattern_may_be_part_of_a_word(imported, scans, names):
     write_all(scans, *names.split())
     assert corners(imported(scans, **scans_options("*ven*"))["scans"]) == [[1], [3]]
+
+
+@pytest.mark.parametrize(
+    ("names", "pattern"),
+    [
+        ("ann_ven ann_lee_art bo_ven", "*ven*"),
+        ("ann_t1 ann_lee_t2 bo_t1", "*t1*"),
+        ("ann_ven_x ann_lee_art_x", "*ven*"),
+        ("ven_ann art_lee_ann ven_bo", "*ven*"),
+        ("north_ven_1 north_art_3 south_ven_2", "*ven*"),
+    ],
+)
+def test_a_name_that_goes_on_or_counts_on_may_be_a_record(imported, scans, names, pattern):
+    write_all(scans, *names.split())
+    with pytest.raises(SetupError, match="--match picks no scan"):
+        imported(scans, **scans_options(pattern))
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "p1_t1_mprage p1_t2_tse p2_t1_vibe p2_t2_tse",
+        "p1_t1_mprage_sag_p2_iso_2 p1_localizer_1 p2_t1_vibe_3 p2_localizer_1",
+        "p1_t1 p1_own_protocol p2_t1 p2_own_protocol",
+    ],
+)
+def test_a_record_s_files_may_differ_in_their_protocols(imported, scans, names):
+    write_all(scans, *names.split())
+    assert corners(imported(scans, **scans_options("*t1*"))["scans"]) == [[1], [3]]
+
+
+@pytest.mark.parametrize("has_patterns", [False, True])
+@pytest.mark.parametrize(
+    "names",
+    [
+        "p/t0/ct p/t1/mask",
+        "p/t1/ct p/t2/mask",
+        "p/p_t1_ct p/p_t2_mask",
+        "p/C1D1/ct p/C2D1/mask",
+        "p/1.1/ct p/1.2/mask",
+        "p/p_L1_1_ct p/p_L1_2_mask",
+        "p/1_2/ct p/2_1/mask",
+        "p/1/ct p/2/mask_1",
+        "001/001_1_ct 001/001_2_mask",
+        "p/screening/ct p/2/mask",
+        "p/ct p/followup/mask",
+        "p/month6/ct p/mask",
+        "sub-1/sub-1_visit-spring_ct sub-1/sub-1_visit-autumn_mask",
+        "sub-1/sub-1_time-pre_ct sub-1/sub-1_time-post_mask",
+    ],
+)
+def test_a_mask_that_may_be_of_another_visit_is_refused(imported, scans, names, has_patterns):
+    write_all(scans, *names.split())
+    patterns = {"scans": ["*ct*"], "masks": ["*mask*"]} if has_patterns else {}
+    fields = [("scans", scans), ("masks", scans)] if has_patterns else [scans]
+    with pytest.raises(SetupError, match=r"two visits.*--same-visit masks"):
+        imported(*fields, patterns=patterns)
+    found = imported(*fields, patterns=patterns, same_visits=["masks"])
+    assert (corners(found["scans"]), corners(found["masks"])) == ([[1]], [[2]])
+
+
+@pytest.mark.parametrize("patterns", ["", "*flair* *t1.nii"])
+@pytest.mark.parametrize(
+    "names",
+    [
+        "pre_surgery/t1 post_surgery/flair",
+        "before_chemo/t1 after_chemo/flair",
+        "pre/t1 post/flair",
+        "m0/t1 m6/flair",
+        "m0_t1 m6_flair",
+        "t0/t1 t1/flair",
+        "2021_01/t1 2022_06/flair",
+        "2021_t1 2022_flair",
+        "spring_t1 autumn_flair",
+        "t1 week6/flair",
+    ],
+)
+def test_channels_that_may_be_of_two_visits_are_refused(imported, scans, names, patterns):
+    write_all(scans / "p", *names.split())
+    with pytest.raises(SetupError, match=r"two visits.*--same-visit scans"):
+        imported(scans, **scans_options(patterns))
+    found = imported(scans, **scans_options(patterns), same_visits=["scans"])
+    assert corners(found["scans"]) == [[2, 1]]
+
+
+@pytest.mark.parametrize(
+    ("names", "patterns"),
+    [("t1_spring flair_autumn", "*t1* *flair*"), ("spring_art autumn_ven", "*art* *ven*")],
+)
+def test_a_pattern_vouches_only_for_its_own_words(imported, scans, names, patterns):
+    write_all(scans / "p", *names.split())
+    with pytest.raises(SetupError, match="two visits"):
+        imported(scans, **scans_options(patterns))
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "t1_mprage_sag_p2_iso_3 t2_tirm_tra_dark-fluid_flair_5",
+        "Ax_T1_BRAVO_20200101120000_4 Ax_T2_FLAIR_PROPELLER_20200101120000_7",
+        "301_T1_3D_TFE/image 501_FLAIR_SPIR/image",
+        "T1/t1 T2/flair",
+        "m0/t1 m0/flair",
+    ],
+)
+def test_protocols_and_series_numbers_are_no_visits(imported, scans, names):
+    write_all(scans / "p", *names.split())
+    assert corners(imported(scans, **scans_options("*t1* *flair*"))["scans"]) == [[1, 2]]
+
+
+@pytest.mark.parametrize(
+    "names", ["p/ct_1234 p/seg_77 q/ct_555 q/seg_91", "p/ven_ct p/smith_seg q/ven_ct q/jones_seg"]
+)
+def test_one_option_vouches_for_names_that_differ_by_record(imported, scans, names):
+    write_all(scans, *names.split())
+    fields = ("scans", scans), ("masks", scans)
+    patterns = {"scans": ["*ct*"], "masks": ["*seg*"]}
+    with pytest.raises(SetupError, match="--same-visit masks"):
+        imported(*fields, patterns=patterns)
+    found = imported(*fields, patterns=patterns, same_visits=["masks"])
+    assert (corners(found["scans"]), corners(found["masks"])) == ([[1], [3]], [[2], [4]])
+
+
+@pytest.mark.parametrize("names", ["p/ses-1/ct p/ses-2/mask", "p1/ct p1/p2_mask p2/ct p2/p1_mask"])
+def test_that_option_overrules_no_stated_visit_or_patient(imported, scans, names):
+    write_all(scans, *names.split())
+    with pytest.raises(SetupError, match=r"differ in their visit|named after"):
+        imported(scans, same_visits=["masks"])
+
+
+@pytest.mark.parametrize("names", ["t1 t2 t2_mask", "baseline/t1 baseline/t2 mask"])
+def test_a_mask_goes_with_any_scan_of_a_first_visit(imported, scans, names):
+    write_all(scans / "p", *names.split())
+    assert corners(imported(scans)["masks"]) == [[3]]
+
+
+@pytest.mark.parametrize("name", ["id_1", "ID3", "record_2", "scan_id_64"])
+def test_a_numbered_id_names_no_field(imported, tmp_path, name):
+    np.savez(tmp_path / "a.npz", **{name: VOLUME})
+    with pytest.raises(SetupError, match="identify somebody"):
+        imported(tmp_path / "a.npz")

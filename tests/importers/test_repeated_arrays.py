@@ -58,3 +58,12 @@ def test_new_records_are_appended_though_some_are_alike(site, values):
     np.save("more.npy", more)
     site("import d v=first.npy")
     site("import d v=more.npy --append")
+
+
+def test_blank_scans_hide_no_repeat_of_another(site):
+    scans = drawn((1, 12, 12))
+    scans[:2] = 0
+    np.save("first.npy", scans[:100])
+    np.save("more.npy", scans[97:])
+    site("import d v=first.npy")
+    assert "--yes" in site("import d v=more.npy --append", 1)

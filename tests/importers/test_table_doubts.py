@@ -245,3 +245,10 @@ def test_random_ids_and_values_are_no_summaries(read, seed):
 @pytest.mark.parametrize("signs", [[1, -1, 1, -1, 1, -1, 1, 1], [-1, 1, -1, 1, -1, 1, -1, -1]])
 def test_a_last_sign_that_is_the_sum_of_the_others_is_no_summary(read, signs):
     assert read("label\n" + "\n".join(map(str, signs))) == signs
+
+
+@pytest.mark.parametrize("gap", ["NaT", "missing", "<NA>"])
+def test_a_gap_in_a_first_column_that_is_not_read_is_no_summary(read, gap):
+    dates = ["2020-01-05", "2020-02-11", gap, "2020-04-02", "2020-06-23"]
+    rows = "".join(f"{date},{label}\n" for date, label in zip(dates, "01101", strict=True))
+    assert read(f"seen,label\n{rows}") == [0, 1, 1, 0, 1]

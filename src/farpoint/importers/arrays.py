@@ -14,7 +14,7 @@ import safetensors
 import torch
 
 from farpoint.errors import SetupError
-from farpoint.importers.field import Field
+from farpoint.importers.field import Field, convert
 from farpoint.importers.field_names import require_plain_array_names, require_plain_file_name
 from farpoint.importers.grid import Array
 from farpoint.importers.masks import require_whole
@@ -79,9 +79,25 @@ def _screened(field: Field, name: str, sources: Sources) -> Field:
             kept = screened(values, path, name, non_finite, classes)
             if name in sources.masks and name not in sources.units:
                 require_whole(kept, path, name)
-            yield path, piece if kept is values else torch.from_numpy(kept)
+            given = piece if kept is values else torch.from_numpy(kept)
+            if name in sources.inherited:
+                _require_no_rounding(given, sources.dtypes[name], path, name)
+            yield path, given
 
     return dataclasses.replace(field, pieces=pieces)
+
+
+def _require_no_rounding(values: torch.Tensor, dtype: str, path: Path, name: str) -> None:
+    """A dataset's type is not the steward's word that whole numbers may be rounded."""
+    wanted = DTYPES[dtype]
+    if values.dtype == wanted or values.is_complex() or not wanted.is_floating_point:
+        return
+    changed = values.double()[convert(values, wanted, path).to(values.dtype) != values]
+    if (changed % 1 == 0).any():
+        raise SetupError(
+            f"{dtype}, the dataset's type, would round whole numbers in {path}: import the dataset "
+            f"with --dtype {name}=int64 or float64, or give --dtype {name}={dtype} if that is meant"
+        )
 
 
 def _read_npz(path: Path) -> dict[str, Field]:

@@ -8,7 +8,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from farpoint.errors import SetupError
-from farpoint.importers.file_names import is_content_word, split_name
+from farpoint.importers import path_words
+from farpoint.importers.file_names import MASK, is_content_word, is_protocol_word, split_name
 from farpoint.importers.scan import scan_name
 
 _WILDCARD = re.compile(r"[*?]|\[.*?\]")
@@ -27,10 +28,12 @@ _VISIT = re.compile(
     rf"|(?<=/)(?:(?P<phase>pre|post|before|after)|(?P<version>v[0-9]+)|(?P<when>{_YEAR}))(?=/))"
 )
 _REGISTERED = re.compile(r"(?<![a-z])(co-?)?registered", re.IGNORECASE)
-_ENTITY = re.compile(r"(?<=[_/])(?!ses-)[a-z]+-[a-zA-Z0-9]+(?=_)")
-"""In BIDS, only `ses` names a visit."""
-_PHASES = ("pre", "post", "before", "after")
-"""Of a contrast agent, between the scans of one visit."""
+_ENTITY = re.compile(
+    r"(?<=[_/])(sub|task|acq|ce|trc|rec|dir|run|mod|echo|flip|inv|mt|part|proc|hemi|space|res|den"
+    r"|atlas|seg|label|desc|chunk|sample|stain|voi|nuc)-[a-zA-Z0-9]+(?=_)"
+)
+"""The keys of BIDS that name no visit."""
+_FIRST_VISIT = re.compile("[01]?|baseline|bl|pre.*")
 _SIDE = re.compile(r"(?<![a-z])(left|right)(?![a-z])")
 _WITHIN_A_VISIT = ("run", "phase")
 """Scans of one visit may differ in these, but a mask is drawn on one of them."""
@@ -52,6 +55,8 @@ class Member(NamedTuple):
     study: str
     frame_of_reference: str
     field: str
+    is_same_visit: bool
+    """The steward says that the words in its path name no other visit."""
 
 
 class _Mention(NamedTuple):
@@ -144,55 +149,95 @@ def _sides(names: Sequence[str]) -> set[str]:
 def require_agreeing_names(members: Sequence[Member]) -> None:
     """Any word may name a visit, so two paths must not each have one that the other lacks.
 
-    Words that say what a file holds are left out. A word that their list lacks costs the steward
-    an option, and never pairs two visits. Between DICOM series, the headers decide.
+    Between DICOM series, the headers decide.
     """
     scans: list[Member] = []
     for each in sorted(members, key=lambda each: each.is_mask):
-        others = [] if each.is_apart else [e for e in scans if not (e.study and each.study)]
-        for scan in others:
-            if not (clash := _clash(each, scan)):
-                continue
-            own, other = clash
-            # A mask may be drawn on any of the scans.
-            if each.is_mask and any(own in name for e in scans for name in _marks(e, each)):
-                continue
-            raise SetupError(
-                f"{each.path} has {own!r} in its path where {scan.path} has {other!r}, so they "
-                "could be of one visit, or of two visits or patients: give each record its own "
-                f"files, or if they belong together, name them alike or have {own!r} in a --match "
-                f"pattern for {each.field!r}"
-            )
+        if each.is_mask and not each.is_same_visit:
+            _require_no_sibling(each, scans)
+        is_free = each.is_apart or each.is_same_visit
+        others = [] if is_free else [e for e in scans if not (e.study and each.study)]
+        clashes = [(scan, _clash(each, scan) or _lone_visit(each, scan)) for scan in others]
+        # A mask may be drawn on any of the scans.
+        fitting = [scan for scan, clash in clashes if each.is_mask and not clash]
+        shared = {word for scan in fitting for word in _all_words(scan, each)}
+        for scan, clash in clashes:
+            if clash and not (clash[0] and {*path_words.words_of(clash[:1])} <= shared):
+                raise _unlike(each, scan, *(repr(word) if word else "no visit" for word in clash))
         if not each.is_mask:
             scans.append(each)
 
 
+def _unlike(member: Member, scan: Member, own: str, other: str) -> SetupError:
+    return SetupError(
+        f"{member.path} has {own} in its path where {scan.path} has {other}, so they could be of "
+        "one visit, or of two visits or patients: give each record its own files, or if they "
+        f"belong together, give --same-visit {member.field}"
+    )
+
+
+def _require_no_sibling(mask: Member, scans: Sequence[Member]) -> None:
+    """Names at one depth that differ only in their numbers, whatever else the paths share."""
+    if not (scans and _is_file(mask)) or re.search("[0-9]", " ".join(mask.patterns)):
+        return
+    siblings = [
+        [pair for pair in zip(_names(mask), _names(each), strict=False) if _are_siblings(*pair)]
+        for each in scans
+    ]
+    if all(siblings):
+        raise _unlike(mask, scans[0], *map(repr, siblings[0][0]))
+
+
+def _lone_visit(member: Member, scan: Member) -> tuple[str, str] | None:
+    """A path that names no visit goes with a first one, but hardly with a later one."""
+    own, other = (
+        [mention for word, mention in _visit(each.inside).items() if word not in _BESIDE_A_VISIT]
+        for each in (member, scan)
+    )
+    # Loose files are paired by their names, and a record's own name is that of all its files.
+    named = _visit(Path(*member.inside.parts[:1])) or _visit(Path(*scan.inside.parts[:1]))
+    if (own and other) or named.keys() - _BESIDE_A_VISIT:
+        return None
+    for each in own or other:
+        if not (_FIRST_VISIT.fullmatch(each.label) or _is_asked(each, member)):
+            return (each.text, "") if own else ("", each.text)
+    return None
+
+
 def _clash(member: Member, scan: Member) -> tuple[str, str] | None:
-    """A word of each that the other lacks, or for a mask, a number of each."""
-    own, other = _marks(member, scan), _marks(scan, member)
-    our_words, their_words = [*itertools.chain(*own)], [*itertools.chain(*other)]
-    excused = {*their_words, *_vouched(member, own), *(() if member.is_mask else _PHASES)}
-    ours = [each for each in our_words if each not in excused and not is_content_word(each)]
-    theirs = [each for each in their_words if each not in our_words and not is_content_word(each)]
-    kinds = (str.isalpha, str.isdigit) if member.is_mask else (str.isalpha,)
-    pairs = itertools.product(kinds, ours, theirs)
-    return next(((one, two) for is_kind, one, two in pairs if is_kind(one) and is_kind(two)), None)
-
-
-def _vouched(member: Member, names: Sequence[Sequence[str]]) -> list[str]:
-    """A pattern that picks by a name vouches for all its words, as `*t1*` does for `t1_vibe`."""
-    asked = {word for each in member.patterns for word in _words(_WILDCARD.sub(" ", each))}
+    both = (member, scan)
+    names = _tokens(member, scan), _tokens(scan, member)
+    asked = [_asked(each) for each in both]
+    # Neither the record's own number nor those of a series' folders stand for a word.
+    record = path_words.words_of(path_words.tokens_of(" ".join(member.inside.parts[:1])))
+    no_labels = [_all_words(e, e) if e.study else record for e in both]
     if member.is_mask:
-        asked = {each for each in asked if not is_content_word(each)}
-    elif member.field != "scans":
-        asked |= {*_words(member.field)}
-    stems = tuple(each for each in asked if not each.isdigit())
-    picked = (name for name in names if any(e in asked or e.startswith(stems) for e in name))
-    return [*itertools.chain(*picked)]
+        own, other = map(path_words.marks_of, names, no_labels)
+        return path_words.clash(own, other, asked[0], ())
+    has_agent = [any(map(path_words.names_an_agent, names))] * 2
+    own, other = map(path_words.channel_marks_of, names, no_labels, asked, has_agent)
+    if not any(map(_is_file, both)):
+        # Exports number the folders of their series.
+        own, other = (each._replace(numbers=[], labels=[]) for each in (own, other))
+    return path_words.clash(own, other, *asked)
 
 
-def _marks(member: Member, other: Member) -> list[list[str]]:
-    """The words of each name below the record's own, less those that were compared as visits."""
+def _asked(member: Member) -> list[str]:
+    """The words of its patterns. A field of scans may also be named after its visit."""
+    field = "" if member.is_mask or member.field == "scans" else member.field
+    text = _WILDCARD.sub(" ", " ".join([*member.patterns, field]))
+    return path_words.words_of(path_words.tokens_of(text))
+
+
+def _all_words(member: Member, other: Member) -> list[str]:
+    text = " ".join([*member.inside.parts[1:], *(e.text for e in _visit(member.inside).values())])
+    return path_words.words_of(
+        [*path_words.tokens_of(text), *itertools.chain(*_tokens(member, other))]
+    )
+
+
+def _tokens(member: Member, other: Member) -> list[list[str]]:
+    """Those of each name below the record's own, less those that were compared as visits."""
     record, *names = member.inside.parts or ("",)
     if names and member.inside.name == member.path.name:
         names[-1] = scan_name(names[-1])
@@ -204,20 +249,12 @@ def _marks(member: Member, other: Member) -> list[list[str]]:
         text = re.sub(rf"(?<![^\W_]){re.escape(record)}(?![^\W_])", " ", text, flags=re.IGNORECASE)
     text = _ENTITY.sub(" ", text) if record.startswith("sub-") else text
     text = re.sub("(?<=[a-z]{2})(?=[A-Z][a-z])", " ", text).lower()
-    compared = _visit(other.inside)
+    compared = _visit(other.inside).keys() - {"phase"}
 
     def unless_compared(found: re.Match[str]) -> str:
-        return " " if _visit(Path(f"a/{found[0]}/a")).keys() & compared.keys() else found[0]
+        return " " if _visit(Path(f"a/{found[0]}/a")).keys() & compared else found[0]
 
-    return list(map(_words, _VISIT.sub(unless_compared, text).split("/")))
-
-
-def _words(text: str) -> list[str]:
-    """A number stands apart from its letters and without its zeros, except as in `t1`."""
-    words = []
-    for word in re.findall(r"[^\W_]+", text.lower()):
-        words += [word] if is_content_word(word) else re.findall("[0-9]+|[^0-9]+", word)
-    return [each.lstrip("0") or "0" if each.isdigit() else each for each in words]
+    return list(map(path_words.tokens_of, _VISIT.sub(unless_compared, text).split("/")))
 
 
 def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str]]) -> None:
@@ -229,14 +266,16 @@ def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str]
     by_pattern = collections.defaultdict(set)
     for name, pattern in matched:
         by_pattern[pattern].add(_around(pattern, name.lower()))
+    names = [scan_name(path.name).lower() for path in unmatched]
+    are_counted = _are_counted([*names, *{name for name, _ in matched}])
     known: set[tuple[str, str]] = set()
     for pattern, around in by_pattern.items():
         heads, tails = ({*each} for each in zip(*around, strict=True))
         if around == {("", "")} and not _WILDCARD.search(pattern.rstrip("*")):
             # It asks for one file by its whole name.
             return
-        # After a record's name, a converter may put the number of the series.
-        if len(heads) == len(around) > 1 and len({re.sub("[0-9]+", "", e) for e in tails}) == 1:
+        # After a record's name, a converter may put the protocol and the number of the series.
+        if len(heads) == len(around) > 1 and len({*map(_unlisted, tails)}) == 1 and not are_counted:
             known |= {(head, "") for head in heads}
         elif len(heads) == 1 < len(tails):
             known |= {("", tail) for tail in tails}
@@ -247,8 +286,18 @@ def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str]
     known |= {(split_name(name.lower())[0], "") for name, _ in matched}
     known.discard(("", ""))
     is_numbered = any(re.match(r"[\W_]*[0-9]", each) for each in by_pattern)
-    for path in unmatched:
-        name = scan_name(path.name).lower()
+    owners = {head for head, _ in known}
+    uses = collections.Counter(
+        word
+        for _, word in {
+            (head, word)
+            for name in (*names, *(name.lower() for name, _ in matched))
+            for head in owners.intersection(_heads(name))
+            for word in path_words.tokens_of(name[len(head) :])[:1]
+        }
+    )
+    shared = {word for word, count in uses.items() if count > 1}
+    for path, name in zip(unmatched, names, strict=True):
         owner, _ = split_name(name)
         tails = {owner[found.end() :] for found in _BOUNDARY.finditer(owner)} | {"", name, owner}
         joined = re.fullmatch("(.*?[0-9])([a-z].*)", name)
@@ -259,13 +308,42 @@ def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str]
             for head in _heads(name)
             if is_numbered or not re.match(r"[-_. ][0-9]+[-_. ]", name[len(head) :])
         }
-        is_known = not known.isdisjoint(itertools.product({"", owner, *heads}, tails))
+        is_known = any(
+            (head, tail) in known and not _is_longer(name, head, tail, shared)
+            for head, tail in itertools.product({"", owner, *heads}, tails)
+        )
         if not (is_known or (is_one_record and re.fullmatch(r"[^\W\d_]*", owner))):
             raise SetupError(
                 f"--match picks no scan of the record of {path}, unless that is a further file of "
                 "another record: correct --match, give each record a folder, move that file out, "
                 "or give --each-scan if only the files that match are wanted"
             )
+
+
+def _are_counted(names: Sequence[str]) -> bool:
+    """Series are numbered anew for each patient. One count through all files numbers records."""
+    numbers = [int(found[0]) for each in names if (found := re.search(r"(?<=[-_. ])[0-9]+$", each))]
+    return len({*numbers}) == len(names) and min(numbers, default=0) <= 1
+
+
+def _is_listed(token: str) -> bool:
+    return token.isdigit() or is_content_word(token) or is_protocol_word(token)
+
+
+def _unlisted(text: str) -> str:
+    tokens = (each for each in path_words.tokens_of(text) if not _is_listed(each))
+    return re.sub("[0-9]+", "", " ".join(tokens))
+
+
+def _is_longer(name: str, head: str, tail: str, shared: Collection[str]) -> bool:
+    """Whether the record's name may go on, as `ann` does in `ann_lee_art` and `art_lee_ann`."""
+    rest = name.removeprefix(head).removesuffix(tail)
+    tokens = [each for each in path_words.tokens_of(rest) if not each.isdigit()]
+    if len(tokens) < 2 or split_name(name)[1] == MASK:
+        return False
+    if head:
+        return name.startswith(head) and not (_is_listed(tokens[0]) or tokens[0] in shared)
+    return tail.isalpha() and is_protocol_word(tokens[-2]) and not _is_listed(tokens[-1])
 
 
 def _around(pattern: str, name: str) -> tuple[str, str]:

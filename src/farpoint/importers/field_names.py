@@ -32,6 +32,9 @@ _PLAIN = re.compile(
 )
 _LETTER = re.compile(r"[a-z]|[xy]s|[xy](train|test|val)|(train|test|val)[xy]")
 _SIZE = re.compile(r"[0-9]|[1-4]d|28|32|64|96|128|224|256|512")
+_SOMEBODY = re.compile(
+    r"(?<![a-z])(id|idx|index|record|row|sample|code)s?[-_. ]*[0-9]", re.IGNORECASE
+)
 _UNNAMED = re.compile("arr_[0-9]{1,2}")
 """As NumPy calls the arrays that it is given without names."""
 
@@ -58,7 +61,7 @@ def _is_plain(name: str) -> bool:
     words = re.split(r"[-_. ]+|(?<=[a-z])(?=[A-Z])", name)
     # Single letters alone could be initials, and a number alone a patient's.
     is_short = sum(len(each) == 1 for each in words) > 1 or name.isdigit()
-    return not is_short and all(map(_is_plain_word, words))
+    return not (is_short or _SOMEBODY.search(name)) and all(map(_is_plain_word, words))
 
 
 def _is_plain_word(word: str) -> bool:

@@ -32,6 +32,14 @@ _CONTENT = re.compile(
     r"|nodule|vessel|bone|[gcp]tv[a-z]?|head|neck|brain|chest|thorax|lung|heart|breast|abdomen"
     r"|liver|spleen|pancreas|kidney|pelvis|prostate|spine|knee|skin)s?(tr|ts)?"
 )
+_PROTOCOL = re.compile(
+    r"vibe|tirm?|space|spc|blade|propeller|haste|ssfse|trufi|fiesta|ciss|bravo|cube|lava|thrive"
+    r"|vista|f?spgr|[bt]?[ft]fe|frfse|flash|mpr|mp2rage|dixon|spair|spir|ir|fl[23]d|ep2d|diff"
+    r"|trace|tracew|resolve|tof|asl|dark|fluid|da|fl|fat|water|sat|fatsat|iso|ns|nd|wip|sense"
+    r"|st[12]w|gad|gd|ce|c|km|(non|pre|post)contrast|(pre|post)(gad|gd)|native|art|arterial|ven"
+    r"|venous|portal|delayed|phase|ac|nac|ctac|fdg|wb|soft|thin|thick|mip|localizer|scout|ph|real"
+    r"|p[2-4]|e[0-9]|b[0-9]{3,4}|b0|b50|[0-9]+(p[0-9]+)?(mm|iso)|[137]t"
+)
 _BIDS_SUBJECT = re.compile(r"(sub-[a-zA-Z0-9]+)(_[a-z]+-[a-zA-Z0-9]+)+")
 
 
@@ -58,6 +66,11 @@ def is_mask_word(word: str) -> bool:
 def is_content_word(word: str) -> bool:
     """Whether it says what a file holds, and so not whose it is or when it was made."""
     return bool(_CONTENT.fullmatch(word))
+
+
+def is_protocol_word(word: str) -> bool:
+    """Whether it says how a scan was made, in which the scans of one visit may differ."""
+    return bool(_PROTOCOL.fullmatch(word))
 
 
 def names_a_mask(field: str) -> bool:

@@ -129,14 +129,13 @@ def _values(placed: Placed, fit: Fit) -> Array:
         masks.require_whole(values, scan.path, fit.field)
     if placed.target is scan.grid:
         return values
-    if not (fit.is_mask or fit.is_measured):
-        _check_no_mask(values, scan, fit)
+    has_classes = fit.is_mask or (not fit.is_measured and _may_have_classes(values, scan, fit))
     if values.dtype.kind == "c":
         raise SetupError(f"{scan.path} holds complex values, which --spacing cannot resample")
     if fit.is_mask and placed.within is not None:
         _check_labels_inside(values, placed.scan, placed.within)
     with reading(scan.path):
-        moved = resample(values, scan.grid, placed.target, fit.is_mask)
+        moved = resample(values, scan.grid, placed.target, has_classes)
     if fit.is_mask and not moved.any() and values.any():
         raise SetupError(
             f"--spacing would lose every labelled voxel of {scan.path}: give a finer spacing"
@@ -144,14 +143,18 @@ def _values(placed: Placed, fit: Fit) -> Array:
     return moved
 
 
-def _check_no_mask(values: Array, scan: Scan, fit: Fit) -> None:
+def _may_have_classes(values: Array, scan: Scan, fit: Fit) -> bool:
+    """The nearest voxel suits a phantom and a mask alike. Any other doubt is refused."""
+    if not masks.looks_like_a_mask(values):
+        return False
     field = fit.field
     is_the_scan = field == "scans" and fit.has_mask and len(values) == fit.shape[0]
-    if masks.looks_like_a_mask(values) and not (is_the_scan and masks.may_be_a_phantom(values)):
-        raise SetupError(
-            f"{scan.path} looks like a mask, whose classes --spacing would blend: give --mask "
-            f"{field}, or if it is none, its --modality, such as {field}=MR"
-        )
+    if is_the_scan and masks.may_be_a_phantom(values):
+        return True
+    raise SetupError(
+        f"{scan.path} looks like a mask, whose classes --spacing would blend: give --mask "
+        f"{field}, or if it is none, its --modality, such as {field}=MR"
+    )
 
 
 def _coloured(values: Array, is_colour: bool, fit: Fit) -> Array:

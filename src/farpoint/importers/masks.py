@@ -39,16 +39,20 @@ def looks_like_a_mask(values: Array) -> bool:
         # An atlas, or numbered cells. A scan may be flat where it is clipped.
         inner = (sample > sample.min()) & (sample < sample.max())
         is_flat = (sample == values.flat[1::step])[inner].mean() > _FLAT_SHARE_MIN
-        return bool(is_flat and sample.min() >= -1 and _are_whole(sample))
+        return bool(is_flat and not _is_air(sample.min()) and _are_whole(sample))
     found = np.unique(values)
-    # Other negative values may mark what is to be ignored.
-    if len(found) < 2 or not _are_whole(found) or _AIR_HU[0] <= found[0] <= _AIR_HU[1]:
+    if len(found) < 2 or not _are_whole(found) or _is_air(found[0]):
         return False
     if len(found) <= _FEW_CLASSES:
         return True
     axes = (np.moveaxis(values, at, 0) for at in range(1, values.ndim) if values.shape[at] > 1)
     same = [(each[1:] == each[:-1])[each[1:] != found[0]] for each in axes]
     return bool(np.concatenate(same).mean() > _FLAT_SHARE_MIN)
+
+
+def _is_air(least: float) -> bool:
+    """Other negative values may mark what is to be ignored."""
+    return bool(_AIR_HU[0] <= least <= _AIR_HU[1])
 
 
 def _are_whole(values: Array) -> bool:

@@ -81,6 +81,7 @@ def find_records(sources: Sources) -> list[ScanField]:
                 found.series.study if found.series else "",
                 found.scan.frame_of_reference,
                 field.name,
+                field.name in sources.same_visits,
             )
             for field, record in zip(fields, records, strict=True)
             for found in record.origins

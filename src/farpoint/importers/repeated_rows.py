@@ -55,17 +55,22 @@ def require_new_records(stored: Stored, fields: Mapping[str, Field]) -> None:
     )
     # Records of a few values may be classes, or ages.
     lengths = _RUNS if sum(widths.values()) >= _VALUES_MIN else _RUNS[1:]
-    # Scans that all differ on either side are never alike by chance.
-    are_distinct = widths[names[0]] >= _SCAN_VALUES_MIN and all(
-        len(set(each)) == len(each) for each in (old, new)
-    )
-    if (are_distinct and not set(old).isdisjoint(new)) or any(
+    has_scans = widths[names[0]] >= _SCAN_VALUES_MIN
+    if (has_scans and _share_a_scan(_runs(old, 1), _runs(new, 1))) or any(
         _is_repeat(_runs(old, length), _runs(new, length), length) for length in lengths
     ):
         raise SetupError(
             f"{stored.name} already has some of these records, more than chance explains: append "
             "only the new ones, or add --yes if they are other patients'"
         )
+
+
+def _share_a_scan(old: collections.Counter[int], new: collections.Counter[int]) -> bool:
+    """Scans are never alike by chance, apart from such as blank ones, which recur on one side."""
+    alone = [{key for key, count in each.items() if count == 1} for each in (old, new)]
+    recurring = sum(map(len, (old, new))) - sum(map(len, alone))
+    is_varied = recurring <= (1 - _DISTINCT_SHARE_MIN) * (len(old) + len(new))
+    return is_varied and not alone[0].isdisjoint(alone[1])
 
 
 def _stored_hashes(reader: FieldReader) -> Iterator[int]:

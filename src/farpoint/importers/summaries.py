@@ -24,7 +24,10 @@ _TITLE = re.compile(r"(total|mean|median|average|sum) ")
 _CATEGORIES = {"n", "all", "missing"}
 _NUMBER = re.compile(r"[+-]?[0-9]{1,18}([.,][0-9]{1,18})?")
 _WORD = re.compile(r"[^\W\d_]+")
-_GAPS = ("", "-", "?", ".", "na", "n/a", "#n/a", "nan", "null", "none", "unknown")
+_GAPS = (
+    *("", "-", "--", "?", ".", "na", "n/a", "#n/a", "n.a.", "<na>", "nan", "nat", "null", "none"),
+    *("unknown", "unk", "missing", "not recorded", "not available", "pending"),
+)
 _REGULAR_SHARE = 0.9
 _CHANCE_MAX = decimal.Decimal("0.001")
 _TERMS_MIN = 3

@@ -21,6 +21,10 @@ _FRAMES = {*range(0xC0, 0xD0), _LS} - {0xC4, 0xC8, 0xCC}
 _NOTES = (*range(0xE0, 0xF0), 0xFE)
 _WARNING = re.compile("(Corrupt JPEG data|Premature end of JPEG|Inconsistent progression).*")
 _LEFT_OVER = re.compile("([0-9]+) extraneous bytes before marker 0xd9")
+_LAST_ZEROS_MAX = 2
+"""The codes may end in a zero byte, and a marker's first byte among them is followed by one."""
+_FILLING = b"\0\xff"
+_RESTART = re.compile(rb"\xff[\xd0-\xd7]\Z")
 _STREAMS = (1, 2)
 
 
@@ -29,21 +33,32 @@ def require_sound(content: bytes, tables: bytes = b"") -> None:
     if tables:
         content = tables.removesuffix(_END_OF_IMAGE) + content.removeprefix(_START_OF_IMAGE)
     bare, frame = _bare(content)
-    if frame[1] in (_LOSSLESS, _LS):
-        is_read, printed = _decode(_as_dicom(bare, frame), "GDCMImageIO")
-    else:
-        # This reader lacks some kinds that are sound, so only its warnings count.
-        is_read, printed = True, _decode(bare, "JPEGImageIO")[1]
-    warning = _WARNING.search(printed)
-    left = _LEFT_OVER.search(warning[0]) if warning else None
-    # Some writers pad the codes with zeros.
-    if left and not any(bare[: bare.rindex(_END_OF_IMAGE)][-int(left[1]) :]):
-        warning = None
+    is_read, warning = _verdict(bare, frame)
+    codes = bare[: bare.rindex(_END_OF_IMAGE)]
+    if warning and _LEFT_OVER.search(warning[0]) and codes.endswith(b"\0"):
+        # Some writers pad the codes with zeros. Then the picture is whole without them.
+        kept = codes[: len(codes.rstrip(b"\0")) + _LAST_ZEROS_MAX]
+        is_read, warning = _verdict(kept + _END_OF_IMAGE, frame)
+        left = _LEFT_OVER.search(warning[0]) if warning else None
+        warning = None if left and not any(kept[-int(left[1]) :]) else warning
+    if frame[1] == _LOSSLESS and is_read and not warning:
+        # Its decoder passes over bytes that are left, so the last one must prove to be needed.
+        shorter = _RESTART.sub(b"", codes.rstrip(_FILLING)).rstrip(_FILLING)[:-1].rstrip(b"\xff")
+        is_read = _verdict(shorter + _END_OF_IMAGE, frame) != (True, None)
     if warning or not is_read:
         raise ValueError(
             f"its JPEG data is damaged: {warning[0] if warning else 'its codes are not valid'}. "
             "If it looks whole in a viewer, save it without JPEG compression"
         )
+
+
+def _verdict(bare: bytes, frame: bytes) -> tuple[bool, re.Match[str] | None]:
+    """Whether it was read, and the decoder's warning."""
+    if frame[1] in (_LOSSLESS, _LS):
+        is_read, printed = _decode(_as_dicom(bare, frame), "GDCMImageIO")
+        return is_read, _WARNING.search(printed)
+    # This reader lacks some kinds that are sound, so only its warnings count.
+    return True, _WARNING.search(_decode(bare, "JPEGImageIO")[1])
 
 
 def _decode(content: bytes, reader: str) -> tuple[bool, str]:

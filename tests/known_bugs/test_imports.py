@@ -1,0 +1,37 @@
+"""Layouts with wrong records whose names have the same form as an ordinary layout's."""
+
+import pytest
+
+from farpoint.errors import SetupError
+from farpoint.importers.dataset import gather
+from farpoint.importers.options import Sources
+from tests.importers.test_record_doubts import scans_options, write_all
+
+pytestmark = pytest.mark.timeout(60)
+accepted = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="ordinary files are named in the same way"
+)
+
+
+@accepted
+@pytest.mark.parametrize(
+    ("names", "patterns"),
+    [
+        ("ct autumn/mask", ""),
+        ("spring/t1 flair", ""),
+        ("baseline/ct mask", ""),
+        ("t1_1 flair_2", "t1* flair*"),
+    ],
+)
+def test_two_visits_that_the_paths_do_not_set_against_each_other(tmp_path, names, patterns):
+    write_all(tmp_path / "p", *names.split())
+    with pytest.raises(SetupError, match="visit"):
+        gather(Sources([(None, tmp_path)], **scans_options(patterns)))
+
+
+@accepted
+@pytest.mark.parametrize("names", ["north_ven_11 south_ven_12 north_art_13", "ann_ven ann_lee"])
+def test_a_loose_record_that_is_named_like_a_further_file_of_another(tmp_path, names):
+    write_all(tmp_path, *names.split())
+    with pytest.raises(SetupError, match="--match picks no scan"):
+        gather(Sources([(None, tmp_path)], **scans_options("*ven*")))
