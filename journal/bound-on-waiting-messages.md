@@ -12,7 +12,8 @@ and names each session's part. The executor waits for it as it did for its credi
 ends callers who ignore their part.
 
 **Tests.** `tests/races/test_shared_credit.py`, whose first test was the expected failure. In `tests/races/test_bounds.py`, the two cases in which
-the site itself sends (answers and parcels) expected sessions to end. They now expect the same bound to hold with no session ending.
+the site itself sends (answers and parcels) expected sessions to end. A second test now expects the same bound to hold with no session ending.
+A tester showed that this alone would pass if the door miscounted, so the old test also runs as it was, with every session given its whole credit.
 
 **Failed tries.** Lowering the credit that the issuing thread waits for made a program block on a site that it had not yet reached, and
 failed `test_one_researchers_parked_parcels_leave_room_for_anothers`. So issuing is as before, and only sending waits. With a part of

@@ -76,3 +76,4 @@ GPU. It found one fault: `arange` to int64 with a step such as
 For 0.2.0, a probe of CUDA's backward pass, pinned memory and moves after `connect` was packed for an H200. No machine could be had, so it
 has still not been tried. On a machine with no GPU, `pin_memory()` after `connect` raises an error about the new device's hooks, which
 suggests that it fails beside a GPU too.
+For 0.3.0 a probe of 21 such cases was packed again, and again no machine could be had.

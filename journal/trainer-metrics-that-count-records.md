@@ -11,4 +11,10 @@ batch. A constant that has an entry for each record is followed like a record's 
 
 **Test.** Ten cases of `test_so_is_a_record_s_value_that_depends_on_its_batch` fail without it.
 
-**Cost.** Such metrics are measured in one batch, which needs the memory.
+**A second tester broke that fix**, with `summary_still_batches` and `private_refuses_dropout`. Five more spellings were wrong, such as
+`torch.tensor(len(y), device=...)`, `table[:len(y)]` and `isin`. And doubting every unknown call whose records were not first refused dropout in an LSTM.
+So `evaluate(summary=)` now tries all the records as one batch first, as it does without a summary, and relies on the trace only if that passes
+the quota. The trace knows the five spellings, and doubts only the kinds of call that are known to need their batch first. The same test has
+their cases, and `test_dropout_in_layers_that_put_the_sequence_first_passes` shows the refusal.
+
+**Cost.** A summary takes the memory of one batch of all records, up to the quota. One that does not fit pays for a failed try.

@@ -69,6 +69,7 @@ def cox_terms(x, y):
 
 ALONE = MEANS | {
     "weighted terms": lambda x, y: F.cross_entropy(x, y, weights(x), reduction="none").mean(),
+    "weights of one": lambda x, y: x.sum() / torch.ones(len(x), device=x.device).sum(),
     "two views": lambda x, y: F.mse_loss(*torch.cat([x, 2 * x]).tanh().chunk(2)),
 }
 NOT_ALONE = OTHERS | {
@@ -120,6 +121,15 @@ def test_a_loss_whose_records_could_not_run_alone_is_doubted(name):
         (lambda x, y: F.pad(x, (0, 0, 1, -1)), False),
         (lambda x, y: F.layer_norm(x, x.shape), False),
         (lambda x, y: x.triu(), False),
+        (lambda x, y: x * x.new_tensor([2.0, 3.0]) + torch.tensor(1, device=x.device), True),
+        (lambda x, y: F.hardswish(F.logsigmoid(x.T)).T, True),
+        (lambda x, y: torch.isin(y, torch.tensor([1, 2], device=y.device)), True),
+        (lambda x, y: x / torch.tensor(len(y), device=y.device), False),
+        (lambda x, y: x / x.new_tensor(len(y)), False),
+        (lambda x, y: y * torch.tensor(list(range(len(y))), device=y.device), False),
+        (lambda x, y: x + x.new_ones(9000, 2)[: len(y)], False),
+        (lambda x, y: torch.isin(y, y + 1), False),
+        (lambda x, y: torch.cat([torch.sub(*x.chunk(2))] * 2), False),
     ],
 )
 def test_so_is_a_record_s_value_that_depends_on_its_batch(metric, is_own):
@@ -136,3 +146,13 @@ def test_a_segmentation_s_loss_passes_unless_it_is_over_the_batch():
 def test_attention_within_a_record_passes():
     layer = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
     assert doubt(lambda x, y: F.cross_entropy(x.mean(1), y), layer, (5, 8)) is None
+
+
+@pytest.mark.parametrize("kind", [nn.LSTM, nn.GRU, nn.TransformerEncoderLayer])
+def test_dropout_in_layers_that_put_the_sequence_first_passes(kind):
+    layer = kind(8, 8, 2, dropout=0.2, batch_first=True)
+
+    def loss(found, y):
+        return F.cross_entropy((found[0] if isinstance(found, tuple) else found).mean(1), y)
+
+    assert doubt(loss, layer, (5, 8), judge=doubt_about_alone) is None

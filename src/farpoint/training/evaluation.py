@@ -79,19 +79,23 @@ class Evaluation:
         }
 
     def _summaries(self, pairs: Mapping[str, tuple[nn.Module, Records]]) -> dict[str, Any]:
-        """In batches if each record's values are shown to be its own, and otherwise as one."""
-        doubts = self._doubts_about_batches([records for _, records in pairs.values()])
-        arrivals = {
-            name: self._issue(functools.partial(self._summarise, bool(doubts[name])), *pair)
-            for name, pair in pairs.items()
-        }
-        for name, own in arrivals.items():
-            error = _failure_among(own)
-            if doubts[name] and isinstance(error, fp.QuotaExceeded):
+        """As one batch, or else in several if each record's values are shown to be its own."""
+
+        def issue(name: str, is_one_batch: bool) -> _Arrivals:
+            work = functools.partial(self._summarise, is_one_batch)
+            return _or_failure(lambda: self._issue(work, *pairs[name]))
+
+        arrivals = {name: issue(name, True) for name in pairs}
+        errors = {name: _failure_among(own) for name, own in arrivals.items()}
+        if too_large := [name for name in pairs if isinstance(errors[name], fp.QuotaExceeded)]:
+            self._settle((fp.QuotaExceeded,))
+            doubts = self._doubts_about_batches([pairs[name][1] for name in too_large])
+            for name in filter(doubts.get, too_large):
                 raise fp.QuotaExceeded(
                     f"{_too_large(pairs[name][1])}, and a record's value may depend on the rest of "
                     f"its batch: {doubts[name]}. Move what compares records from metric to summary"
-                ) from error
+                ) from errors[name]
+            arrivals |= {name: issue(name, False) for name in too_large}
         return {
             name: as_numbers({key: arrival.result() for key, arrival in own.items()})
             for name, own in arrivals.items()
@@ -129,13 +133,9 @@ class Evaluation:
         return wholes | {name: issue(name, None) for name in denied}
 
     def _at_once(self, stored: Batch | None, model: nn.Module, records: Records) -> _Arrivals:
-        try:
-            return _fetched(named(self._metric(model, stored or records.gathered()), "metric"))
-        except (fp.QuotaExceeded, fp.AccessDenied) as error:
-            # A metric that reads a value meets the failure itself.
-            failed: Future[Tensor] = Future()
-            failed.set_exception(error)
-            return {UNNAMED: failed}
+        return _or_failure(
+            lambda: _fetched(named(self._metric(model, stored or records.gathered()), "metric"))
+        )
 
     def _in_batches(
         self, model: nn.Module, records: Records
@@ -185,6 +185,16 @@ def _joined(parts: list[Tensor]) -> Tensor:
 
 def _fetched(values: Mapping[str, Tensor]) -> _Arrivals:
     return {key: fp.fetch(value) for key, value in values.items()}
+
+
+def _or_failure(issue: Callable[[], _Arrivals]) -> _Arrivals:
+    """A metric that reads a value meets the failure itself."""
+    try:
+        return issue()
+    except (fp.QuotaExceeded, fp.AccessDenied) as error:
+        failed: Future[Tensor] = Future()
+        failed.set_exception(error)
+        return {UNNAMED: failed}
 
 
 def _failure_among(arrivals: _Arrivals) -> BaseException | None:

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
@@ -31,11 +32,10 @@ _COPIES = {"_to_copy", "clone", "_unsafe_view"}
 _SCALINGS = {"mul", "div"}
 _LINEAR = {"add", "sub", "rsub", "neg", "sum", "mean", "stack", "cat"} | _COPIES | _SCALINGS
 _RANGES = ("arange", "linspace")
-_ALONG_ANY_AXIS = re.compile(
-    r"(add|b|badd|addb)?mm|(add)?mv|cat|stack|repeat|copy|fill|zero|where|masked_fill|embedding"
-    r"|index(_put)?|.*_like|new_.*|.*batch_norm.*|.*(loss|entropy).*|_to_copy|_unsafe_view"
-)
-"""They name no axis, and treat each record alone wherever the records lie."""
+_BATCH_FIRST = re.compile(r"conv|pool|upsample|grid|group_norm|im2col|col2im|shuffle|attention")
+"""They name no axis, and work along all but the first."""
+_LOOKUPS = {"isin": "test_elements", "bucketize": "boundaries", "searchsorted": "sorted_sequence"}
+"""The argument in which each looks for a value."""
 
 
 class _Kind(enum.Enum):
@@ -100,6 +100,19 @@ class _Trace(TorchDispatchMode):
         return result
 
 
+class _ValuesInSight(TorchFunctionMode):
+    """Python's numbers become a tensor on the CPU first, since on meta they have no values."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        if getattr(func, "__name__", "") not in ("tensor", "as_tensor", "asarray", "new_tensor"):
+            return func(*args, **kwargs)
+        made = func(*args, **kwargs)
+        if not made.is_meta or _tensors((args[func.__name__ == "new_tensor" :], kwargs)):
+            return made
+        return func(*args, **kwargs | {"device": "cpu"}).to(_META)
+
+
 def doubt_about(
     metric: Metric, model: nn.Module, layouts: Mapping[str, Any], count: int
 ) -> str | None:
@@ -157,7 +170,7 @@ def _traced(
         field: torch.empty(count, *each.shape[1:], dtype=getattr(torch, each.dtype), device=_META)
         for field, each in layouts.items()
     }
-    with local_generators(0), _Trace(length_max) as trace:
+    with local_generators(0), _ValuesInSight(), _Trace(length_max) as trace:
         results = named(metric(model, dict(batch)), "metric")
     return _Whole(batch, trace.calls, results)
 
@@ -166,8 +179,23 @@ def _check_results(whole: _Whole, kinds: Mapping[int, _Kind]) -> None:
     if {kinds.get(id(each)) for each in whole.results.values()} & {_Kind.POOLED, _Kind.POSITIONS}:
         raise _NoMean("it gives a sum over the records, or their positions")
     for small, large in zip(whole.few, whole.calls, strict=True):
-        if large.name not in _RANGES and not all(map(_are_same, small.values, large.values)):
+        is_changed = not all(map(_are_same, small.values, large.values))
+        if (is_changed and large.name not in _RANGES) or _counts_records(small, large):
             raise _NoMean(f"{large.name} computes with the number of records")
+
+
+def _gains_records(small: _Traced, large: _Traced) -> bool:
+    return not _varies(small.operands, large.operands)
+
+
+def _counts_records(small: _Traced, large: _Traced) -> bool:
+    """As a sum of ones along them does."""
+    has_lost_them = not _varies(small.results, large.results) and not large.name.startswith("new_")
+    return has_lost_them and bool(large.results) and _varies(small.operands, large.operands)
+
+
+def _varies(few: Sequence[Tensor], whole: Sequence[Tensor]) -> bool:
+    return [each.shape for each in few] != [each.shape for each in whole]
 
 
 def _are_same(one: Any, other: Any) -> bool:
@@ -215,13 +243,21 @@ def _follow(small: _Traced, large: _Traced, kinds: dict[int, _Kind], count: int)
         if _Kind.EACH in given or is_product or is_rounded or not (is_view or name in _LINEAR):
             raise _NoMean(f"{name} computes on a sum over the records")
     for few, whole in zip(small.results, large.results, strict=True):
-        has_records = _records_axis(few, whole, count, name) is not None
+        axis = _records_axis(few, whole, count, name)
+        has_records = axis is not None
+        if (
+            has_records
+            and given
+            and not is_view
+            and _works_along_records(small, large, count, name)
+        ):
+            raise _NoMean(f"{name} works across the records")
         if _Kind.EACH in given and name.startswith("new_"):
-            kind = _Kind.EACH if has_records else _Kind.CONSTANT
+            kind = _Kind.CONSTANT
         elif _Kind.EACH in given and has_records:
             kind = _Kind.EACH
-            if not is_view and _works_along_records(small, large, count, name):
-                raise _NoMean(f"{name} works across the records")
+            if whole.shape[axis or 0] < count:
+                raise _NoMean(f"{name} parts the records")
         elif _Kind.EACH in given and whole.numel():
             kind = _Kind.POOLED
             if name not in _SUMS and "_loss" not in name and not _is_spare(large, whole):
@@ -230,17 +266,18 @@ def _follow(small: _Traced, large: _Traced, kinds: dict[int, _Kind], count: int)
             raise _NoMean("it makes a value for each record in Python")
         elif has_records and (name in _RANGES or _Kind.POSITIONS in given):
             kind = _Kind.POSITIONS
-        elif _Kind.POOLED in given:
-            kind = _Kind.POOLED
+        elif has_records and name == "slice" and _gains_records(small, large):
+            raise _NoMean("it takes a table's rows by the records' positions")
         else:
-            # A sum of ones along the records would be their number, and a running sum their places.
-            kind = _Kind.EACH if has_records else _Kind.CONSTANT
+            kind = _Kind.POOLED if _Kind.POOLED in given else _Kind.CONSTANT
         kinds[id(whole)] = kind
 
 
 def _mixes_records(small: _Traced, large: _Traced, kinds: Mapping[int, _Kind], count: int) -> bool:
     """For the calls that do so with no argument that names the records' axis."""
     name, arguments = large.name, large.arguments
+    if name in _LOOKUPS and kinds.get(id(table := arguments[_LOOKUPS[name]])) is _Kind.EACH:
+        return name != "searchsorted" or table.dim() == 1
     if not large.operands or kinds.get(id(large.operands[0])) not in (_Kind.EACH, _Kind.POSITIONS):
         return False
     axis = _records_axis(small.operands[0], large.operands[0], count, name)
@@ -270,14 +307,11 @@ def _works_along_records(small: _Traced, large: _Traced, count: int, name: str) 
     dims = tree_leaves([large.arguments.get(key) for key in ("dim", "dims")])
     if name not in ("stack", "cat") and any(dim is not None for dim in dims):
         return any(dim is not None and dim % first.dim() == axis for dim in dims)
-    if axis is None or torch.Tag.pointwise in large.operation.tags:
-        return False
-    if _ALONG_ANY_AXIS.fullmatch(name):
+    if axis is None:
         return False
     if (last := _last_axes(large)) is not None:
         return axis >= first.dim() - last
-    # Pools, convolutions and the like take a batch along their first axis, and work along others.
-    return axis != 0
+    return axis != 0 and bool(_BATCH_FIRST.search(name))
 
 
 def _last_axes(call: _Traced) -> int | None:
