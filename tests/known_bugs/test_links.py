@@ -50,12 +50,14 @@ def test_convolutions_of_many_shapes_stay_within_the_quota(make_cluster):
 
 
 @pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, raises=QuotaExceeded, reason="a parcel cannot wait for room")
-def test_a_transfer_waits_its_turn_at_a_full_site():
+@pytest.mark.xfail(
+    strict=True, raises=QuotaExceeded, reason="a parcel cannot wait for both its session and room"
+)
+def test_a_transfer_ahead_of_its_session_waits_its_turn_at_a_full_site():
     with World(memory_bytes=16 * MIB, session_memory_bytes=16 * MIB) as world:
         ada, bob = world.connect("ada"), world.connect("bob")
         x, held = ones(ada, "a", MIB), [ones(bob, "b", 14 * MIB // 4)]
-        ones(ada, "b").sum().item()
         world.run(3)
+        world.cut("ada", "b", 1)
         world.after(3, held.clear)
         assert x.to(ada.device("b")).sum().item() == MIB

@@ -126,6 +126,14 @@ class Transfer(_Message, tag=8):
     parcel: memoryview
 
 
+class Overflowing(_Message, tag=31):
+    """So many bytes of the session's parcels wait for room, and these senders should pause."""
+
+    stream: str
+    size_bytes: int
+    sources: list[str]
+
+
 class Ended(_Message, tag=9):
     """The session's objects are free, and its executor will exit. It has a failure if the
     executor ended it."""
@@ -144,6 +152,6 @@ class Pulse(_Message, tag=30):
 
 SessionOrder = Deliver | Free | Arrive | Drained | Credit | Compress | End
 Order = Begin | SessionOrder | Stop
-Report = Ready | Pulse | Output | Transfer | Ended
+Report = Ready | Pulse | Output | Transfer | Overflowing | Ended
 decode_order: Decoder[Order] = Decoder(Order)
 decode_report: Decoder[Report] = Decoder(Report)

@@ -15,6 +15,7 @@ from farpoint import errors
 from farpoint.wire import frames
 from farpoint.wire.activity import Activity
 from farpoint.wire.limits import (
+    BEAT_S,
     CHUNK_BYTES,
     CLOCK_DRIFT_MAX,
     FRAME_BYTES_MAX,
@@ -29,6 +30,10 @@ from farpoint.wire.replies import Failure
 _QUIET_S = 3.0
 _RENEWAL_LAG_S_MAX = 10.0
 """Renewals or beats this late are stuck in the connection's buffers, or on a one-way link."""
+_BEAT_LATE_S = 1.2 * BEAT_S
+"""Then any bytes from the site bring a renewal."""
+_BEAT_WAIT_S_MAX = 5.0
+"""A beat that seems to have waited longer may come from a site whose clock has stood still."""
 _URGENT_LAG_S_MAX = 0.9
 """Frees that are behind over a chunk for this long are in a window too wide for its link."""
 _REDIAL_S = 0.45
@@ -75,6 +80,7 @@ class Caller:
         self._name = name
         self.id = secrets.token_hex(16)
         self.round_trip_s: float | None = None
+        self._round_trip_s_min = math.inf
         self.stamp = 0.0
         """The site's clock at its latest beat."""
         self.clock_lead_s = -math.inf
@@ -108,6 +114,8 @@ class Caller:
         self._frozen_s, self._thawed_at = 0.0, -math.inf
         """How long this process has lately not run, and until when."""
         self._opened_at = self._dialled_at = self._beaten_at = float("-inf")
+        self._stamped_by = self._echoed_at = float("-inf")
+        """By our clock: the latest that the site can have made `stamp`, and our last renewal."""
         self._is_lagging = self._is_worn = False
         self._urgent: deque[tuple[float, int]] = deque()
         """When each recent urgent message was written, and after how many bytes of chunks."""
@@ -213,6 +221,8 @@ class Caller:
         self._write(frames.Hello(VERSION, frames.raw(opening)))
         if self._is_closing:
             self._write(frames.Close())
+        else:
+            self._renew(self._opened_at)
 
     def received(self, connection: Connection, data: bytes) -> None:
         now = self._heard_at = self._network.now()
@@ -224,6 +234,8 @@ class Caller:
         except errors.ProtocolError as error:
             self.end(Failure.of(errors.ProtocolError, f"{self._site}: {error}"))
         self.flows.channel.answer()
+        if now - self._echoed_at > _BEAT_LATE_S:
+            self._renew(now)
 
     def closed(self, connection: Connection, failure: Failure | None) -> None:
         self._dials.pop(connection, None)
@@ -276,7 +288,6 @@ class Caller:
             case frames.Echo():
                 self.flows.echoed(frame)
             case frames.Beat():
-                self._write(frames.Renew(frame.stamp, self.flows.channel.received))
                 self._beat(connection, frame, now)
             case frames.Refusal():
                 self.end(frame.failure)
@@ -285,6 +296,8 @@ class Caller:
         drift_s = (now - self._beaten_at) * CLOCK_DRIFT_MAX
         self.clock_lead_s = max(self.clock_lead_s - drift_s, beat.stamp - now)
         self._beaten_at, self.stamp, self.link_sharers = now, beat.stamp, beat.link_sharers
+        self._stamped_by = max(beat.stamp - self.clock_lead_s, now - _BEAT_WAIT_S_MAX)
+        self._renew(now)
         self.activity, self.is_link_scarce = beat.activity, beat.is_link_scarce
         # While dials are pending, a cut may have held this beat for most of the lease.
         if not self._dials:
@@ -292,8 +305,11 @@ class Caller:
         self._is_lagging = (
             beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S
         )
+        self.flows.hold(beat.held_flows)
         if self._is_accepted:
             self.flows.channel.acknowledge(beat.ack, now)
+            wait_s = LEASE_S - beat.lease_left_s - BEAT_S - self._round_trip_s_min
+            self.flows.channel.renewal_waited(wait_s)
             self.flows.allow(beat.allowance_bytes)
             return
         self.require_incarnation(beat.incarnation)
@@ -302,9 +318,17 @@ class Caller:
             self._is_accepted = True
             self.incarnation = beat.incarnation
             self.round_trip_s = now - self._opened_at
+            self._round_trip_s_min = min(self._round_trip_s_min, self.round_trip_s)
             self.flows.allow(beat.allowance_bytes)
             self.flows.attach(connection, beat.ack)
             self._owner.connected()
+
+    def _renew(self, now: float) -> None:
+        """It needs no fresh beat, which may be behind seconds of chunks or other handshakes."""
+        if self._beaten_at > -math.inf:
+            self._echoed_at = now
+            age_s = max(now - self._stamped_by, 0) * (1 - CLOCK_DRIFT_MAX)
+            self._write(frames.Renew(self.stamp, self.flows.channel.received, age_s))
 
     def _redial(self, now: float) -> None:
         has_time = now - self._renewed_at < _URGENT_AFTER_S and not self.is_in_a_hurry

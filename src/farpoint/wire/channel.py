@@ -145,6 +145,9 @@ class Channel:
         self.unfinished_bytes -= self._parts_bytes.pop(chunk.flow)
         return b"".join([*parts, payload])
 
+    def renewal_waited(self, wait_s: float) -> None:
+        self._window.renewal_waited(wait_s, self._flying_bytes)
+
     def answer(self) -> None:
         """Acknowledge now, if the other end has asked for that."""
         if self._owes_ack and self._connection:

@@ -8,7 +8,7 @@ import msgspec
 from farpoint.errors import ProtocolError
 from farpoint.wire.activity import Activity
 from farpoint.wire.layout import Count
-from farpoint.wire.limits import NAME_CHARACTERS_MAX
+from farpoint.wire.limits import FLOWS_MAX, NAME_CHARACTERS_MAX
 from farpoint.wire.replies import Failure
 
 T = TypeVar("T")
@@ -74,13 +74,17 @@ class Beat(_Frame, tag=2):
     """While the site's link is full: the longest message that may come without a grant."""
     is_link_scarce: bool = False
     """Whether parcels for the site are worth compressing."""
+    held_flows: Annotated[tuple[Count, ...], msgspec.Meta(max_length=FLOWS_MAX)] = ()
+    """A peer's flows whose receivers wait for room. They begin no further message."""
 
 
 class Renew(_Frame, tag=3):
-    """Echoes a beat. The lease runs from the stamp, so a delayed renewal extends nothing."""
+    """Echoes a beat. The lease runs from when this was written, so a delay extends nothing."""
 
     stamp: float
     ack: Count
+    age_s: Annotated[float, msgspec.Meta(ge=0, le=_SECONDS_MAX)] = 0
+    """At least this long had passed since the stamp."""
 
 
 class Chunk(_Frame, tag=4):

@@ -32,6 +32,8 @@ VALUE_BYTES_MAX = 2 * GIB
 """The largest tensor that one fetch or transfer carries."""
 CREDIT_BYTES = 64 * MIB
 """A client waits while more than this is unexecuted; a site, while more is undelivered."""
+FLOWS_MAX = 4096
+"""On a link between sites."""
 FIRST_CREDIT_BYTES = 4 * MIB
 """What a client sends of that before the site has named its session's part."""
 BACKLOG_BYTES_MAX = 4 * CREDIT_BYTES

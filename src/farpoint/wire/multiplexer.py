@@ -8,7 +8,7 @@ Credit belongs to one connection, and starts afresh with the next.
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Protocol
 
 from farpoint.wire import frames
@@ -78,6 +78,8 @@ class Outflow:
             return 0
         lead, payload = self._messages[0]
         size_bytes, allowance = len(lead) + len(payload), self._owner.allowance_bytes
+        if size_bytes == self._first_bytes and self.number in self._owner.held:
+            return 0
         if allowance is None:
             return size_bytes
         credit_bytes = self.waiting_bytes - self.owed_bytes - self.unannounced_bytes
@@ -93,7 +95,7 @@ class Outflow:
         owner, share = self._owner, self.share
         if not self._messages:
             is_free = owner.allowance_bytes is None and not (share and share.is_limited)
-            if is_free and size_bytes <= owner.channel.room_bytes:
+            if is_free and size_bytes <= owner.channel.room_bytes and self.number not in owner.held:
                 owner.write(self, lead, memoryview(message), True)
                 return
             self._first_bytes = size_bytes
@@ -154,6 +156,8 @@ class Multiplexer:
         """The meter's last reading."""
         self.allowance_bytes: int | None = None
         """None while the receiver takes whatever comes."""
+        self.held: frozenset[int] = frozenset()
+        """The flows that the receiver has asked to begin no further message."""
         self._now = now
         self._connection: Connection | None = None
         self._flows: dict[int, Outflow] = {}
@@ -202,6 +206,11 @@ class Multiplexer:
         if allowance_bytes != self.allowance_bytes:
             self.allowance_bytes = allowance_bytes
             self._announce_backlog()
+            self._write_backlog()
+
+    def hold(self, flows: Collection[int]) -> None:
+        if flows or self.held:
+            self.held = frozenset(flows)
             self._write_backlog()
 
     def grant(self, grant: frames.Grant) -> None:

@@ -3,6 +3,7 @@
 It is what the link has shown that it carries in half a second, so that a renewal written next
 waits little, however thin the link. After a pause it is back at its floor, which is 256 KiB on a
 link that has proved fast enough for that, and otherwise what the link last carried in that time.
+Acknowledgements that come in bunches overstate that, so renewals that do wait set a ceiling too.
 """
 
 from farpoint.wire.limits import CHUNK_BYTES, FRAME_BYTES_MAX, KIB, MIB
@@ -22,6 +23,8 @@ _FORECAST_MAX = 8
 _UNFILLED_KEPT = 0.75
 """What a window keeps after a period in which it was never full, and so did not test the link."""
 _CHUNK_GROWTH_MAX = 3
+_CEILING_GROWTH = 1.25
+"""After a renewal that was on time. It compounds, so that a fast link soon has none."""
 
 assert _CHUNK_GROWTH_MAX * CHUNK_BYTES + KIB < FRAME_BYTES_MAX, "a chunk fits in a frame"
 
@@ -29,6 +32,7 @@ assert _CHUNK_GROWTH_MAX * CHUNK_BYTES + KIB < FRAME_BYTES_MAX, "a chunk fits in
 class Window:
     def __init__(self, floor_bytes: int = WINDOW_BYTES_MAX) -> None:
         self._floor_bytes = min(floor_bytes, _BYTES_MIN)
+        self._ceiling_bytes, self._growth = WINDOW_BYTES_MAX, 1.0
         self._resize(self._floor_bytes)
         self._starved_s = 0.0
         self.period_end = 0.0
@@ -44,7 +48,7 @@ class Window:
 
         After a pause the window is at its floor, and only an acknowledgement opens it.
         """
-        parts = ACKS_A_WINDOW if self.size_bytes == self._floor_bytes else 2
+        parts = ACKS_A_WINDOW if self.size_bytes <= self._floor_bytes else 2
         return flying_bytes * parts >= self.size_bytes
 
     def restart(self, now: float, *, was_fruitless: bool) -> None:
@@ -81,13 +85,23 @@ class Window:
             spare_bytes = _THIN_BYTES
         self._resize(max(self.size_bytes, spare_bytes + expected_bytes))
 
+    def renewal_waited(self, wait_s: float, flying_bytes: int) -> None:
+        """For at least that long, as a beat shows."""
+        if wait_s > 1.5 * _PERIOD_S and flying_bytes > _THIN_BYTES:
+            fitting_bytes = max(int(flying_bytes * _PERIOD_S / wait_s), _THIN_BYTES)
+            self._ceiling_bytes, self._growth = min(self._ceiling_bytes, fitting_bytes), 1.0
+            self._resize(self.size_bytes)
+        elif wait_s > _PERIOD_S / 2:
+            self._growth = 1.0
+        elif self._ceiling_bytes < WINDOW_BYTES_MAX:
+            self._growth *= _CEILING_GROWTH
+            self._ceiling_bytes = min(int(self._ceiling_bytes * self._growth), WINDOW_BYTES_MAX)
+
     def _resize(self, size_bytes: int) -> None:
-        self.size_bytes = min(size_bytes, WINDOW_BYTES_MAX)
+        self.size_bytes = min(size_bytes, self._ceiling_bytes)
         # Each chunk costs a fixed time at both ends, so a fast link gets longer ones.
         long_bytes = min(self.size_bytes // ACKS_A_WINDOW, _CHUNK_GROWTH_MAX * CHUNK_BYTES)
-        if self._floor_bytes < _BYTES_MIN:
-            self.chunk_bytes = max(
-                self._floor_bytes // ACKS_A_WINDOW, min(_THIN_BYTES, CHUNK_BYTES)
-            )
+        if (floor_bytes := min(self._floor_bytes, self._ceiling_bytes)) < _BYTES_MIN:
+            self.chunk_bytes = max(floor_bytes // ACKS_A_WINDOW, min(_THIN_BYTES, CHUNK_BYTES))
         else:
             self.chunk_bytes = max(long_bytes, CHUNK_BYTES)

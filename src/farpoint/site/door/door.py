@@ -2,6 +2,7 @@
 touches the disk, so nothing that an executor does can delay a renewal."""
 
 import contextlib
+import functools
 import logging
 import secrets
 from collections import defaultdict, deque
@@ -26,7 +27,7 @@ from farpoint.site.memory.ledger import Ledger
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames, limits
 from farpoint.wire.instructions import CANCEL_PREFIX, Cancel
-from farpoint.wire.multiplexer import Multiplexer, Outflow
+from farpoint.wire.multiplexer import Outflow
 from farpoint.wire.network import Connection, Network
 from farpoint.wire.replies import Failure, Reached, Undelivered, Usage
 
@@ -35,6 +36,9 @@ _ENDINGS_REMEMBERED, _ENDING_CHARACTERS_MAX = 65_536, 400
 _UNGREETED_MAX = 256
 """One caller's connections that have not said hello."""
 _STALL_S = 1.0
+_NARROW_ESCAPE_S = 4.0
+"""A caller who is back with less of a lease shows that the site was cut off, which counts as a
+stall: the others' handshakes may still be on the link."""
 _NEW_S = 8.0
 """About how long a session takes to its first mean."""
 
@@ -63,6 +67,12 @@ class Tenancy:
     reply_sizes: deque[int] = field(default_factory=deque)
     reached: dict[str, Reached] = field(default_factory=dict)
     """By site: what the client was last told of its transfers there."""
+    overflow_bytes: int = 0
+    held_sources: frozenset[str] = frozenset()
+    """The senders of its parcels that wait for room."""
+
+    def holds(self, source: str) -> bool:
+        return self.ending is None and source in self.held_sources
 
     @property
     def backlog_bytes(self) -> int:
@@ -70,9 +80,9 @@ class Tenancy:
 
     @property
     def waiting_bytes(self) -> int:
-        """Its commands until they have run, and its replies until they are delivered."""
+        """Its commands until they have run, its undelivered replies, and parcels with no room."""
         unfinished_bytes = self.lease.flows.channel.unfinished_bytes
-        return unfinished_bytes + self.backlog_bytes + sum(self.reply_sizes)
+        return unfinished_bytes + self.backlog_bytes + self.overflow_bytes + sum(self.reply_sizes)
 
 
 def usage_of(sessions: Iterable[Tenancy]) -> Usage:
@@ -215,6 +225,12 @@ class Door:
                 session.usage = report
                 if replies is not None and session.ending is None:
                     self._reply(session, replies, len(replies) + limits.MESSAGE_OVERHEAD_BYTES)
+            case orders.Overflowing():
+                held, session.held_sources = session.held_sources, frozenset(report.sources)
+                session.overflow_bytes = report.size_bytes
+                if held - session.held_sources:
+                    for link in self._links.values():
+                        link.lease.review_holds(self._now())
             case orders.Ended():
                 self._end(session, report.failure or self._closed())
                 self._forget(session)
@@ -337,6 +353,8 @@ class Door:
             self._hang_up(connection)
         else:
             visit.tenancy = tenancy = tenancy or self._admit(visit.identity, opening, now)
+            if tenancy.lease.expires_at - now < _NARROW_ESCAPE_S:
+                self._stalled_at = now
             if tenancy.lease.connection:
                 self._hang_up(tenancy.lease.connection)
             tenancy.lease.attach(connection, opening, now)
@@ -379,7 +397,7 @@ class Door:
                 if message is not None and tenancy.worker:
                     self._forward(tenancy, message)
                 elif message is not None:
-                    self._open_envelope(envelopes.decode(message), flows, now)
+                    self._open_envelope(envelopes.decode(message), tenancy.lease, frame.flow, now)
                 elif not tenancy.worker:
                     self._inbound.check(tenancy.identity.name)
             case frames.Stamp():
@@ -415,12 +433,12 @@ class Door:
             raise errors.ProtocolError("the client sent more than its credit")
 
     def _open_envelope(
-        self, envelope: envelopes.Posted | envelopes.Recall, flows: Multiplexer, now: float
+        self, envelope: envelopes.Posted | envelopes.Recall, lease: Lease, flow: int, now: float
     ) -> None:
         if isinstance(envelope, envelopes.Recall):
             self.parking.recall(envelope)
             return
-        parcel, encoded = envelopes.unpack(envelope), envelope.parcel
+        parcel, encoded, flows = envelopes.unpack(envelope), envelope.parcel, lease.flows
         self.link.user(parcel.researcher).received(len(encoded), flows.queue_s)
         session = self.sessions.get(parcel.stream)
         if parcel.stream in self._endings:
@@ -429,6 +447,8 @@ class Door:
             self.parking.park(parcel, encoded, now, flows.on_our_clock(envelope.expires_at))
         elif session.worker and session.identity.name == parcel.researcher:
             session.worker.pipe.send(orders.Arrive(parcel.stream, memoryview(encoded)))
+            if session.holds(parcel.source):
+                lease.hold(flow, functools.partial(session.holds, parcel.source), now)
 
     def _reply(self, session: Tenancy, replies: bytes | memoryview, counted_bytes: int) -> None:
         session.reply_sizes.append(counted_bytes)

@@ -1,7 +1,8 @@
 """The answering end of a leased stream.
 
-A lease runs from the site's own stamp that the caller last echoed, so no clocks are compared and
-a renewal that sat in a buffer extends nothing. A broken connection is not expiry.
+A lease runs from when its last renewal was written: the site's own stamp, and the age that the
+caller knew it to have. So a beat that sat in a buffer shortens nothing, and a renewal that did
+extends nothing. A broken connection is not expiry.
 """
 
 from collections.abc import Callable
@@ -12,12 +13,12 @@ from farpoint.site.door.site_link import Inflows, SiteLink
 from farpoint.trust.tls import Identity
 from farpoint.wire import frames
 from farpoint.wire.activity import Activity
-from farpoint.wire.limits import BEAT_S, COMMAND_BYTES_MAX, LEASE_S, TICK_S
+from farpoint.wire.limits import BEAT_S, COMMAND_BYTES_MAX, FLOWS_MAX, LEASE_S, TICK_S
 from farpoint.wire.multiplexer import Multiplexer
 from farpoint.wire.network import Connection
 from farpoint.wire.replies import Failure
 
-_LIMITS = {"researcher": (COMMAND_BYTES_MAX, 1), "site": (envelopes.BYTES_MAX, 4096)}
+_LIMITS = {"researcher": (COMMAND_BYTES_MAX, 1), "site": (envelopes.BYTES_MAX, FLOWS_MAX)}
 """By the caller's role: the bytes of a message, and the flows."""
 
 
@@ -35,6 +36,7 @@ class Lease:
         self._link_sharers = 1.0
         self._incarnation = incarnation
         self._beaten_at = now
+        self._holds: dict[int, Callable[[], bool]] = {}
 
     def attach(self, connection: Connection, opening: frames.Opening, now: float) -> None:
         self.connection, self.attempt = connection, opening.attempt
@@ -49,11 +51,25 @@ class Lease:
     def renew(self, renewal: frames.Renew, now: float) -> None:
         if not renewal.stamp <= self._beaten_at:
             raise ProtocolError("a renewal echoes a stamp that the site never gave")
-        self.expires_at = max(self.expires_at, renewal.stamp + LEASE_S)
+        written_at = min(renewal.stamp + renewal.age_s, now)
+        self.expires_at = max(self.expires_at, written_at + LEASE_S)
         self.flows.channel.acknowledge(renewal.ack, now)
+
+    def hold(self, flow: int, is_needed: Callable[[], bool], now: float) -> None:
+        """Ask the caller to pause one of its flows, for as long as that is needed."""
+        if flow not in self._holds and len(self._holds) < FLOWS_MAX:
+            self._holds[flow] = is_needed
+            self._beat(now)
+
+    def review_holds(self, now: float) -> None:
+        if over := [flow for flow, is_needed in self._holds.items() if not is_needed()]:
+            for flow in over:
+                del self._holds[flow]
+            self._beat(now)
 
     def tick(self, now: float, link_sharers: int) -> None:
         self._link_sharers = link_sharers * self._link.thinness
+        self.review_holds(now)
         if now - self._beaten_at >= BEAT_S - TICK_S / 2:
             self._beat(now)
 
@@ -65,6 +81,7 @@ class Lease:
             beat.activity = self.activity()
             beat.allowance_bytes = self._link.allowance_for(self.flows.party)
             beat.is_link_scarce = self._link.is_scarce
+            beat.held_flows = tuple(self._holds)
             self._write(beat)
 
     def _write(self, frame: frames.SiteFrame) -> None:

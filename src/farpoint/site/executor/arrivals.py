@@ -2,7 +2,8 @@
 
 A parcel that comes before its receive is charged to the site's memory. A session may have as many
 as it has room for, and its credit's worth more, since credit lets any sender run that far ahead.
-When its own objects grow into that room, the latest parcels give way.
+When its own objects grow into that room, the latest parcels give way. Those for which the site has
+no room yet are its `Overflow`.
 
 What is kept about a transfer, beside its value, is a note. Notes are weighed now and then, and a
 session whose notes pass its quota by far is ended.
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 
 from farpoint import errors
 from farpoint.site.executor.heap import Cell, Heap
+from farpoint.site.executor.overflow import Overflow
 from farpoint.site.executor.program import Intake
 from farpoint.site.memory.reservations import RoomQueue
 from farpoint.site.policy.labels import OPEN
@@ -44,12 +46,15 @@ class _Awaited(msgspec.Struct, gc=False):
 
 
 class Arrivals:
-    def __init__(self, heap: Heap, site_name: str, queue: RoomQueue, report: Report) -> None:
+    def __init__(
+        self, heap: Heap, site_name: str, queue: RoomQueue, overflow: Overflow, report: Report
+    ) -> None:
+        self._overflow = overflow
         self._report = report
         self._next_ticket = -1
         """Of the receive that is being given room."""
         self._handed_bytes = 0
-        """Its parcels so far. They count towards that room, and not as early."""
+        """Its parcels that the ledger has. They count towards that room, and not as early."""
         self._peak_bytes = 0
         self._heap = heap
         self._queue = queue
@@ -75,6 +80,10 @@ class Arrivals:
         """Receives, parcels, cancellations and marks that wait for their counterparts."""
         return len(self._awaited) + len(self._early) + len(self._cancelled) + len(self._marks)
 
+    @property
+    def _overflow_bytes(self) -> int:
+        return max(self._early_bytes - self._reserved_bytes, 0)
+
     def take_peak_bytes(self) -> int:
         """The most that early parcels have taken since the last call."""
         peak_bytes, self._peak_bytes = self._peak_bytes, self._early_bytes
@@ -84,7 +93,7 @@ class Arrivals:
         """Charge its early parcels to the heap, until `expect`. Gives their size."""
         if ticket != self._next_ticket:
             self._next_ticket = ticket
-            self._hand_over(_size_of(self._early.get(ticket, [])))
+            self._hand_over_all()
         return self._handed_bytes
 
     def expect(self, cell: Cell, intake: Intake, ticket: int) -> None:
@@ -93,7 +102,8 @@ class Arrivals:
             raise errors.ProtocolError("a receive needs a dense layout and a rising ticket")
         self._last_ticket = ticket
         parcels, failure = self._early.pop(ticket, []), self._cancelled.pop(ticket, None)
-        self._take_back()
+        self._early_bytes -= _size_of(parcels) - self._take_back()
+        self._overflow.update(self._overflow_bytes)
         if cell.failure:
             return
         cell.ticket = ticket
@@ -106,6 +116,8 @@ class Arrivals:
         failure = failure or self._lost_sources.get(intake.source)
         if failure and ticket in self._awaited:
             self._fail(ticket, failure)
+        if ticket in self._awaited:
+            self._overflow.release(intake.source, self._overflow_bytes)
 
     def arrive(self, parcel: Parcel) -> None:
         ticket = parcel.ticket
@@ -135,15 +147,22 @@ class Arrivals:
         elif cancel.ticket in self._awaited:
             self._fail(cancel.ticket, cancel.failure)
 
-    def give_back_room(self) -> None:
-        self._queue.change(self._early_bytes - self._reserved_bytes)
-        self._reserved_bytes = self._early_bytes
+    def tick(self, *, is_still: bool) -> None:
+        """`is_still` is for a session that neither runs nor waits its turn for room."""
+        if self._overflow_bytes:
+            gives_up = self._overflow.gives_up(is_still=is_still)
+            if self._reserve(self._early_bytes, is_last_chance=gives_up):
+                self._hand_over_all()
+            elif gives_up:
+                self._refuse_latest(self._reserved_bytes, "the site's")
+        self._give_back_room()
+        self._overflow.update(self._overflow_bytes)
 
     def clear(self) -> None:
         for kept in (self._awaited, self._early, self._cancelled, self._lost_sources, self._marks):
             kept.clear()
         self._early_bytes = self._handed_bytes = 0
-        self.give_back_room()
+        self._give_back_room()
 
     def mark(self, request: int) -> None:
         self._marks.append((self._last_ticket, request))
@@ -217,18 +236,38 @@ class Arrivals:
             raise errors.ProtocolError("too many tensors were sent ahead of their receives")
         size_bytes = len(parcel.data)
         room_bytes = max(self._heap.quota_left_bytes, -self._handed_bytes) + CREDIT_BYTES
-        if self._early_bytes + size_bytes > room_bytes:
+        if (early_bytes := self._early_bytes + size_bytes) > room_bytes:
             self._refuse(parcel, "the session's")
-        elif not self._reserve(self._early_bytes + size_bytes):
-            self._refuse(parcel, "the site's")
-        else:
-            # A copy, so that it keeps no larger buffer alive than it is charged for.
-            data = memoryview(bytes(parcel.data))
-            self._early.setdefault(parcel.ticket, kept).append(replace(parcel, data=data))
-            self._early_bytes += size_bytes
-            self._peak_bytes = max(self._peak_bytes, self._early_bytes)
-            if parcel.ticket == self._next_ticket:
-                self._hand_over(size_bytes)
+            return
+        had_overflow = bool(self._overflow_bytes)
+        has_room = not size_bytes or self._reserve(early_bytes)
+        if not (has_room or self._overflow.admits(early_bytes - self._reserved_bytes)):
+            has_room = self._reserve(early_bytes, is_last_chance=True)
+            if not has_room:
+                self._refuse(parcel, "the site's")
+                return
+        # A copy, so that it keeps no larger buffer alive than it is charged for.
+        data = memoryview(bytes(parcel.data))
+        self._early.setdefault(parcel.ticket, kept).append(replace(parcel, data=data))
+        self._early_bytes = early_bytes
+        self._peak_bytes = max(self._peak_bytes, early_bytes)
+        if not has_room:
+            self._hold(parcel.source)
+        elif had_overflow:
+            self._hand_over_all()
+        elif parcel.ticket == self._next_ticket:
+            self._hand_over(size_bytes)
+
+    def _hold(self, source: str) -> None:
+        """Unless it owes a value that has its room, without which the session may not go on."""
+        owing = (each.intake.source for each in self._awaited.values())
+        if not self._overflow.holds(source) and source not in owing:
+            self._overflow.hold(source, self._overflow_bytes)
+
+    def _hand_over_all(self) -> None:
+        """As far as the ledger has them."""
+        size_bytes = _size_of(self._early.get(self._next_ticket, [])) - self._handed_bytes
+        self._hand_over(min(size_bytes, self._reserved_bytes))
 
     def _hand_over(self, size_bytes: int) -> None:
         self._early_bytes -= size_bytes
@@ -237,35 +276,43 @@ class Arrivals:
         self._heap.other_bytes += size_bytes
         self._heap.reservation.absorb(size_bytes)
 
-    def _take_back(self) -> None:
-        self._heap.other_bytes -= self._handed_bytes
-        self._handed_bytes = 0
+    def _take_back(self) -> int:
+        size_bytes, self._handed_bytes = self._handed_bytes, 0
+        self._heap.other_bytes -= size_bytes
+        return size_bytes
 
-    def _reserve(self, size_bytes: int) -> bool:
+    def _give_back_room(self) -> None:
+        spare_bytes = max(self._reserved_bytes - self._early_bytes, 0)
+        self._queue.change(-spare_bytes)
+        self._reserved_bytes -= spare_bytes
+
+    def _reserve(self, size_bytes: int, *, is_last_chance: bool = False) -> bool:
+        """Parcels that can wait leave room for neighbours' small steps."""
         if size_bytes <= self._reserved_bytes:
             return True
+        spare_bytes = 0 if is_last_chance else self._queue.small_bytes
         for wanted_bytes in (size_bytes + self._queue.step_bytes, size_bytes):
-            if self._queue.take_at_once(wanted_bytes - self._reserved_bytes):
+            if self._queue.take_at_once(wanted_bytes - self._reserved_bytes, spare_bytes):
                 self._reserved_bytes = wanted_bytes
                 return True
         return False
 
     def _give_way(self, quota_left_bytes: int) -> None:
-        most_bytes = quota_left_bytes + CREDIT_BYTES
-        if self._early_bytes <= most_bytes:
-            return
+        if self._early_bytes > (most_bytes := quota_left_bytes + CREDIT_BYTES):
+            self._refuse_latest(most_bytes, "the session's")
+            self._give_back_room()
+
+    def _refuse_latest(self, most_bytes: int, whose: str) -> None:
         for ticket in sorted(self._early, reverse=True):
             if self._early_bytes <= most_bytes:
                 break
             if ticket != self._next_ticket and _size_of(self._early[ticket]):
-                self._refuse(self._early[ticket][0], "the session's")
-        self.give_back_room()
+                self._refuse(self._early[ticket][0], whose)
 
     def _refuse(self, parcel: Parcel, whose: str) -> None:
         if parcel.ticket == self._next_ticket:
-            self._take_back()
-        else:
-            self._early_bytes -= _size_of(self._early.get(parcel.ticket, []))
+            self._early_bytes += self._take_back()
+        self._early_bytes -= _size_of(self._early.get(parcel.ticket, []))
         failure = Failure.of(
             errors.QuotaExceeded,
             f"tensors sent ahead of their use would pass {whose} memory quota at "

@@ -24,6 +24,7 @@ from farpoint.site.executor.host import Host
 from farpoint.site.executor.interpreter import Awaited, Interpreter, SessionEnded
 from farpoint.site.executor.meter import Cause, Meter
 from farpoint.site.executor.opened_datasets import Reading
+from farpoint.site.executor.overflow import Overflow
 from farpoint.site.executor.plans import Landing, Plan, build_plan
 from farpoint.site.executor.program import Fused, Intake, Item, Spread
 from farpoint.site.executor.read_ahead import ReadAhead
@@ -85,8 +86,9 @@ class Session:
         self._host = host
         config = host.config
         self.heap = Heap(config.name, host.room, config.session_memory_bytes)
-        self.arrivals = Arrivals(self.heap, config.name, host.room, self._fail)
         self.replies = Replies(host, begin)
+        overflow = Overflow(host, self.stream, self.replies)
+        self.arrivals = Arrivals(self.heap, config.name, host.room, overflow, self._fail)
         self.replies.add(Welcome(site_build(), self.heap.quota_bytes))
         self._interpreter = Interpreter(host, self.heap, begin.threads, self._fail)
         policy = (host.grants, host.budgets, host.audit)
@@ -111,6 +113,8 @@ class Session:
         self._refusal: Failure | None = None
         self._is_refusal_reported = False
         self._slice_end = 0.0
+        self._has_run = False
+        """Since the last tick."""
         self._steps = self._run_stream()
         self.can_go_on: Wait = self._has_batches
 
@@ -152,7 +156,7 @@ class Session:
 
     def run(self, slice_end: float) -> None:
         """Execute until that time, or until the stream must wait."""
-        self._slice_end, self._cause = slice_end, None
+        self._slice_end, self._cause, self._has_run = slice_end, None, True
         self.requests.revocations.begin_turn(self._replay_frame)
         self.requests.withdrawn.look(self._replay_frame.values())
         try:
@@ -183,8 +187,9 @@ class Session:
         )
         self.requests.withdrawn.report()
         self.requests.tick(now)
-        self.arrivals.give_back_room()
         is_busy = is_running or self.requests.is_on_disk or self.meter.cause == "core"
+        has_run, self._has_run = self._has_run, False
+        self.arrivals.tick(is_still=not (is_busy or has_run or self.heap.reservation.is_waiting))
         self.heap.reservation.tick(self.heap.asked_bytes if is_busy else None, self.backlog_since)
         self.report(force=True)
 

@@ -27,7 +27,7 @@ BUSY_PATIENCE_S = 25.0
 """While others work, since what they hold may belong to a long step."""
 _DROP_S = PATIENCE_S / 2
 _REFUSAL_GAP_S = 2 * TICK_S
-_REFUSAL_STANDS_S = 5.0
+REFUSAL_STANDS_S = 5.0
 """A refused session's next operations do not each wait again."""
 _STEP_BYTES_MAX = 8 * MIB
 _UNKNOWN_GROWTH = 16
@@ -91,10 +91,10 @@ class RoomQueue:
         ledger.returnable[slot] += returnable_bytes
         return True
 
-    def take_at_once(self, size_bytes: int) -> bool:
+    def take_at_once(self, size_bytes: int, spare_bytes: int = 0) -> bool:
         """For bytes that are here already and cannot wait. They may overdraw others' claims."""
         self.ledger.reserved[self.slot] += size_bytes
-        if self.attainable_bytes < 0:
+        if self.attainable_bytes < spare_bytes:
             self.ledger.reserved[self.slot] -= size_bytes
             return False
         return True
@@ -227,7 +227,7 @@ class Reservation:
             return True
         lacking_bytes = self.shortfall_bytes - queue.attainable_bytes
         is_hopeless = used_bytes + size_bytes > queue.ledger.limit_bytes
-        is_refused = is_optional or is_hopeless or now - self._refused_at < _REFUSAL_STANDS_S
+        is_refused = is_optional or is_hopeless or now - self._refused_at < REFUSAL_STANDS_S
         if lacking_bytes > 0 and is_refused:
             return False
         self.is_waiting, self._stuck_since, self._least_lacking_bytes = True, now, lacking_bytes
