@@ -20,3 +20,8 @@ A save now reads a span of up to 256 MiB whole. It copies a larger one part by p
 
 **Not done.** Other sums and means are not cut, since a column's order of additions depends on its place among its neighbours.
 The script for the permuted mean gets the refusal, which it accepts.
+
+**Reductions over the records and the innermost axis.** A tester of the core found, with `slow.py`, that `sum((2, 0))` and `amax((2, 0))` of
+80 MB under a quota of 32 MiB ran for minutes on a busy machine. The reads were bounded, but came a page at a time: 58 passes and 21 s for
+2,000 by 100 by 100 numbers. These were thought to read straight through. On a dense operand they now run on bands too, and 2,000 by 100 by
+101 numbers take 27 passes and 6 to 9 s. `tests/system/test_paged_runs.py` shows it, and compares the bits.

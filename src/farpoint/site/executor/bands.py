@@ -1,8 +1,9 @@
 """Reductions of a paged operand that would read all of it again for every few outputs.
 
-`x.std(0)` walks down one column after another, and `x.mean(0)` down 128 bytes of them. No output
-depends on another column's values. So they run on a band of columns at a time, copied into memory,
-wherever the cut leaves the order of the arithmetic, and with it the bits, as they were.
+`x.std(0)` walks down one column after another, and `x.mean(0)` down 128 bytes of them. A sum over
+axes 0 and 2 takes one run of each record. No output depends on another column's values. So they run
+on a band of columns at a time, copied into memory, wherever the cut leaves the order of the
+arithmetic, and with it the bits, as they were.
 """
 
 import itertools
@@ -26,6 +27,8 @@ _BY_COLUMN = (
 _BY_GROUPS = ("sum", "mean")
 """They add whole groups of columns in one order, and the columns left at the end in another."""
 _GROUP_COLUMNS = 32
+_BY_RUNS = (*_BY_COLUMN, *_BY_GROUPS, "amax", "amin")
+"""With the innermost axis reduced, they take one run of it after another for each output."""
 
 
 class Bands(NamedTuple):
@@ -66,7 +69,7 @@ class Bands(NamedTuple):
 def bands_of(kernel: Kernel, scalars: Sequence[object], room_bytes: int) -> Bands | None:
     """None unless the call is such a reduction, and few enough bands fit in that room."""
     packet, (operand, *others) = kernel.operation.packet, kernel.operands
-    if packet not in (*_BY_COLUMN, *_BY_GROUPS) or others or kernel.written or not kernel.results:
+    if packet not in _BY_RUNS or others or kernel.written or not kernel.results:
         return None
     dim = kernel.arguments([0], scalars).get("dim")
     if not (named := [dim] if isinstance(dim, int) else dim) or operand.is_signed:
@@ -76,17 +79,30 @@ def bands_of(kernel: Kernel, scalars: Sequence[object], room_bytes: int) -> Band
     if reduced == (0,) and operand.is_contiguous() and pages_bytes <= room_bytes:
         # The pager can keep a piece of every row.
         return None
-    if packet in _BY_GROUPS:
+    is_plain_float = operand.dtype == kernel.results[0].dtype in ("float32", "float64")
+    axes = [axis for axis, size in enumerate(operand.shape) if size > 1]
+    axes.sort(key=operand.stride.__getitem__)
+    # Expanded axes have no order to keep.
+    if not axes or not operand.stride[axes[0]] or (packet in _BY_GROUPS and not is_plain_float):
+        return None
+    if axes[0] in reduced:
+        # With no reduced axis outside a kept one, it reads straight through. A copy that closed
+        # an operand's gaps would join its runs.
+        is_straight = set(axes[: len(set(axes) & set(reduced))]) <= set(reduced)
+        if is_straight or not operand.is_dense:
+            return None
+    elif packet in _BY_GROUPS:
         return _of_a_table(kernel, reduced, kernel.results[0], room_bytes)
-    return _along_an_axis(kernel, reduced, room_bytes)
+    elif packet not in _BY_COLUMN:
+        return None
+    return _along_an_axis(kernel, reduced, axes, room_bytes)
 
 
 def _of_a_table(
     kernel: Kernel, reduced: tuple[int, ...], result: Layout, room_bytes: int
 ) -> Bands | None:
     operand = kernel.operands[0]
-    is_table = reduced == tuple(range(len(reduced))) and operand.is_contiguous()
-    if not (is_table and operand.dtype == result.dtype in ("float32", "float64")):
+    if not (reduced == tuple(range(len(reduced))) and operand.is_contiguous()):
         return None
     rows, columns = operand.elements // result.elements, result.elements
     # Threads share a band's columns, and the last must get a whole group before what is left.
@@ -98,13 +114,11 @@ def _of_a_table(
     return Bands(kernel, (rows, columns), (0,), 1, [*(unit * each for each in cuts[:-1]), columns])
 
 
-def _along_an_axis(kernel: Kernel, reduced: tuple[int, ...], room_bytes: int) -> Bands | None:
+def _along_an_axis(
+    kernel: Kernel, reduced: tuple[int, ...], axes: list[int], room_bytes: int
+) -> Bands | None:
+    """`axes` are those longer than 1, the innermost first."""
     operand = kernel.operands[0]
-    axes = [axis for axis, size in enumerate(operand.shape) if size > 1]
-    axes.sort(key=operand.stride.__getitem__)
-    # Along the innermost axis it reads straight through. Expanded axes have no order to keep.
-    if not axes or axes[0] in reduced or not operand.stride[axes[0]]:
-        return None
     for axis in reversed([each for each in axes if each not in reduced]):
         size = operand.shape[axis]
         widest = room_bytes // (operand.elements // size * operand.item_bytes)
