@@ -9,6 +9,7 @@ import gc
 import logging
 import os
 import pickle
+import select
 import signal
 import socket
 import sys
@@ -17,7 +18,7 @@ import msgspec
 import torch
 
 from farpoint.config import SiteConfig
-from farpoint.site import logs, orders
+from farpoint.site import logs, orders, survivors
 from farpoint.site.executor import process, sum_overseer, sum_process, warm_up
 from farpoint.site.kernels import trials
 from farpoint.wire.limits import MIB
@@ -69,6 +70,11 @@ def main() -> None:
     requests = socket.socket(fileno=from_door)
     trials.use(socket.socket(fileno=to_trials))
     config = pickle.loads(requests.recv(MIB))
+    survivors.enlist(config.run_dir)
+    # Requests can still be read after the door has gone, and the next may have started by now.
+    (hang_up := select.poll()).register(requests, select.POLLRDHUP)
+    if hang_up.poll(0):
+        os._exit(0)
     warm_up.run()
     # The collector would otherwise copy every page of PyTorch's objects into each executor.
     gc.freeze()
