@@ -84,7 +84,8 @@ class Session:
             if answer.failure and not any(earlier.failure for earlier in answers[:-1]):
                 future.settle(answer.failure, lambda: None)
             elif len(answers) == len(places) and not any(each.failure for each in answers):
-                future.settle(None, lambda: None)
+                # A site that had answered may have been lost with a tensor still on its way.
+                future.settle(self._courier.unseen_loss(), lambda: None)
 
         if loss := self._courier.unseen_loss():
             future.fail(loss)

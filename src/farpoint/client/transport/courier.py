@@ -300,7 +300,10 @@ class Courier:
             stream.flush()
 
     def failed(self, site: str, failure: Failure) -> None:
-        if len(self._unseen) < _UNSEEN_MAX:
+        if any(failure.origin == loss.origin for _, loss in self._losses):
+            # It has cancelled a receive there. It is on record already, unless it has been seen.
+            self._idle_losses.discard(failure.origin)
+        elif len(self._unseen) < _UNSEEN_MAX:
             self._unseen.setdefault(failure.origin, (site, failure))
 
     def undelivered(self, source: Stream, report: Undelivered) -> None:
