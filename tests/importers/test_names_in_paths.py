@@ -320,6 +320,7 @@ def test_a_record_s_files_may_differ_in_their_protocols(imported, scans, names):
         "p/1/ct p/2/mask_1",
         "001/001_1_ct 001/001_2_mask",
         "p/screening/ct p/2/mask",
+        "p02/screening/ct p02/2/mask",
         "p/ct p/followup/mask",
         "p/month6/ct p/mask",
         "sub-1/sub-1_visit-spring_ct sub-1/sub-1_visit-autumn_mask",

@@ -208,9 +208,7 @@ def _clash(member: Member, scan: Member) -> tuple[str, str] | None:
     both = (member, scan)
     names = _tokens(member, scan), _tokens(scan, member)
     asked = [_asked(each) for each in both]
-    # Neither the record's own number nor those of a series' folders stand for a word.
-    record = path_words.words_of(path_words.tokens_of(" ".join(member.inside.parts[:1])))
-    no_labels = [_all_words(e, e) if e.study else record for e in both]
+    no_labels = list(map(_no_labels, both))
     if member.is_mask:
         own, other = map(path_words.marks_of, names, no_labels)
         return path_words.clash(own, other, asked[0], ())
@@ -220,6 +218,12 @@ def _clash(member: Member, scan: Member) -> tuple[str, str] | None:
         # Exports number the folders of their series.
         own, other = (each._replace(numbers=[], labels=[]) for each in (own, other))
     return path_words.clash(own, other, *asked)
+
+
+def _no_labels(member: Member) -> list[str]:
+    """Neither the record's own number nor those of a series' folders stand for a word."""
+    record, *names = (re.findall("[0-9]+", each) for each in member.inside.parts or ("",))
+    return path_words.words_of([e for e in itertools.chain(*names) if member.study or e in record])
 
 
 def _asked(member: Member) -> list[str]:
