@@ -16,3 +16,6 @@ the note is lost too, the copy stops a start and counts as a failed disk, so tha
 to contents, but a name that changes with each commit makes `cp -a` of a running store fail. What a running site remembers does not help a start.
 
 **Cost.** A commit syncs two files in each folder, where it synced one.
+
+**The rerun.** With seed 313 no save failed for a damaged start, but one steward's command did, because a copy was removed in the middle of
+its commit. Such a change, which has been taken back, is now tried once more. `tests/catalogue/test_mirrors.py` shows it.

@@ -192,3 +192,20 @@ def test_a_later_format_is_refused(folders):
     file_in(folders[0]).rename(folders[0] / "catalogue" / "format-2.log")
     with pytest.raises(SetupError, match="upgrade Farpoint"):
         Embedded(folders).get("x")
+
+
+@pytest.mark.parametrize("call", ["reserve", "write", "sync"])
+def test_a_copy_that_is_removed_during_a_change_does_not_fail_it(folders, monkeypatch, call):
+    def removing(mirror, *given):
+        monkeypatch.undo()
+        mirror.path.unlink()
+        getattr(mirror, call)(*given)
+
+    def add_one(transaction):
+        transaction.put("x", transaction.get("x") + b"1")
+
+    put(catalogue := Embedded(folders), "x", b"1")
+    for act in (lambda: catalogue.make_room(1), lambda: catalogue.update(add_one)):
+        monkeypatch.setattr(mirror_module.Mirror, call, removing)
+        act()
+    assert [Embedded([folder]).get("x") for folder in folders] == [b"11"] * 3

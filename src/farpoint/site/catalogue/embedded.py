@@ -141,6 +141,12 @@ class Embedded:
         urgent: bool = False,
         overtakes: bool = False,
     ) -> T:
+        attempt = partial(self._update, change, any_copy, urgent, overtakes)
+        return attempt() if any_copy or urgent else _again_if_removed(attempt)
+
+    def _update(
+        self, change: Callable[[Transaction], T], any_copy: bool, urgent: bool, overtakes: bool
+    ) -> T:
         with contextlib.ExitStack() as stack:
             try:
                 failures = stack.enter_context(self._writers_turn(overtakes))
@@ -159,6 +165,9 @@ class Embedded:
             return result
 
     def make_room(self, size_bytes: int) -> None:
+        _again_if_removed(partial(self._make_room, size_bytes))
+
+    def _make_room(self, size_bytes: int) -> None:
         with self._writers_turn() as failures:
             if self._catch_up(failures):
                 self._commit({}, failures, any_copy=False, urgent=False, starts_epoch=True)
@@ -432,6 +441,16 @@ class Embedded:
                 f"({error.strerror}): the steward must free space, mend that disk, or "
                 "correct `stores`"
             ) from error
+
+
+def _again_if_removed(attempt: Callable[[], T]) -> T:
+    """A copy that went in the middle of a turn is rewritten at the start of the next."""
+    try:
+        return attempt()
+    except OperationFailed as error:
+        if not isinstance(error.__cause__, FileNotFoundError):
+            raise
+    return attempt()
 
 
 def _read_through(folder: Path) -> None:

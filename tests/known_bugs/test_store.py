@@ -1,0 +1,31 @@
+"""Open bugs of the store."""
+
+import shutil
+
+import pytest
+import torch
+
+from farpoint.site import locks
+from tests.steward.helpers import steward_in
+from tests.steward.test_folders import released_site, start
+from tests.steward.test_stopped_holders import frozen_in, in_a_process
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, reason="only the switches can do without the catalogue's lock")
+def test_a_save_passes_a_frozen_writer_of_the_catalogue(tmp_path, monkeypatch):
+    monkeypatch.setattr(locks, "STILL_S_MAX", 1)
+    in_a_process(lambda: steward_in(tmp_path).block("earlier"))
+    with frozen_in(monkeypatch, "/catalogue/", lambda: steward_in(tmp_path).block("eve")):
+        steward_in(tmp_path).store.save("d", {"x": torch.ones(2)}, owner="ada")
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, reason="a commit that the log missed looks the same")
+def test_the_first_start_believes_no_unsigned_name_that_was_copied_into_every_store(tmp_path):
+    ours, alone = (released_site(tmp_path / name, "format 2") for name in ("ours", "alone"))
+    theirs = released_site(tmp_path / "theirs", "format 1")
+    for store in ours.stores:
+        shutil.copytree(theirs.stores[0], store, dirs_exist_ok=True)
+    found, expected = ([each.name for each in start(site).store.list()] for site in (ours, alone))
+    assert found == expected
