@@ -9,15 +9,14 @@ cached.
 Casts are now made under `enable_grad`, shared by threads, and not cached in inference mode. A moved view counts as a view, and a
 moved leaf as a leaf. A module that moves inside a block drops its casts, which had stayed at the old device or blocked the move.
 
-Tests: `test_autocast.py`. Costs: a weak reference for each upload of a view.
+Tests: `test_autocast.py`. Costs: a weak reference for each upload of a view. A view that is moved with `copy=True` cannot be told
+from one moved without, so it counts as a view too.
 
-## Copies, repeated moves and fetched views
+## Copies, repeated moves and fetched views (open; a fix was undone)
 
-Found by the author, while reading; they had an expected failure and no script. `_to_copy` gets the same arguments with and without
-`copy=True`, so for float32 views and tensors that need a gradient the caller's instruction is read. A copy is then no view, and a
-copy of a leaf is cast at each use. Moves of one leaf that are certainly no copies share a cast at each device, unless they have
-hooks. A fetched view is made a real view, since the CPU's cache is in C++.
+Found by the author, while reading. These are cast another number of times than on the CPU, which changes the last bits of gradients.
 
-Open: where `copy` is a variable, comes by position or is in `**options`, nothing shows its value, and the call is treated as before.
-Wrapping `Tensor.to` would show it, but changes the function that modes and subclasses look up. Moves of a leaf to several devices
-have a cast each: sharing one would send gradients from site to site. Raising would refuse ordinary programs over their last bits.
+A try read the caller's bytecode to learn `copy`, and cast a leaf's first move in place of its later ones. A tester of the pointers
+showed with `pointers-autocast_swaps_a_move_for_an_earlier_one.py` that a later move then had no gradient, skipped its hooks, and
+could compute with old weights. Wrong values are worse than other last bits, so all of it was undone, the reading of bytecode too.
+`test_autocast.py` holds those cases, and `tests/known_bugs/test_pointers.py` what is open.

@@ -1,20 +1,22 @@
-# A reference to a buffer went stale when its module moved
+# A reference to a buffer goes stale when its module moves (open; a fix was undone)
 
-Found by the author, while reading; it had expected failures and no script. `mean = norm.running_mean` kept its first values after
-`norm.to(site)` had trained, and modules that left a site one by one stopped sharing a buffer.
+Found by the author, while reading. `mean = norm.running_mean` keeps its first values after `norm.to(site)` has trained, and modules
+that leave a site one by one stop sharing a buffer. A GPU does the same.
 
-**From the CPU** a buffer cannot become a pointer, since one tensor of class weights may serve at every site and here. It now takes a
-class whose `__torch_function__` checks it first. A copy may differ if PyTorch has counted a write to it, if its `data` was taken, or
-if its name begins with `running_`, since normalisation's writes are not counted. Only then is the site asked for a yes or no, and
-a no, or no answer, raises. Writes to the reference go to the copies. A first try refused class weights after the session, because
-`load_state_dict` had written the same values to their copy. So loading compares at once.
+**The try.** A buffer that was left on the CPU took a class whose `__torch_function__` passed writes on to its copies, and raised once
+a copy might have other values. Pointers to running statistics followed their module, and later moves of a pointer got its first copy.
 
-**From a site** running statistics, and buffers that have changed since one move brought them, keep their identity as parameters do.
-The others are copied, and later moves of the same buffer get the first copy.
+**Why it was undone.** A tester of the pointers found that it did more harm than the bug:
 
-Open: a pointer to one of those others does not follow. Making it follow takes a constant away from the modules that stay, as when
-a mean computed at one site is given to a module for each. Watching it would take it off every path that knows a pointer by its
-exact type. A write through NumPy or `data` to a reference on the CPU is not passed on, like any write to an alias from before a move.
+- `pointers-move_gives_a_module_another_ones_buffer.py`: a module that moved second lost its own values, since PyTorch counts neither
+  writes through `data` nor those of normalisation. Models with one state from a site shared their statistics but not their weights.
+- `pointers-unchanged_constants_now_raise.py`: a constant raised in a loader's workers, and after the session, once anything had read
+  its copy's `data`.
+- `pointers-left_buffers_still_differ_in_silence.py`: writes through `data`, slices and NumPy, and reads such as `torch.tensor`, pass
+  by `__torch_function__`, so the bug was still there.
+- `pointers-threads_that_move_one_buffer_lose_its_watch.py`: changing the class raced between threads.
 
-Tests: `test_buffers.py`. Costs: a buffer that is held outside its moved module is slower to use and has another `type`, and
-`load_state_dict` waits once for each such buffer. A fetched buffer is hashed once.
+0.2.0 was right in the first two. No count or hook sees every write, so doubt must either raise for constants or stay silent. Moves are
+again as in 0.2.0, and the last two scripts still show its difference: now their controls do too.
+
+Tests: `test_buffers.py` holds the regressions, and `tests/known_bugs/test_pointers.py` what is open.

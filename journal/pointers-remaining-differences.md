@@ -19,7 +19,7 @@ None of these had a script.
 
 Tests: `test_libraries.py`, `test_generators.py`, `test_moves.py`, `test_autocast.py`.
 
-## Fixed later
+## Tried again later
 
 See `pointers-default-generator.md`, `pointers-buffers-left-behind.md`, `pointers-cpu-branches.md` and `pointers-autocast-cache.md`.
 Each also says what is still open, in `tests/known_bugs/test_pointers.py`, and why.

@@ -1,6 +1,6 @@
 """Where a program on pointers still differs from the CPU in silence."""
 
-import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -15,34 +15,57 @@ def differs(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-@differs("a thread that is woken by other means may be driving a site of its own")
-def test_fork_rng_undoes_the_draws_of_a_thread_that_a_barrier_wakes(session):
+@differs("a thread that lives on may be driving a site of its own")
+def test_fork_rng_undoes_the_draws_of_a_pool_that_outlives_it(session):
     def program(device):
-        turn, drawn = threading.Barrier(2, timeout=60), []
-
-        def work():
-            for _ in range(2):
-                turn.wait()
-                drawn.append(torch.rand(2, device=device))
-                turn.wait()
-
-        threading.Thread(target=work).start()
-        for _ in range(2):
+        with ThreadPoolExecutor(1) as pool:
             with torch.random.fork_rng():
-                turn.wait()
-                turn.wait()
-        return drawn
+                pool.submit(torch.rand, 2, device=device).result()
+            return torch.rand(2, device=device)
 
     assert_matches(program, session)
 
 
-@differs("a pointer that has not changed yet may be a constant, which modules at its site need")
-def test_a_pointer_that_the_program_made_follows_the_module_whose_buffer_it_is(session):
+@differs("a state covers the draws of the thread that took it")
+@pytest.mark.parametrize("form", ["taken in a pool", "bytes alone", "seeded"])
+def test_going_back_undoes_the_draws_of_another_thread(session, form):
     def program(device):
-        model, count = nn.Module(), torch.zeros(1, device=device)
-        model.register_buffer("count", count)
-        model.cpu().count += 1
-        return count
+        with ThreadPoolExecutor(1) as pool:
+            if form == "taken in a pool":
+                state = pool.submit(torch.get_rng_state).result()
+                torch.rand(2, device=device)
+                pool.submit(torch.set_rng_state, state).result()
+            else:
+                state = torch.tensor(torch.get_rng_state().tolist(), dtype=torch.uint8)
+                pool.submit(torch.rand, 2, device=device).result()
+                if form == "seeded":
+                    torch.default_generator.manual_seed(torch.initial_seed())
+                else:
+                    torch.set_rng_state(state)
+            return torch.rand(2, device=device)
+
+    assert_matches(program, session)
+
+
+@differs("a move copies, and not every write to the original can be seen")
+@pytest.mark.parametrize("form", ["in place", "through data", "to a slice"])
+def test_a_write_to_a_reference_to_a_buffer_reaches_its_module(session, form):
+    def program(device):
+        weight = torch.ones(3)
+        loss = nn.CrossEntropyLoss(weight).to(device)
+        {"in place": weight, "through data": weight.data, "to a slice": weight[1:]}[form].mul_(2)
+        return loss.weight
+
+    assert_matches(program, session)
+
+
+@differs("a buffer may have been given to modules at several sites, so it cannot follow one")
+def test_a_reference_to_a_buffer_follows_its_module(session):
+    def program(device):
+        norm = nn.BatchNorm1d(4)
+        mean = norm.running_mean
+        norm.to(device)(torch.randn(3, 4).to(device))
+        return mean
 
     assert_matches(program, session)
 
@@ -56,12 +79,36 @@ def test_any_code_that_tests_for_the_cpu_takes_that_branch(session):
     assert_matches(program, session)
 
 
-@differs("PyTorch does not pass `copy` on, and here the call does not show its value")
-def test_a_view_that_is_copied_by_a_variable_is_cast_as_often_as_on_the_cpu(session):
-    def program(device, copy=True):
-        leaf = torch.randn(8, 8).t().to(device, copy=copy).requires_grad_()
+@differs("the number of casts differs, and so the precision in which gradients are added")
+@pytest.mark.parametrize("form", ["copied view", "moved for each use", "fetched view"])
+def test_a_moved_weight_is_cast_as_often_as_on_the_cpu(session, form):
+    def program(device):
+        leaf = torch.randn(8, 8)
+        if form == "copied view":
+            leaf = leaf.t().to(device, copy=True)
+        elif form == "fetched view":
+            leaf = leaf.to(device).t().cpu()
+        leaf.requires_grad_()
+        uses = [leaf.to(device) if form == "moved for each use" else leaf for _ in range(3)]
         with torch.autocast("cpu"):
-            product = leaf @ leaf @ leaf
+            product = uses[0] @ uses[1] @ uses[2]
         return torch.autograd.grad(product.float().square().sum(), leaf)
+
+    assert_matches(program, session)
+
+
+@differs("whether it was written at the first site between the two moves is not known")
+@pytest.mark.parametrize("is_fetched", [False, True])
+def test_modules_that_leave_a_site_one_by_one_go_on_sharing_a_buffer(session, is_fetched):
+    def program(device):
+        stays_here = is_fetched or device.type == "cpu"
+        last = "cpu" if stays_here else session.sites["site-01"].device
+        one, other = nn.BatchNorm1d(4), nn.BatchNorm1d(4)
+        other.running_mean = one.running_mean
+        for target in (device, last):
+            one.to(target)
+            other.to(target)
+        one(torch.randn(3, 4).to(last))
+        return other.running_mean
 
     assert_matches(program, session)

@@ -162,41 +162,29 @@ def test_a_moved_tensor_is_cast_as_often_as_on_the_cpu(session, matches, form):
     matches(program)
 
 
-USES = {
-    "copied view": lambda x, at: [x.t().to(at, copy=True).requires_grad_()] * 3,
-    "copied view, not last": lambda x, at: (
-        [x.t().to(at, copy=True, dtype=None).requires_grad_()] * 3
-    ),
-    "uncopied view": lambda x, at: [x.t().to(at, copy=False).requires_grad_()] * 3,
-    "fetched view": lambda x, at: [x.to(at).t().cpu().requires_grad_()] * 3,
-    "copied leaf": lambda x, at: [x.requires_grad_().to(at, copy=True)] * 3,
-    "moved for each use": lambda x, at: [x.requires_grad_().to(at) for _ in range(3)],
-    "copied for each use": lambda x, at: [x.requires_grad_().to(at, copy=True) for _ in range(3)],
-    "copied by position": lambda x, at: [
-        x.requires_grad_().to(at, None, False, True) for _ in "abc"
-    ],
-}
-
-
-@pytest.mark.parametrize("form", USES)
-def test_moves_and_copies_are_cast_as_often_as_on_the_cpu(matches, form):
+def test_each_move_of_a_leaf_has_its_own_gradient_and_hooks(matches):
     def program(device):
-        given = torch.randn(8, 8)
-        uses = USES[form](given, device)
+        leaf, x = torch.ones(2, 2, requires_grad=True), torch.ones(2, 2, device=device)
         with torch.autocast("cpu"):
-            product = uses[0] @ uses[1] @ uses[2]
-        leaf = given if given.requires_grad else uses[0]
-        return torch.autograd.grad(product.float().square().sum(), leaf)
+            x @ leaf.to(device)
+            moved = leaf.to(device)
+            loss = (x @ moved).sum()
+        own = torch.autograd.grad(loss, moved, retain_graph=True, materialize_grads=True)
+        moved.register_hook(torch.neg)
+        return own, torch.autograd.grad(loss, leaf)
 
     matches(program)
 
 
-def test_a_fetched_view_is_written_to_as_any_view(matches):
+def test_a_fresh_move_of_a_leaf_has_its_present_values(matches):
     def program(device):
+        leaf, x = torch.ones(2, 2, requires_grad=True), torch.ones(2, 2, device=device)
+        earlier = leaf.to(device)
         with torch.no_grad():
-            fetched = torch.randn(4, 4).to(device).t().cpu()
-        weight = torch.randn(4, requires_grad=True)
-        return fetched.add_(1), torch.autograd.grad((fetched * weight).sum(), weight)
+            leaf.mul_(3)
+        with torch.autocast("cpu"):
+            x @ earlier
+            return x @ leaf.to(device)
 
     matches(program)
 

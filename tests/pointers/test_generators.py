@@ -1,12 +1,8 @@
 """Whatever saves and restores the CPU's generator does so for the sites."""
 
-import contextlib
 import copy
 import io
-import queue
-import threading
 from concurrent.futures import ThreadPoolExecutor
-from multiprocessing.pool import ThreadPool
 
 import monai
 import pytest
@@ -24,23 +20,6 @@ def seeded(seed, count=2):
 
 def draw(site, count=2):
     return torch.rand(count, device=site.device).tolist()
-
-
-@contextlib.contextmanager
-def driver(site, count):
-    """A thread that draws at each of `count` turns, and takes no work from anybody."""
-    turn, drawn = threading.Barrier(2, timeout=60), []
-
-    def drive():
-        for _ in range(count):
-            turn.wait()
-            drawn.extend(draw(site))
-            turn.wait()
-
-    thread = threading.Thread(target=drive)
-    thread.start()
-    yield lambda: (turn.wait(), turn.wait()), drawn
-    thread.join()
 
 
 def through_a_file(state):
@@ -166,7 +145,8 @@ def test_the_default_generator_covers_the_sites(matches, way):
     matches(program)
 
 
-def test_a_monai_loader_rewinds_the_sites_but_spares_their_own_seeds(session):
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_monai_loader_rewinds_the_sites_but_spares_their_own_seeds(session, is_resumed):
     common, dialled, undialled = session.sites.values()
     torch.manual_seed(3)
     dialled.manual_seed(100)
@@ -174,82 +154,62 @@ def test_a_monai_loader_rewinds_the_sites_but_spares_their_own_seeds(session):
     draw(common), draw(dialled)
     with torch.random.fork_rng([common.device.index], device_type=common.device.type):
         torch.manual_seed(0)
+    if is_resumed:
+        state = through_a_file(torch.get_rng_state())
+        torch.manual_seed(9)
+        common.manual_seed(10)
+        torch.set_rng_state(state)
     monai.data.DataLoader([1, 2])
     assert draw(common) == seeded(3)
     assert (draw(dialled), draw(undialled)) == (seeded(100, 4)[2:], seeded(101))
 
 
-@pytest.mark.parametrize("kind", [ThreadPoolExecutor, ThreadPool])
-def test_the_draws_of_tasks_are_undone_though_their_pool_lives_on(matches, kind):
-    def program(device):
-        with kind(1) as pool:
+@pytest.mark.parametrize(
+    "seed", [lambda: monai.data.DataLoader([1]), lambda: torch.default_generator.manual_seed(3)]
+)
+def test_the_default_generator_s_seed_spares_own_seeds_and_other_threads_sites(session, seed):
+    mine, theirs, apart = session.sites.values()
+    torch.manual_seed(3)
+    apart.manual_seed(100)
+    with ThreadPoolExecutor(1) as pool:
+        draw(mine), pool.submit(draw, theirs).result()
+        seed()
+        assert pool.submit(draw, theirs).result() == seeded(3, 4)[2:]
+    assert (draw(mine), draw(apart)) == (seeded(3), seeded(100))
 
-            def noise():
-                return next(iter(pool.map(lambda size: torch.rand(size, device=device), [2])))
 
-            before = noise()
-            with torch.random.fork_rng():
-                inside = noise()
-            x = torch.ones(2, device=device, requires_grad=True)
-            y = checkpoint(lambda x: x * noise(), x, use_reentrant=False)
-            return before, inside, y, torch.autograd.grad(y.sum(), x), noise()
+def test_a_draw_after_the_default_generator_was_given_its_pickled_state_raises(session):
+    site, pickled = session.sites["site-00"], torch.default_generator.__reduce__()[2]
+    draw(site)
+    torch.default_generator.__setstate__(pickled)
+    with pytest.raises(fp.OperationFailed, match="could not undo the draws at site-00"):
+        draw(site)
+    site.manual_seed(2)
+    assert draw(site) == seeded(2)
 
-    matches(program)
+
+def test_a_checkpoint_leaves_a_site_that_a_pool_drives_alone(session):
+    mine, theirs, _ = session.sites.values()
+    theirs.manual_seed(7)
+    x = torch.ones(2, device=mine.device, requires_grad=True)
+    with ThreadPoolExecutor(1) as pool:
+
+        def block(x):
+            drawn.extend(pool.submit(draw, theirs).result())
+            return F.dropout(x).square()
+
+        drawn = []
+        checkpoint(block, x, use_reentrant=False).sum().backward()
+        drawn += pool.submit(draw, theirs).result()
+    assert drawn == seeded(7, 6)
 
 
 def test_another_thread_s_site_is_left_alone(session):
     theirs = session.sites["site-01"]
     theirs.manual_seed(7)
-    with driver(theirs, 2) as (take_turn, drawn):
-        with torch.random.fork_rng():
-            take_turn()
-        take_turn()
-    assert drawn + draw(theirs) == seeded(7, 6)
-
-
-def test_the_restorer_cannot_draw_where_a_draw_was_not_undone(session):
-    site = session.sites["site-01"]
-    with driver(site, 1) as (take_turn, _), torch.random.fork_rng():
-        take_turn()
-        draw(site)
-    with torch.random.fork_rng():
-        torch.manual_seed(1)
-    with ThreadPoolExecutor(1) as pool:
-        for attempt in (lambda: draw(site), pool.submit(draw, site).result):
-            with pytest.raises(fp.OperationFailed, match="another thread drew at site-01"):
-                attempt()
-    site.manual_seed(2)
-    assert draw(site) == seeded(2)
-
-
-def test_nor_can_a_worker_that_it_feeds_through_a_queue(session):
-    site, jobs = session.sites["site-01"], queue.Queue()
-
-    def work():
-        for _ in range(2):
-            jobs.get(timeout=60)
-            draw(site)
-            jobs.task_done()
-
-    with ThreadPoolExecutor(1) as pool:
-        worker = pool.submit(work)
-        with torch.random.fork_rng():
-            jobs.put(1)
-            jobs.join()
-        jobs.put(2)
-        with pytest.raises(fp.OperationFailed, match="another thread drew"):
-            worker.result()
-
-
-def test_threads_take_turns_at_one_site_around_a_checkpoint(session):
-    site = session.sites["site-01"]
-    site.manual_seed(7)
-    x = torch.ones(2, device=site.device, requires_grad=True)
-    with driver(site, 1) as (take_turn, drawn):
-        y = checkpoint(lambda: x.sin(), use_reentrant=False)
-        take_turn()
-    y.sum().backward()
-    assert drawn + draw(site) == seeded(7, 4)
+    with ThreadPoolExecutor(1) as pool, torch.random.fork_rng():
+        pool.submit(draw, theirs).result()
+    assert draw(theirs) == seeded(7, 4)[2:]
 
 
 def test_the_draws_of_threads_that_began_and_ended_inside_are_undone(matches):
@@ -269,14 +229,13 @@ def test_the_draws_of_threads_that_began_and_ended_inside_are_undone(matches):
 
 def test_a_site_that_an_older_thread_also_drives_is_left_alone(session):
     theirs = session.sites["site-01"]
-    theirs.manual_seed(7)
-    with driver(theirs, 2) as (take_turn, drawn):
+    with ThreadPoolExecutor(1) as older:
+        older.submit(theirs.manual_seed, 7).result()
         with torch.random.fork_rng():
             with ThreadPoolExecutor(1) as younger:
                 younger.submit(draw, theirs).result()
-            take_turn()
-        take_turn()
-    assert drawn == seeded(7, 6)[2:]
+            older.submit(draw, theirs).result()
+    assert draw(theirs) == seeded(7, 6)[4:]
 
 
 def test_the_draws_of_a_thread_that_another_started_are_left_alone(session):

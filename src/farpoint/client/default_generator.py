@@ -14,8 +14,6 @@ import torch
 from farpoint.client import generators, patching
 
 _SEEDING_SITES_ITSELF = "torch.random"
-_REWINDING = "monai.data.dataloader"
-"""Each new loader draws a number, and then gives the generator the seed that it already had."""
 
 
 def cover_the_sites() -> None:
@@ -23,6 +21,7 @@ def cover_the_sites() -> None:
     _cover("seed", _seed)
     _cover("get_state", _get_state)
     _cover("set_state", _set_state)
+    _cover("__setstate__", _set_pickled_state)
 
 
 def _cover(name: str, covering: Callable[..., Any]) -> None:
@@ -42,8 +41,9 @@ def _cover(name: str, covering: Callable[..., Any]) -> None:
 
 
 def _seed(caller: str, result: Any, *_: Any) -> Any:
+    """Libraries do this unasked: each new MONAI loader gives the seed that it already had."""
     if caller != _SEEDING_SITES_ITSELF:
-        generators.seed_all(torch.initial_seed(), spares_own=caller == _REWINDING)
+        generators.seed_all(torch.initial_seed(), spares_others=True)
     return result
 
 
@@ -54,3 +54,7 @@ def _get_state(_: str, state: torch.Tensor) -> torch.Tensor:
 def _set_state(_: str, generator: torch.Generator, state: torch.Tensor) -> torch.Generator:
     generators.restore(state)
     return generator
+
+
+def _set_pickled_state(_: str, result: None, pickled: tuple[int, None, torch.Tensor]) -> None:
+    generators.restore(pickled[-1])

@@ -5,10 +5,7 @@ draw. So a state starts with none of theirs. Just before a thread changes a site
 site saves it for each state that this thread has taken and still holds. Restoring a state
 therefore touches no other site, and undoes no draws at the sites that other threads drive.
 
-The draws of threads and tasks that it has started since, and that have ended, count as its own.
-Any other draw stays, and leaves its site in doubt: on the CPU it would have been undone. The next
-draw there raises for the restorer and for those that work for it. A draw by anybody else shows that
-the site is theirs to drive, and ends the doubt.
+The draws of threads that it has started since, and that have ended, count as its own.
 """
 
 import contextlib
@@ -20,9 +17,10 @@ from dataclasses import dataclass, field
 from typing import Any, SupportsIndex, TypeVar
 
 import torch
+import wrapt
 
 from farpoint import errors
-from farpoint.client import actors, pytorch
+from farpoint.client import pytorch
 from farpoint.client.site_streams import SiteStreams
 from farpoint.client.transport import futures, issue
 from farpoint.client.transport.courier import is_dry
@@ -36,6 +34,8 @@ from farpoint.wire.tensors import interned
 STATE_LAYOUT = interned(Layout.contiguous("uint8", (GENERATOR_STATE_BYTES,)))
 _PICKLED = "farpoint_sites"
 """The attribute of a pickled state that lists each site's name, with its seed or its state."""
+_PICKLED_COMMON = "farpoint_common"
+"""Another, that names those of them which had no seed or state of their own."""
 
 T = TypeVar("T")
 Saved = Storage | int | None
@@ -53,49 +53,27 @@ class _OwnSeed(int):
     """One that was given to a site alone."""
 
 
-Doubts = dict[SiteStreams, actors.Family]
-"""For each site, who may not draw there."""
-
-
 @dataclass(eq=False)
 class _Snapshot:
     diversion: int | None
     """That of the record function which took it. Such a function has generators of its own."""
-    family: actors.Family
-    """That of its taker."""
-    doubts: Doubts
-    """Those that its taker had raised."""
     sites: dict[SiteStreams, Saved] = field(default_factory=dict)
+    family: weakref.WeakSet[threading.Thread] = field(default_factory=weakref.WeakSet)
+    """The thread that took it, and those that any of them has started since."""
     borrowed: dict[SiteStreams, Saved] = field(default_factory=dict)
     """As they were before another thread of the family changed them."""
-    borrowers: dict[SiteStreams, set[actors.Actor]] = field(default_factory=dict)
-    """Those in other threads that have changed each site, if one of them was the first to."""
-    helpers: weakref.WeakSet[actors.Actor] = field(default_factory=weakref.WeakSet)
-    """Those of them that had taken an item from a queue of the family's."""
+    borrowers: dict[SiteStreams, set[threading.Thread]] = field(default_factory=dict)
+    """The other threads that have changed each."""
     seeding: _Seeding | None = None
     """The one that `seed_all` has replaced since."""
 
-    def lend(self, site: SiteStreams, actor: actors.Actor) -> None:
-        borrowers = self.borrowers.setdefault(site, set())
-        if actor not in borrowers:
-            borrowers.add(actor)
-            # Of those that have ended, it only matters whether one was a stranger.
-            ended = [each for each in borrowers.copy() if not each.is_alive()]
-            strangers = [each for each in ended if each not in self.family]
-            borrowers -= set(ended) - set(strangers[:1])
-        if actors.inbox() in self.family:
-            self.helpers.add(actor)
-
-    def to_restore(self) -> tuple[dict[SiteStreams, Saved], Doubts]:
-        states, doubts, restorer = dict(self.sites), dict(self.doubts), actors.current()
-        for site, borrowers in self.borrowers.copy().items():
-            others = borrowers - {restorer}
-            have_ended = all(each in self.family and not each.is_alive() for each in others)
-            if have_ended and site in self.borrowed:
-                states[site] = self.borrowed[site]
-            else:
-                doubts[site] = actors.Family(restorer, *filter(self.helpers.__contains__, others))
-        return states, doubts
+    def to_restore(self) -> dict[SiteStreams, Saved]:
+        states = dict(self.sites)
+        for site, saved in self.borrowed.copy().items():
+            threads = self.borrowers[site] - {threading.current_thread()}
+            if all(each in self.family and not each.is_alive() for each in threads):
+                states[site] = saved
+        return states
 
 
 class _OfThread(threading.local):
@@ -113,12 +91,12 @@ _snapshots: weakref.WeakKeyDictionary[_Snapshot, None] = weakref.WeakKeyDictiona
 _seeding = _Seeding(None)
 _sites: weakref.WeakKeyDictionary[SiteStreams, None] = weakref.WeakKeyDictionary()
 """In the order of their sessions."""
-_doubts: weakref.WeakKeyDictionary[actors.Actor, Doubts] = weakref.WeakKeyDictionary()
-"""By the restorer that raised them."""
 _apart: weakref.WeakSet[SiteStreams] = weakref.WeakSet()
 """The sites that have a seed or a state of their own."""
 _common: weakref.WeakSet[Storage] = weakref.WeakSet()
 """The saved states of the others."""
+_drawers: weakref.WeakKeyDictionary[Stream, threading.Thread] = weakref.WeakKeyDictionary()
+"""The last thread to draw at each site."""
 
 
 def seed_for_a_session() -> int:
@@ -144,7 +122,8 @@ def seed(site: SiteStreams, value: int, *, is_own: bool = True) -> None:
         _note_as_set(place.stream)
 
 
-def seed_all(value: int, *, spares_own: bool = False) -> None:
+def seed_all(value: int, *, spares_others: bool = False) -> None:
+    """The others are the sites that have a seed of their own, or that another thread drives."""
     global _seeding
     for snapshot in _own_snapshots():
         snapshot.seeding = snapshot.seeding or _seeding
@@ -152,7 +131,7 @@ def seed_all(value: int, *, spares_own: bool = False) -> None:
     for site in _open_sites():
         # A lost site must not stop the others from being seeded.
         with contextlib.suppress(errors.FarpointError):
-            if not (_is_lost(site) or (spares_own and site in _apart)):
+            if not (_is_lost(site) or (spares_others and _is_apart(site))):
                 seed(site, value, is_own=False)
 
 
@@ -166,15 +145,10 @@ def before_drawing(stream: Stream) -> None:
             f"{stream.site}: seed the site, or take the state with `torch.get_rng_state` after "
             "`fp.connect`"
         )
-    if _is_in_doubt(stream):
-        raise errors.OperationFailed(
-            f"a restored state could not undo what another thread drew at {stream.site}: seed "
-            "the site, or draw in the thread that restores, or in tasks that it submits to a pool "
-            "and waits for"
-        )
     _seeding.sessions = _seeding.sessions or 1
     _thread.drawn_at.add(stream)
-    if (_snapshots or _doubts or _own_snapshots()) and (site := _site_of(stream)):
+    _drawers[stream] = threading.current_thread()
+    if (_snapshots or _own_snapshots()) and (site := _site_of(stream)):
         _before_changing(site)
 
 
@@ -193,6 +167,18 @@ def load(state: Storage, original: Storage | None = None) -> None:
         (_apart.discard if (original or state) in _common else _apart.add)(site)
     issue.issue(state.place, ins.LoadGenerator(state.id), issue.PLAIN, (state,))
     _note_as_set(state.place.stream)
+
+
+def watch_threads() -> None:
+    wrapt.wrap_function_wrapper(threading.Thread, "start", _start_thread)
+
+
+def _start_thread(start: Any, thread: threading.Thread, args: Any, kwargs: Any) -> Any:
+    """Python does not keep which thread started another."""
+    for snapshot in _alive(_snapshots):
+        if threading.current_thread() in snapshot.family:
+            snapshot.family.add(thread)
+    return start(*args, **kwargs)
 
 
 class State(torch.Tensor):
@@ -216,10 +202,12 @@ class State(torch.Tensor):
     def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
         """It loads as a plain tensor, with no need of Farpoint."""
         listed = [(site.name, _fetched(site, self.snapshot)) for site in _open_sites()]
+        common = [site.name for site in _open_sites() if _was_common(site, self.snapshot)]
         with pytorch.no_function_overrides():
             plain = self.clone()
         if listed:
             setattr(plain, _PICKLED, listed)
+            setattr(plain, _PICKLED_COMMON, common)
         return plain.__reduce_ex__(protocol)
 
 
@@ -232,10 +220,10 @@ def _state(tensor: torch.Tensor, snapshot: _Snapshot) -> State:
 
 def covering_the_sites(state: torch.Tensor) -> State:
     """For the state that the CPU's generator has now."""
-    taker = actors.current()
-    snapshot = _Snapshot(issue.diversion_id(), actors.Family(taker), dict(_doubts.get(taker, {})))
+    snapshot = _Snapshot(issue.diversion_id())
     _thread.snapshots = [*filter(lambda each: each(), _thread.snapshots), weakref.ref(snapshot)]
     if snapshot.diversion is None:
+        snapshot.family.add(threading.current_thread())
         _snapshots[snapshot] = None
     return _state(state, snapshot)
 
@@ -245,22 +233,21 @@ def restore(new_state: torch.Tensor) -> None:
     global _seeding
     states: Mapping[SiteStreams, Saved | torch.Tensor]
     if isinstance(new_state, State):
-        states, doubts = new_state.snapshot.to_restore()
+        states = new_state.snapshot.to_restore()
         _seeding = new_state.snapshot.seeding or _seeding
     else:
-        states, doubts = _by_site(getattr(new_state, _PICKLED, [])), {}
+        states = _by_site(getattr(new_state, _PICKLED, []))
         _thread.left_behind |= _thread.drawn_at
     for site, state in states.items():
         try:
             if not _is_lost(site):
                 _restore(site, state)
+                if not isinstance(new_state, State):
+                    is_common = site.name in getattr(new_state, _PICKLED_COMMON, ())
+                    (_apart.discard if is_common else _apart.add)(site)
         except errors.FarpointError:
             if not _is_lost(site):
                 raise
-    if doubts:
-        _doubts[actors.current()] = doubts
-    else:
-        _doubts.pop(actors.current(), None)
 
 
 def _is_lost(site: SiteStreams) -> bool:
@@ -291,13 +278,20 @@ def _fetched(site: SiteStreams, snapshot: _Snapshot) -> torch.Tensor | int | Non
     if _is_lost(site):
         return None
     try:
-        states, _ = snapshot.to_restore()
+        states = snapshot.to_restore()
         saved = states[site] if site in states else _saved(site)
         if isinstance(saved, Storage):
             return futures.value_now(saved, STATE_LAYOUT, 0)
         return None if saved is None else int(saved)
     except errors.FarpointError:
         return None
+
+
+def _was_common(site: SiteStreams, snapshot: _Snapshot) -> bool:
+    saved = snapshot.to_restore().get(site)
+    if isinstance(saved, Storage):
+        return saved in _common
+    return site not in _apart if saved is None else not isinstance(saved, _OwnSeed)
 
 
 def _note_as_set(stream: Stream) -> None:
@@ -312,34 +306,26 @@ def _site_of(stream: Stream) -> SiteStreams | None:
     return None
 
 
-def _all_doubts() -> list[Doubts]:
-    """None of them concerns a function of one record."""
-    if not _doubts or issue.diversion_id() is not None:
-        return []
-    return [_doubts.get(restorer, {}) for restorer in _alive(_doubts)]
-
-
-def _is_in_doubt(stream: Stream) -> bool:
-    raised = _all_doubts()
-    site = _site_of(stream) if raised else None
-    return site is not None and any(actors.current() in each.get(site, ()) for each in raised)
+def _is_apart(site: SiteStreams) -> bool:
+    place = site.current_place()
+    drawer = _drawers.get(place.stream) if place else None
+    is_driven = drawer and drawer is not threading.current_thread() and drawer.is_alive()
+    return is_driven or site in _apart
 
 
 def _before_changing(site: SiteStreams) -> None:
-    own, actor = _own_snapshots(), actors.current()
+    own, thread = _own_snapshots(), threading.current_thread()
     lacking = [each.sites for each in own if site not in each.sites]
     for snapshot in _alive(_snapshots) if issue.diversion_id() is None else ():
-        is_first = site not in snapshot.borrowers and site not in snapshot.sites
-        if snapshot not in own and (is_first or site in snapshot.borrowers):
-            snapshot.lend(site, actor)
-            if is_first and actor in snapshot.family:
+        if snapshot not in own:
+            is_first = site not in snapshot.borrowers and site not in snapshot.sites
+            snapshot.borrowers.setdefault(site, set()).add(thread)
+            if is_first and thread in snapshot.family:
                 lacking.append(snapshot.borrowed)
     if lacking:
         saved = _saved(site)
         for states in lacking:
             states.setdefault(site, saved)
-    for doubts in _all_doubts():
-        doubts.pop(site, None)
 
 
 def _saved(site: SiteStreams) -> Saved:
@@ -358,6 +344,6 @@ def _open_sites() -> list[SiteStreams]:
     return [site for site in _alive(_sites) if not site.courier.is_stopped]
 
 
-def _alive(table: weakref.WeakKeyDictionary[T, Any]) -> Iterable[T]:
+def _alive(table: weakref.WeakKeyDictionary[T, None]) -> Iterable[T]:
     """Safe while another thread adds to it."""
     return filter(None, (reference() for reference in table.keyrefs()))

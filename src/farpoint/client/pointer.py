@@ -2,7 +2,6 @@
 
 import copy
 import sys
-import weakref
 from collections.abc import Callable
 from typing import Any, ClassVar, NoReturn, SupportsIndex
 
@@ -24,10 +23,6 @@ handlers: dict[int, Handler] = {}
 """By the id of an overload, whose hash is slow."""
 _handled: list[Any] = []
 """Keeps those ids from being reused."""
-on_reading_data: weakref.WeakKeyDictionary[Storage, Callable[[], None]] = (
-    weakref.WeakKeyDictionary()
-)
-"""For those who must know of writes, which PyTorch does not count if they go through `data`."""
 OWN_ATTRIBUTES = ("_location", "_is_param")
 """The second makes `isinstance` take a pointer for a parameter."""
 _GRAD_DTYPE: Any = getattr(torch.Tensor, "grad_dtype", None)
@@ -66,7 +61,6 @@ class Pointer(torch.Tensor):
 
     @property
     def data(self) -> torch.Tensor:
-        self._report_data()
         data: torch.Tensor = pytorch.TENSOR_DATA.__get__(self)
         return data
 
@@ -76,16 +70,10 @@ class Pointer(torch.Tensor):
             raise errors.OperationFailed(
                 "a pointer's `data` must be at a site too: move the new value first, or use `copy_`"
             )
-        self._report_data()
         # PyTorch copies the shape and the device, and knows nothing of the location.
         pytorch.TENSOR_DATA.__set__(self, value)
         self._location = value._location
         untracking.track(self)
-
-    def _report_data(self) -> None:
-        location = vars(self).get("_location")
-        if location and (report := on_reading_data.get(location[0])):
-            report()
 
     def _set_grad(self, value: torch.Tensor | None = None) -> None:
         # PyTorch frees a gradient, and lets other threads run, before it clears the field. A plan's

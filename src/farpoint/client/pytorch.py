@@ -33,7 +33,6 @@ STRIDED = torch.strided
 TENSOR_GRAD: Any = vars(torch._C.TensorBase)["grad"]
 TENSOR_HOOKS = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
-leaves_of: Callable[[Any], list[Any]] = _pytree.tree_leaves
 map_only: Any = _pytree.tree_map_only
 make_wrapper: Any = torch.Tensor._make_wrapper_subclass
 increment_versions: Callable[[Any], None] = torch._C._increment_version
@@ -174,15 +173,6 @@ def onednn_convolution_format(arguments: dict[str, Any]) -> torch.memory_format 
 def is_view(tensor: torch.Tensor) -> bool:
     """As autograd tracks it."""
     return tensor._base is not None
-
-
-def tracked_view(tensor: torch.Tensor) -> torch.Tensor:
-    """In a handler: the same values, as a view that autograd knows of."""
-    if tensor.is_inference():
-        return tensor
-    with plain_dispatch(), no_function_modes(), no_dispatch_modes(), torch.enable_grad():
-        view: torch.Tensor = torch.ops.aten.alias.default(tensor)
-    return view
 
 
 def count_writes(tensor: torch.Tensor) -> int:

@@ -12,8 +12,7 @@ import torch
 from farpoint import errors
 from farpoint.client import patching, pytorch
 from farpoint.client.devices import DEVICE_TYPE
-from farpoint.client.dispatch import crossings
-from farpoint.client.dispatch.crossings import Call
+from farpoint.client.dispatch import special
 
 _ONE_MACHINE = ("cpu", DEVICE_TYPE)
 _LOWERED = frozenset(
@@ -46,8 +45,6 @@ class _Used(threading.local):
 
     def __init__(self) -> None:
         self.ids: set[int] = set()
-        self.moves: dict[tuple[int, torch.device], torch.Tensor] = {}
-        """By the `id` of a leaf, and where it went."""
 
 
 _used = _Used()
@@ -71,19 +68,9 @@ def _is_weight(value: torch.Tensor) -> bool:
     if value.dtype is not torch.float32 or not value.requires_grad or pytorch.is_view(value):
         return False
     if value.is_leaf:
-        return id(value) not in crossings.moved_views
+        return id(value) not in special.moved_views
     leaf = pytorch.leaf_copied_to(value)
-    is_moved = any(id(value) in crossings.made_by[call] for call in (Call.MOVE, Call.UNKNOWN))
-    return leaf is not None and is_moved and _is_weight(leaf)
-
-
-def _first_move(weight: torch.Tensor) -> torch.Tensor:
-    """All moves of a leaf are one tensor on the CPU, so at a site they share the first's cast."""
-    if weight.is_leaf or id(weight) not in crossings.made_by[Call.MOVE]:
-        return weight
-    if weight.retains_grad or any(getattr(weight, name) for name in pytorch.TENSOR_HOOKS):
-        return weight
-    return _used.moves.setdefault((id(pytorch.leaf_copied_to(weight)), weight.device), weight)
+    return leaf is not None and leaf.device != value.device and _is_weight(leaf)
 
 
 def forget(weight: torch.Tensor) -> None:
@@ -101,7 +88,6 @@ def _cast(value: Any, dtype: torch.dtype) -> Any:
     is_cached = torch.is_autocast_cache_enabled() and not torch.is_inference_mode_enabled()
     if not (is_cached and _is_weight(value)):
         return value.to(dtype)
-    value = _first_move(value)
     _used.ids.add(id(value))
     entry = _casts.get(id(value))
     if entry is None or entry[1].dtype is not dtype:
@@ -166,7 +152,6 @@ def _link_switches() -> None:
             set_enabled(*args)
 
     def clear_both() -> None:
-        _used.moves.clear()
         while _used.ids:
             _casts.pop(_used.ids.pop(), None)
         pytorch.clear_cpu_casts()

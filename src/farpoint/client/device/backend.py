@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import torch
 
-from farpoint.client import actors, default_generator, devices, generators, pytorch
+from farpoint.client import default_generator, devices, generators, pytorch
 from farpoint.client.device import (
     autocast,
     composites,
@@ -84,7 +84,7 @@ def register() -> None:
     Pointer.handler_for = staticmethod(dispatch.handler_for)
     pytorch.dispatch_directly(Pointer, handlers)
     registration.register_backend(devices.DEVICE_TYPE, Backend())
-    actors.watch()
+    generators.watch_threads()
     default_generator.cover_the_sites()
     repeats.start()
     special.register_kernels()

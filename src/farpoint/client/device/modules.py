@@ -6,6 +6,8 @@ that the module no longer uses.
 """
 
 import functools
+import hashlib
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -17,13 +19,15 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from farpoint import errors
 from farpoint.client import patching, pytorch
-from farpoint.client.device import autocast, buffers
+from farpoint.client.device import autocast
 from farpoint.client.devices import DEVICE_TYPE
 from farpoint.client.pointer import OWN_ATTRIBUTES, Pointer, attributes_of, point_at
 from farpoint.client.transport import untracking
 from farpoint.wire import tensors
 from farpoint.wire.layout import ITEM_BYTES, Layout
 
+_copies: Any = WeakIdKeyDictionary()
+"""For each buffer on the CPU, its living copies, by their stream, layout and first values."""
 _departed: Any = WeakIdKeyDictionary()
 """The storages on the CPU that a parameter has left."""
 
@@ -31,47 +35,27 @@ _departed: Any = WeakIdKeyDictionary()
 def keep_parameters_when_moving() -> None:
     pytorch.wrap_module_conversions(_convert)
     patching.redefine(nn.Parameter.__new__, _new_parameter)
-    nn.Module.load_state_dict = _comparing(nn.Module.load_state_dict)  # type: ignore[method-assign]
 
 
 def _convert(apply: Callable[..., Any], module: nn.Module, change: Any, recurse: bool) -> Any:
     """A module hands its own `change` to its children, so one `_Move` serves them all."""
     move = change if isinstance(change, _Move) else _Move(module, change, recurse)
     try:
-        with buffers.unwatched(() if move is change else _buffers_of(module)):
-            return apply(module, move, recurse)
+        return apply(module, move, recurse)
     finally:
         if move is not change:
             move.redirect_attributes()
         # TorchScript holds the contents of a parameter, which have gone to another object.
         if isinstance(module, torch.jit.ScriptModule) and move.replaced:
-            for table in pytorch.tensor_tables(module):
-                for name, tensor in list(table.items()):
-                    table[name] = move.replaced.get(id(tensor), (None, tensor))[1]
+            parameters = pytorch.tensor_tables(module)[0]
+            for name, parameter in list(parameters.items()):
+                parameters[name] = move.replaced.get(id(parameter), (None, parameter))[1]
 
 
 def _new_parameter(original: Any, cls: type, data: Any = None, requires_grad: bool = True) -> Any:
     if isinstance(data, Pointer):
         _check_class(cls)
-    if type(data) is not buffers.LeftBehind:
-        return original(cls, data, requires_grad)
-    with buffers.unwatched([data]) as left:
-        buffers.check(left)
-        return original(cls, data, requires_grad)
-
-
-def _comparing(load: Any) -> Any:
-    @functools.wraps(load)
-    def load_state_dict(module: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
-        result = load(module, *args, **kwargs)
-        buffers.compare_loaded(_buffers_of(module))
-        return result
-
-    return load_state_dict
-
-
-def _buffers_of(module: nn.Module) -> list[Any]:
-    return [it for part in module.modules() for it in pytorch.tensor_tables(part)[1].values()]
+    return original(cls, data, requires_grad)
 
 
 def _check_class(kind: type) -> None:
@@ -98,8 +82,6 @@ class _Move:
         self._module, self._change, self._recurse = module, change, recurse
         self._parameters: dict[int, Tensor] | None = None
         """Listed when the first tensor leaves its device, as are the shared ones."""
-        self._names: dict[int, str] = {}
-        """Those of the buffers, by id."""
         self._shared: dict[int, _Stretch] = {}
         self._is_twin = False
         """Its parameters' memory was another module's too, as after `assign=True` of one state.
@@ -110,7 +92,7 @@ class _Move:
         self._buffers: dict[int, tuple[Tensor, Tensor]] = {}
         """By id: each that has crossed, and what it became."""
         self.replaced: dict[int, tuple[Tensor, Tensor]] = {}
-        """By id: an object with the former contents of a parameter or a buffer, and that tensor."""
+        """By id: an object with a parameter's former contents, and the parameter."""
 
     def __call__(self, tensor: Tensor) -> Tensor:
         if id(tensor) in self._done:
@@ -119,15 +101,9 @@ class _Move:
             return self.replaced[id(tensor)][1]
         if nn.parameter.is_lazy(tensor):
             return self._move_lazy(tensor)
-        with buffers.unwatched([tensor]):
-            moved = self._change(tensor)
-            if _crosses(tensor.device, moved.device):
-                return self._cross(tensor, moved)
-            if moved is not tensor and not moved.is_meta:
-                buffers.check([tensor])
+        moved = self._change(tensor)
+        if not _crosses(tensor.device, moved.device):
             return moved
-
-    def _cross(self, tensor: Tensor, moved: Tensor) -> Tensor:
         parameters = self._survey()
         # To the CPU a move is no copy, so one in inference mode leaves a module fit to train.
         is_learning = torch.is_grad_enabled()
@@ -140,25 +116,11 @@ class _Move:
                 return self._replace(tensor, moved)
         # On the CPU it would still be the same tensor, unless it is converted or emptied.
         is_alike = (moved.dtype, moved.stride()) == (tensor.dtype, tensor.stride())
-        vars(moved).update(attributes_of(tensor))
         if is_alike and self._change(moved) is moved:
-            moved = self._move_buffer(tensor, moved)
+            if id(tensor) not in self._shared and not self._is_twin:
+                moved = _first_copy(tensor, moved)
             self._buffers[id(tensor)] = tensor, moved
-        return moved
-
-    def _move_buffer(self, buffer: Tensor, moved: Tensor) -> Tensor:
-        name = self._names.get(id(buffer), "")
-        if self._is_twin:
-            buffers.forget(buffer)
-            return moved
-        if buffers.is_state(buffer, name) and not moved.is_meta:
-            _become(buffer, moved)
-            self._done[id(buffer)], self.replaced[id(moved)] = buffer, (moved, buffer)
-            buffers.note_following(buffer)
-            return buffer
-        if id(buffer) not in self._shared:
-            moved = buffers.first_copy(buffer, moved)
-        buffers.note_copy(buffer, moved, name)
+        vars(moved).update(attributes_of(tensor))
         return moved
 
     def redirect_attributes(self) -> None:
@@ -200,11 +162,10 @@ class _Move:
         if self._parameters is None:
             tables = list(map(pytorch.tensor_tables, self._parts()))
             parameters = {id(it): it for own, _ in tables for it in own.values() if it is not None}
-            named = [(name, it) for _, own in tables for name, it in own.items() if it is not None]
-            self._names = {id(it): name for name, it in named}
+            buffers = [it for _, own in tables for it in own.values() if it is not None]
             for parameter in parameters.values():
                 _check_movable(parameter)
-            for stretch in _stretches([*parameters.values(), *(it for _, it in named)]):
+            for stretch in _stretches([*parameters.values(), *buffers]):
                 self._shared.update(dict.fromkeys(map(id, stretch.members), stretch))
             storages = [it.untyped_storage() for it in parameters.values() if _is_local(it)]
             self._is_twin = any(each in _departed for each in storages)
@@ -225,6 +186,23 @@ class _Move:
             for each in stretch.members:
                 self._arrived[id(each)] = _view(copy, tensors.layout_of(each), _start(each) - start)
         return self._arrived[id(tensor)]
+
+
+def _first_copy(buffer: Tensor, moved: Tensor) -> Tensor:
+    """Modules that share a buffer on the CPU share one at each site, though each moves alone."""
+    is_plain = type(buffer) is Tensor and buffer.is_cpu and not buffer.requires_grad
+    if not is_plain or type(moved) is not Pointer:
+        return moved
+    # PyTorch does not count writes through NumPy or `data`, nor those of batch norm.
+    values = (
+        buffer.reshape(-1).clone(memory_format=torch.contiguous_format).view(torch.uint8).numpy()
+    )
+    contents = pytorch.count_writes(buffer), hashlib.sha256(values.data).digest()
+    storage, layout, _ = moved._location
+    copies = _copies.setdefault(buffer, weakref.WeakValueDictionary())
+    first: Pointer = copies.setdefault((storage.place.stream, layout, contents), moved)
+    is_unchanged = (first.device, first._location[1]) == (moved.device, layout)
+    return first if is_unchanged and not first.requires_grad else moved
 
 
 def _is_local(parameter: Tensor) -> bool:

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import weakref
 from typing import Any
 
 import torch
@@ -9,7 +10,7 @@ import torch
 from farpoint import errors
 from farpoint.client import pytorch
 from farpoint.client.devices import DEVICE_TYPE, place_of
-from farpoint.client.dispatch import calls, crossings
+from farpoint.client.dispatch import calls
 from farpoint.client.dispatch.dispatch import replaces
 from farpoint.client.pointer import Pointer, location_of, point_at, point_at_zeros, relocate
 from farpoint.client.transport import futures, issue
@@ -26,6 +27,9 @@ _WITH_A_CPU_KERNEL = ("mish_backward", "native_channel_shuffle", "silu_backward"
 """Composites that autograd splits on any device with no kernel of its own for them."""
 _LIKE = ("empty", "full", "ones", "rand", "randn", "zeros")
 _NEW = ("empty", "empty_strided", "full", "ones", "zeros")
+
+moved_views: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
+"""By id: copies of views. On the CPU they would still be views, which autocast treats apart."""
 
 
 def _bring(tensor: torch.Tensor, place: Place) -> Pointer:
@@ -59,7 +63,9 @@ def _to_copy(tensor: torch.Tensor, *, device: torch.device | None = None, **opti
         if (dtype, wanted.stride()) != (moved.dtype, moved.stride()):
             moved = moved.new_empty_strided(wanted.shape, wanted.stride(), dtype=dtype).copy_(moved)
     is_same = dtype is tensor.dtype and (keeps_strides or moved.stride() == tensor.stride())
-    return crossings.noted(tensor, moved) if is_same else moved
+    if is_same and (pytorch.is_view(tensor) or id(tensor) in moved_views):
+        moved_views[id(moved)] = moved
+    return moved
 
 
 @replaces(aten.copy_.default)
