@@ -377,13 +377,22 @@ def test_so_does_a_site_that_is_lost_in_it(sites):
     def loss(model, batch):
         if next(calls) == 1:
             sites.kill("site-01")
-        return mean(model, batch)
+        return one_machine.loss(model, batch)
 
-    calls, mean = itertools.count(), Mean(lambda _, batch: batch["scans"].device)
+    def optimizer(model):
+        def follow(*_):
+            mean["bias"] = 0.5 * mean.get("bias", 0) + model[0].bias.detach()
+
+        means.append(mean := {})
+        (made := one_machine.adamw(model)).register_step_post_hook(follow)
+        return made
+
+    calls, means = itertools.count(), []
     with sites.connect() as session:
-        trainer = trainer_on(session, loss=loss, on_site_loss="continue")
+        trainer = trainer_on(session, loss=loss, optimizer=optimizer, on_site_loss="continue")
         trainer.fit(5)
-        assert trainer.sites == ["site-00", "site-02"] and len(trainer.losses) == 5
+        (trainer := trainer_on(session, optimizer=optimizer, sites=trainer.sites)).fit(5)
+        assert len(means) == 5 and means[0]["bias"].tolist() == means[3]["bias"].tolist()
 
 
 def test_evaluate_between_fits_outlives_a_site(sites, tmp_path):

@@ -146,3 +146,34 @@ def test_a_loss_of_nan_that_harms_no_weight_is_no_error(make_trainer):
     trainer.fit(5)
     expected = OneMachine().fit(5).model().state_dict()
     torch.testing.assert_close(trainer.model().state_dict(), expected, rtol=0, atol=0)
+
+
+def test_nan_in_a_buffer_of_the_model_s_own_reaches_no_checkpoint(make_trainer, tmp_path):
+    def loss(model, batch):
+        model.count.add_(1)
+        model.centre.add_(0 / (model.count - 4))
+        model.least.clamp_(min=0)
+        model.missing.mul_(2)
+        return one_machine.loss(model, batch)
+
+    model = one_machine.network()
+    for name, value in {
+        "count": 0.0,
+        "centre": 0.0,
+        "least": torch.inf,
+        "missing": torch.nan,
+    }.items():
+        model.register_buffer(name, torch.tensor(value))
+    given = {"loss": loss, "checkpoint": tmp_path / "run", "checkpoint_every": 2}
+    with pytest.raises(fp.OperationFailed, match=r"step 4.*buffer"):
+        make_trainer(model, **given).fit(6)
+    assert make_trainer(model, **given).step == 2
+
+
+def test_a_watch_draws_from_the_script_s_generators(session, make_trainer):
+    def watch(_):
+        torch.rand(3, device=session.sites["site-00"].device)
+
+    (trainer := make_trainer()).fit(300, watch=watch)
+    (unwatched := make_trainer()).fit(300)
+    assert trainer.losses == unwatched.losses

@@ -187,7 +187,11 @@ class Leap:
 
 def _site_in(path: str, sites: list[str]) -> str | None:
     """The one of these whose model or optimizer the path begins at."""
-    rest = match[1] if (match := re.match("(?:model|(?:outer )?optimizer) at (.*)", path)) else ""
+    rest = (
+        match[1]
+        if (match := re.match("(?:model|hooks|(?:outer )?optimizer) at (.*)", path))
+        else ""
+    )
     return next((x for x in sites if rest.startswith((f"{x}.", f"{x}["))), None)
 
 

@@ -17,7 +17,8 @@ from farpoint.training import packing, steps
 from farpoint.training.averaging import Weights
 from farpoint.training.batches import Batches
 from farpoint.training.generators import SiteGenerators, derived_seed
-from farpoint.training.learner import Recipe, is_stock
+from farpoint.training.kept_local import named_tensors
+from farpoint.training.learner import LOSS, Recipe, is_stock
 from farpoint.training.member import Member
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.records import Records
@@ -43,6 +44,7 @@ class Federation:
         """The members have their state. `steps_per_pass` is for a private run."""
         settings = self._settings = recipe.settings
         self.step = start.step if start else 0
+        self._given_nan = recipe.names_with_nan
         self.paid_until = 0
         """With privacy: the step at which the pass that is under way ends."""
         self.members, self._witness, self._is_dry = list(members), witness, witness.is_dry
@@ -208,7 +210,20 @@ class Federation:
                 for each in self._underway:
                     tensors += [term for terms in each.terms[number] for term in terms]
             answers += [(member.site.name, answer) for answer in _finiteness(tensors)]
+            answers += [(member.site.name, _has_no_nan(x)) for x in self._side_effects(member)]
         return answers
+
+    def _side_effects(self, member: Member) -> list[Tensor]:
+        """The other buffers and frozen parameters that steps have written or replaced."""
+        model = member.learner.model
+        checked = set(map(id, [*member.learner.trained, *_statistics(model)]))
+        return [
+            each
+            for name, each in named_tensors(model)
+            if id(each) not in checked and name not in self._given_nan
+            if each.is_floating_point() and each.numel() and not each.is_cpu
+            if (kept := self._witness.kept_of(each)) and (kept.is_written or kept.role[0] == LOSS)
+        ]
 
     def gradients(self, past: fp.Witness.Account | None) -> dict[str, list[Tensor]]:
         """Each site's next, with its statistics. The federation is of no use afterwards."""
@@ -288,6 +303,21 @@ def _finiteness(tensors: list[Tensor]) -> list[Future[Tensor]]:
         is_large = each.is_floating_point() and each.numel() > _PACKED_ELEMENTS_MAX
         values += each.detach().aminmax() if is_large else [each]
     return [fp.fetch(segment.isfinite().all()) for segment in packing.pack(values)]
+
+
+def _has_no_nan(tensor: Tensor) -> Future[Tensor]:
+    """It may hold infinity, as a running minimum does. One that may not leave passes."""
+    answer: Future[Tensor] = Future()
+
+    def finish(fetched: Future[Tensor]) -> None:
+        failure = fetched.exception()
+        if failure and not isinstance(failure, fp.ReleaseRefused):
+            answer.set_exception(failure)
+        else:
+            answer.set_result(torch.tensor(True) if failure else fetched.result())
+
+    fp.fetch(~tensor.detach().isnan().any()).add_done_callback(finish)
+    return answer
 
 
 def statistics_of(model: nn.Module) -> list[tuple[Tensor, bool]]:

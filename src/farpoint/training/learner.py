@@ -1,5 +1,6 @@
 """A model and its optimizer at one site."""
 
+import functools
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -10,6 +11,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 import farpoint as fp
+from farpoint.training.kept_local import named_tensors
 from farpoint.training.records import Reader
 from farpoint.training.settings import Loss, Settings
 
@@ -26,6 +28,12 @@ class Recipe:
     optimizer: Callable[[Any], Optimizer]
     scheduler: Callable[[Optimizer], LRScheduler] | None
     settings: Settings
+
+    @functools.cached_property
+    def names_with_nan(self) -> set[str]:
+        """Of the tensors in which the given model has one, as a mark for a missing value."""
+        untrained = [(name, x) for name, x in named_tensors(self.model) if not x.requires_grad]
+        return {name for name, x in untrained if x.layout is torch.strided and x.isnan().any()}
 
 
 class Learner:

@@ -65,7 +65,8 @@ def _traced(
         f"the gradient at {', '.join(sites)} holds NaN or infinity. Look for such values in "
         "the records there, for a division by zero in loss, or for too high a learning rate"
         if sites
-        else "the update made weights NaN or infinite. Lower the learning rate"
+        else "the update made weights NaN or infinite. Lower the learning rate, or look for "
+        "a division by zero where forward writes to a buffer"
     )
     return (
         f"training stopped in step {step}: {cause}. The model is that of step {timeline.step}, "

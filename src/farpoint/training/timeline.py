@@ -104,7 +104,12 @@ class Timeline:
     def roots(self) -> dict[str, Any]:
         """What leads to the variables that steps use."""
         models = {f"model at {name}": each.learner.model for name, each in self.members.items()}
-        return {"loss": self.recipe.loss, "scheduler": self.recipe.scheduler, **models}
+        hooks = {
+            f"hooks at {name}": [own._optimizer_step_pre_hooks, own._optimizer_step_post_hooks]
+            for name, member in self.members.items()
+            for own in [member.learner.optimizer]
+        }
+        return {"loss": self.recipe.loss, "scheduler": self.recipe.scheduler, **models, **hooks}
 
     def named_tensors(self) -> dict[str, Tensor]:
         """Those at the sites that are no member's state."""

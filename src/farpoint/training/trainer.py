@@ -266,6 +266,7 @@ class Trainer(Generic[M]):
                 else:
                     self._link_watch.note_step(event.step, self._federation.members)
                 if watch and not self._run.resumption:
+                    self._federation.generators.put_away()
                     try:
                         watch(event)
                     except BaseException as reason:
