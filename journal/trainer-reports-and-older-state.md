@@ -34,7 +34,8 @@ Tests: `test_resuming.py`, `test_going_back.py`, `test_own_state.py`, `test_priv
 | Refusing all other initial weights and generator states | An unseeded script, or a notebook's cell that is run again, looks the same |
 | Raising when `evaluate` adds to an `lru_cache` that is in use | A cache by shape does that harmlessly at every first evaluation |
 
-What these leave open is in `tests/known_bugs/test_trainer.py`.
+What these left open was taken up again in [trainer-other-runs](trainer-other-runs.md),
+[trainer-scripts-between-fits](trainer-scripts-between-fits.md) and [trainer-undoing](trainer-undoing.md).
 
 ## Costs
 

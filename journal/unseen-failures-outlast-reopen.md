@@ -5,5 +5,6 @@ given again and the site reopened. 9045a69 does the same.
 
 **Cause.** `reopen` forgets the loss of the old stream, but not its other failures that nobody has seen, and `fit` raises those of its sites.
 
-**Still open.** No fix has been tried. Dropping them at `reopen` would hide a failure that `synchronize` promises to raise, so `fit` should pass
-over those that are older than its Trainer. `tests/known_bugs/test_sessions.py` shows it.
+**Fix.** Dropping them at `reopen` would hide a failure that `synchronize` promises to raise. So a Trainer notes the unseen failures when it is made,
+and passes over those. That fault run found it. The test is
+`test_a_new_trainer_does_not_raise_a_failure_from_before_reopen`, in `tests/training/test_trainer.py`.

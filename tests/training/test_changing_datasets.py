@@ -12,6 +12,7 @@ from farpoint.training import snapshots
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine, scans_of
 from tests.training.test_checkpoints import FIRST_RELEASE, assert_goes_on, kept
+from tests.training.test_site_loss import trainer_on
 
 __all__ = ["kept"]
 _numbers = itertools.count()
@@ -106,3 +107,17 @@ def test_a_withdrawal_moves_no_record_across_a_split(cluster, make_trainer, kept
     resumed.fit(4)
     assert resumed.evaluate(total) == {"site-00": sum(range(60)) - 3 - 10}
     assert resumed.evaluate(total, rows=range(60, 96)) == {"site-00": sum(range(60, 96)) - 70}
+
+
+def test_a_site_that_returns_with_other_records_stays_out(make_cluster, caplog):
+    cluster = make_cluster(sites=2, rtt_ms=0)
+    one_machine.add_wards(cluster)
+    with cluster.connect() as session:
+        (trainer := trainer_on(session, on_site_loss="continue")).fit(2)
+        Steward(cluster.config("site-01")).add_dataset("ward", scans_of("site-01"), overwrite=True)
+        cluster.grant("site-01", "ward", release="aggregates")
+        cluster.restart("site-01")
+        while "cannot take part" not in caplog.text:
+            trainer.fit(trainer.step + 2)
+        trainer.fit(trainer.step + 2)
+        assert trainer.sites == ["site-00"] and caplog.text.count("cannot take part") == 1

@@ -375,12 +375,15 @@ def test_a_withdrawal_in_the_first_round_takes_the_variables_back_too(
 
 def test_so_does_a_site_that_is_lost_in_it(sites):
     def loss(model, batch):
-        if next(calls) == 1:
-            sites.kill("site-01")
+        if next(calls) == 0:
+            sites.cut("site-01")
         return one_machine.loss(model, batch)
 
     def optimizer(model):
         def follow(*_):
+            if mean is means[2] and sites.pids("site-01"):
+                sites.kill("site-01")
+                sites.heal()
             mean["bias"] = 0.5 * mean.get("bias", 0) + model[0].bias.detach()
 
         means.append(mean := {})

@@ -19,6 +19,7 @@ class Recovery:
         self.events: list[SiteLost | SiteReturned] = []
         self.untold: deque[SiteLost | SiteReturned] = deque()
         self._timeline, self._roster = timeline, roster
+        self._barred: set[str] = set()
 
     def leave_out_lost(self, salvage: Callable[[], None]) -> bool:
         """Go back to the last confirmed round. False if no site is lost, or none is left."""
@@ -87,7 +88,9 @@ class Recovery:
         timeline, names = self._timeline, self._timeline.federation.names
         if len(names) == len(timeline.datasets) or not self._timeline.federation.is_between_rounds:
             return False
-        returned = self._roster.returned_among([x for x in timeline.datasets if x not in names])
+        absent = [x for x in timeline.datasets if x not in names and x not in self._barred]
+        returned = self._roster.returned_among(absent) if absent else []
+        returned = [name for name in returned if self._reopen(name)]
         if not returned:
             return False
         catch_up()
@@ -95,8 +98,6 @@ class Recovery:
         timeline.restore_point = RestorePoint(start)
         timeline.reported.clear()
         try:
-            for name in returned:
-                timeline.datasets[name] = timeline.datasets[name].reopened()
             timeline.go_on_from(start, [*names, *returned])
             states = timeline.rounds.confirmed_states(self._timeline.federation)
         except LOSSES:
@@ -111,6 +112,19 @@ class Recovery:
         # The next loss goes back to this, so the newcomers must have their parts in it.
         timeline.copy_confirmed(states)
         del states
+        return True
+
+    def _reopen(self, name: str) -> bool:
+        """A site that has returned with other records stays out, and the others train on."""
+        try:
+            self._timeline.datasets[name] = self._timeline.datasets[name].reopened()
+        except fp.SetupError as error:
+            self._barred.add(name)
+            log.warning("%s answers, but cannot take part: %s", name, error)
+            return False
+        except LOSSES:
+            self._roster.call_again_later(name)
+            return False
         return True
 
     def _announce(self, event: SiteLost | SiteReturned) -> None:

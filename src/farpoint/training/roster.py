@@ -56,6 +56,13 @@ class Roster:
                 log.warning("%s answers, but cannot take part: %s", name, failure)
         return returned
 
+    def call_again_later(self, name: str) -> None:
+        """For a site that answered, and then failed."""
+        self._session.reopen(name)
+        failed: Future[Tensor] = Future()
+        failed.set_exception(fp.SiteUnreachable(f"{name} has gone again"))
+        self._calls[name] = (time.monotonic(), failed)
+
     def hang_up(self) -> None:
         """End the calls to absent sites, for which the session would otherwise wait."""
         while self._calls:
