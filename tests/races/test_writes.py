@@ -133,7 +133,7 @@ def test_writes_that_each_began_just_before_the_last_do_not_go_back_far(tmp_path
     order = WriteOrder(tmp_path / "state" / "run")
     (tmp_path / "state").mkdir()
     for received_at, began_at in ((11, 10), (12, 9.6)):
-        order.check("w", Timing(received_at, received_at, began_at))
+        order.check("w", Timing(received_at, received_at, began_at), lambda: True)
         order.note("w", Timing(received_at, received_at, began_at))
     with pytest.raises(fp.OperationFailed, match="another session"):
-        order.check("w", Timing(13, 13, 9.2))
+        order.check("w", Timing(13, 13, 9.2), lambda: True)

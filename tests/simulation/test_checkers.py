@@ -71,8 +71,8 @@ def a_file_is_not_synced(patch):
 
 
 def writes_are_ordered_by_their_arrival(patch):
-    def check(self, name, timing, check=WriteOrder.check):
-        check(self, name, timing._replace(stamp=timing.received_at))
+    def check(self, name, timing, was_written, check=WriteOrder.check):
+        check(self, name, timing._replace(stamp=timing.received_at), was_written)
 
     patch(WriteOrder, "check", check)
 

@@ -7,6 +7,7 @@ import functools
 import os
 import socket
 import threading
+import time
 from typing import NoReturn
 
 from farpoint.config import SiteConfig
@@ -43,11 +44,13 @@ def _end_with_door(pipe: socket.socket) -> NoReturn:
 
 def main(config: SiteConfig, pipe: socket.socket, *, recovers: bool) -> NoReturn:
     threading.Thread(target=_end_with_door, args=[pipe], daemon=True).start()
+    began_at = time.monotonic()
     try:
         catalogue = Embedded.of(config)
         store = open_store(config, catalogue)
         audit = Audit(config.state, catalogue)
         if recovers:
+            store.note_start(began_at)
             recover_policy(config.state, catalogue, audit)
             recover_records(config, catalogue, audit, store)
     except SetupError as error:

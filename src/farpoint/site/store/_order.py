@@ -6,11 +6,15 @@ waiting then asks again with a fresh stamp. One that has died or given up cannot
 bytes arrive. Every attempt also says when its call began, and is refused if the last write's began
 later. No delay on the way changes that time.
 
-The notes need no syncing: no request outlives the site's run.
+The notes need no syncing, and go with the site's run. No request outlives that, but a call that had
+not yet reached the site can. It is refused if the name may have been written in an earlier run.
 """
 
+import contextlib
 import math
+import os
 import struct
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -41,8 +45,14 @@ class WriteOrder:
 
     def __init__(self, run_dir: Path) -> None:
         self._folder = run_dir / "written"
+        self._start = run_dir / "began"
 
-    def check(self, name: str, timing: Timing | None) -> None:
+    def note_start(self, at: float) -> None:
+        """The time is that of an empty file, for which even a full disk has room."""
+        self._start.touch(0o600)
+        os.utime(self._start, (at, at))
+
+    def check(self, name: str, timing: Timing | None, was_written: Callable[[], object]) -> None:
         if timing is None:
             return
         last_began_at, last_received_at = self._last(name)
@@ -54,6 +64,11 @@ class WriteOrder:
                 f"another session saved or deleted {name!r} while this request waited, so it "
                 "changed nothing: repeat it to replace that work, or use a name of its own"
             )
+        if self._started_at() > timing.began_at + _SIMULTANEOUS_S and was_written():
+            raise OperationFailed(
+                f"the site restarted while this request waited, and another session may have saved "
+                f"or deleted {name!r} before that, so it changed nothing: repeat it"
+            )
 
     def note(self, name: str, timing: Timing | None) -> None:
         if timing is not None:
@@ -63,6 +78,11 @@ class WriteOrder:
             began_at = max(min(timing.received_at, timing.began_at), self._last(name)[0])
             staged.write_bytes(_NOTE.pack(began_at, timing.received_at))
             staged.replace(self._folder / key_of(name))
+
+    def _started_at(self) -> float:
+        with contextlib.suppress(FileNotFoundError):
+            return self._start.stat().st_mtime
+        return -math.inf
 
     def _last(self, name: str) -> tuple[float, float]:
         """When the latest call to write it began, and when its last write was received."""

@@ -148,14 +148,14 @@ class Store:
         with _disk_errors("save", name):
             with copies.manifest_lock():
                 _check_replaceable(copies, new, overwrite)
-                self._order.check(name, timing)
+                self._order.check(name, timing, copies.entry)
             self._quota.check(new)
             with self._segment(new) as (writer, manifest, files):
                 yield writer
                 writer.finish()
                 with copies.data_lock(), self._quota.admitting(new), copies.manifest_lock():
                     old = _check_replaceable(copies, new, overwrite)
-                    self._order.check(name, timing)
+                    self._order.check(name, timing, copies.entry)
                     self._order.note(name, timing)
                     self._index.add(new)
                     copies.commit(manifest, new.version, files, still_wanted)
@@ -284,7 +284,7 @@ class Store:
                 if owner is not None:
                     raise
                 old = None
-            self._order.check(name, timing)
+            self._order.check(name, timing, copies.entry)
             # Deleting is the cure for a full disk, so it cannot wait for room.
             try:
                 self._order.note(name, timing)
@@ -295,6 +295,13 @@ class Store:
                 copies.delete()
             if old:
                 self._index.remove(old)
+
+    def note_start(self, at: float) -> None:
+        """By the clock of the writes' timings. What earlier runs wrote had begun by then."""
+        try:
+            self._order.note_start(at)
+        except OSError as error:
+            raise SetupError(f"cannot use the state folder ({error.strerror}): mend it") from error
 
     def recover(self) -> Sequence[Description]:
         """`tidy` for a start, which believes the site's own changes beyond the catalogue."""
