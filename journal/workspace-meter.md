@@ -22,6 +22,9 @@ case now has a quarter as many, and every case also checks the executor's growth
 **Costs.** What oneDNN or NNPACK take with `malloc`
 is charged from the second call on, and MKL's other buffers never are. A transform that would just fit may be refused.
 
-**Left open.** On one thread, none of 19 large convolutions, products and factorisations passed a quota of 128 MiB by more than the 32 MiB of
-free workspace. But oneDNN keeps the code of its last 1,024 kernels, so 1,500 small convolutions of different shapes grow an executor by 103 MiB
-whatever its quota (`tests/known_bugs/test_links.py`). With 64 kept it still grew by 52 MiB, and a model with more kernels would compile them at every step.
+**Caches of kernels.** On one thread, none of 19 large convolutions, products and factorisations passed a quota of 128 MiB by more than the 32 MiB of
+free workspace. But the author found, while measuring, that oneDNN keeps the code of its last 1,024 kernels and PyTorch as many descriptions, whatever the quota.
+Limiting oneDNN's cache alone had left half of the growth. Both now keep one kernel for each 4 MiB of the quota, between 256 and 1,024. In an executor's
+environment with a quota of 8 MiB, 1,200 shapes grow a process by 25 MiB where they grew it by 71 (`tests/system/test_kernel_caches.py`).
+The caches are bounded and not charged, since neither library says what an entry takes. Under a quota below 4 GiB, a model with more kernels than are kept
+generates them again at every step.

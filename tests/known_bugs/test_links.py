@@ -1,10 +1,7 @@
-"""What callers and libraries can still take from a site outside their shares."""
-
-import contextlib
+"""What callers can still take outside their shares, and what cannot wait for room."""
 
 import pytest
 import torch
-from torch.nn import functional
 
 from farpoint.errors import QuotaExceeded
 from farpoint.wire import frames
@@ -12,7 +9,6 @@ from farpoint.wire.limits import MIB
 from tests.races.test_bounds import greeted
 from tests.simulation.scenes import ones
 from tests.simulation.world import World
-from tests.system.test_memory_quota import OVERHEAD_BYTES, SITE, growth_of
 
 
 @pytest.mark.timeout(120)
@@ -33,20 +29,6 @@ def test_two_callers_stamps_hold_back_nobody_else():
         total = torch.ones(MIB // 2).to(ada.device("a")).sum().item()
         taken_s = world.now - began
     assert total == MIB // 2 and taken_s < 0.5
-
-
-@pytest.mark.timeout(300)
-@pytest.mark.xfail(raises=AssertionError, reason="oneDNN's cache of kernels is charged to nobody")
-def test_convolutions_of_many_shapes_stay_within_the_quota(make_cluster):
-    cluster = make_cluster(sites=1, rtt_ms=0, session_memory_bytes=8 * MIB)
-    with contextlib.closing(cluster.connect()) as session:
-        weight = torch.ones(16, 16, 3, 3, device=session.sites[SITE].device)
-        weight.sum().item()
-        with growth_of(cluster) as peak:
-            for shape in range(1200):
-                image = weight.new_ones(2, 16, 20 + shape % 40, 20 + shape // 40)
-                functional.conv2d(image, weight).sum().item()
-    assert peak[0] < 8 * MIB + OVERHEAD_BYTES
 
 
 @pytest.mark.timeout(120)

@@ -18,6 +18,7 @@ import psutil
 from farpoint.config import SiteConfig
 from farpoint.site import children, orders
 from farpoint.site.door import envelopes
+from farpoint.site.memory import kernel_caches
 from farpoint.sockets.endpoint import Buffer, Endpoint
 from farpoint.sockets.loop import Loop
 from farpoint.wire import frames
@@ -206,7 +207,8 @@ class ForkServer:
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
                 descriptors = (theirs.fileno(), *self._shared)
-                process = children.start_module(_FORK_SERVER, descriptors, _QUIET)
+                caches = kernel_caches.environment(self._config.session_memory_bytes)
+                process = children.start_module(_FORK_SERVER, descriptors, _QUIET | caches)
             self._running = ours, process
             ours.send(pickle.dumps(self._config))
             ours.settimeout(children.LOOK_S)
