@@ -161,6 +161,8 @@ def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
                 for got in mean():
                     assert_bits(got, formula(values))
                 is_wanted = averaging.summers_of(homes, values[0].nbytes) in wanted
+                # The route changes at fewer sharers, before the site has reported them all.
+                is_wanted &= not crowd or fp.link_sharers(homes[0]) >= 4
                 replays += is_wanted and mean.replays > before
 
         run_until([()], [])
@@ -170,7 +172,7 @@ def test_a_plan_changes_its_route_while_a_link_is_crowded(make_cluster):
         recordings, matched = mean.recordings, mean.replays - mean.skips
         run_until([(1,), (2,)], others)
         assert mean.replays - mean.skips > matched, "the Python must run again to find the route"
-        assert mean.recordings == recordings and fp.link_sharers(homes[0]) >= 4
+        assert mean.recordings == recordings
         run_until([()], [])
 
 
