@@ -175,3 +175,33 @@ def test_reopening_an_idle_site_leaves_no_record_of_its_streams(world, ada):
         ada.session.reopen("a")
     assert not ada.session._courier._idle_losses
     ada.session.synchronize()
+
+
+def reset_each_greeting(world, duration_s):
+    """The handshake is over by then, and nothing of the site's has arrived."""
+    door, until = world.sites["a"].door, world.now + duration_s
+    opened, resets = door.opened, []
+
+    def open_and_reset(connection):
+        opened(connection)
+        if world.now < until:
+            dial = connection.other
+            dial.handler.received(dial, b"")  # As the end of a real handshake does.
+            resets.append(dial.reset(0))
+
+    world.patch(door, "opened", open_and_reset)
+    return resets
+
+
+def test_resets_during_the_first_dial_lose_nothing(world, ada):
+    resets = reset_each_greeting(world, 24)
+    world.expect_delay(24)
+    ones(ada)
+    assert len(resets) > 20
+
+
+def test_a_site_that_always_hangs_up_is_given_up_after_a_lease(world, ada):
+    reset_each_greeting(world, 2 * LEASE_S)
+    world.expect_delay(LEASE_S)
+    with pytest.raises(fp.SiteUnreachable, match="certificate"):
+        ones(ada)

@@ -44,7 +44,7 @@ class Bench:
     """The site "north", and a researcher who can dial it."""
 
     def __init__(self, folder):
-        authority = Authority.create(folder / "consortium")
+        authority = self.authority = Authority.create(folder / "consortium")
 
         def enrol(role, name):
             key, certificate = folder / f"{name}.key", folder / f"{name}.pem"
@@ -344,3 +344,13 @@ def test_part_of_a_record_shows_that_the_connection_lives(bench):
     bench.run(lambda: any(heard))
     assert (heard[0], b"".join(heard), bench.dialled.endings) == (b"", bytes(10_000), {})
     near.abort()
+
+
+def test_a_rejected_certificate_is_told_from_a_reset(bench, tmp_path):
+    other, key, certificate = Authority.create(tmp_path / "other"), tmp_path / "k", tmp_path / "c"
+    certificate.write_bytes(other.issue(make_request(key), Identity("researcher", "eve")))
+    context = tls.client_context(Credentials(other.certificate_path, certificate, key))
+    context.load_verify_locations(bench.authority.certificate_path)
+    bench.network = network.TlsNetwork(bench.loop, context, bench.addresses)
+    failure = bench.failure_of_dial("north")
+    assert failure.kind == "AccessDenied" and "certificate" in failure.message

@@ -61,7 +61,10 @@ class SiteStreams:
         return self._seed
 
     def manual_seed(self, seed: int) -> None:
-        seed = torch.Generator().manual_seed(int(seed)).initial_seed()
+        self.set_seed(torch.Generator().manual_seed(int(seed)).initial_seed())
+
+    def set_seed(self, seed: int | None) -> None:
+        """None poisons the generator."""
         with self._lock:
             self._seed = seed
             place = self.current_place()

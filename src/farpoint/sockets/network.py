@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import logging
+import re
 import resource
 import socket
 import ssl
@@ -28,6 +29,8 @@ _HANDSHAKES_MAX, _DESCRIPTORS_A_HANDSHAKE = 2048, 4
 """A handshake is given up once so many later connections have come. Strangers need no certificate
 to begin one, so they get only one in so many of the process's descriptors."""
 _SWEEP_S = 1.0
+_REJECTION = re.compile("ALERT_.*(CERTIFICATE|UNKNOWN_CA|ACCESS_DENIED|DECRYPT_ERROR)")
+"""In TLS 1.3 a site judges a certificate after its caller's handshake is over, and says so thus."""
 
 _Candidate = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
 """What `getaddrinfo` gives."""
@@ -135,6 +138,12 @@ class _Dial(TlsConnection):
     def _broke(self, error: OSError) -> None:
         if isinstance(error, ssl.SSLCertVerificationError):
             message = f"{self._where} {tls.why_distrusted(error)}"
+            self._lose(Failure.of(errors.AccessDenied, message))
+        elif self._is_secure and _REJECTION.search(getattr(error, "reason", None) or ""):
+            message = (
+                f"{self._where} rejects this end's certificate: check that it is current and "
+                "comes from the consortium's authority"
+            )
             self._lose(Failure.of(errors.AccessDenied, message))
         elif self._is_secure or isinstance(error, ssl.SSLError):
             self._lose(None)

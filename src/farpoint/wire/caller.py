@@ -108,7 +108,7 @@ class Caller:
         """Whether to dial often even while the lease has time."""
         self._required_incarnation: str | None = None
         self._attempt = 0
-        self._hang_ups = 0
+        self._hang_ups, self._began_at = 0, network.now()
         self._heard_at = self._renewed_at = network.now()
         self._ticked_at = self._heard_at
         self._frozen_s, self._thawed_at = 0.0, -math.inf
@@ -243,12 +243,13 @@ class Caller:
         if was_current:
             self._hang_up()
             self._hang_ups += 1
-        if failure is None and self.incarnation is None and self._hang_ups >= _HANG_UPS_MAX:
-            # TLS 1.3 tells a client nothing when the server rejects its certificate.
+        is_overdue = self.incarnation is None and self._network.now() - self._began_at >= LEASE_S
+        if failure is None and is_overdue and self._hang_ups >= _HANG_UPS_MAX:
+            # Handshakes break the silence. A reset may also have overtaken the site's alert.
             failure = Failure.of(
-                errors.AccessDenied,
-                f"{self._site} hangs up after each handshake: check that the certificate is "
-                "current and comes from the consortium's authority",
+                errors.SiteUnreachable,
+                f"every connection to {self._site} has ended after its handshake: check any "
+                "firewall on the way, and that the certificate is current and the consortium's",
             )
         if failure:
             self.end(failure)

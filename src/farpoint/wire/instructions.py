@@ -95,7 +95,8 @@ class Receive(_Instruction, tag=7):
 class Seed(_Instruction, tag=8):
     """Seed the session's generator, which is poisoned until then."""
 
-    seed: int
+    seed: int | None
+    """None poisons it again."""
 
 
 class Mark(_Instruction, tag=9):

@@ -18,7 +18,7 @@ import msgspec
 from farpoint import native
 from farpoint.config import SiteConfig
 from farpoint.errors import SetupError
-from farpoint.site import logs, orders
+from farpoint.site import logs, orders, survivors
 from farpoint.site.catalogue import Embedded
 from farpoint.site.cores import table
 from farpoint.site.cores.allowances import Allowances
@@ -216,12 +216,13 @@ def _cannot_listen(setting: str, address: object, error: OSError) -> SetupError:
 
 
 def _claim_state(config: SiteConfig) -> None:
-    """Lock the state folder for as long as the process lives, and empty the last run's files."""
+    """Lock the state folder for as long as the process lives, and clear the last run away."""
     # It refuses folders that are missing, or another site's.
     Embedded.of(config)
     try:
         lock = os.open(config.state / "site.lock", os.O_RDWR | os.O_CREAT, 0o600)
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        survivors.end_all(config.run_dir)
         shutil.rmtree(config.run_dir, ignore_errors=True)
         config.run_dir.mkdir(mode=0o700, exist_ok=True)
     except BlockingIOError:

@@ -68,6 +68,7 @@ class Arrivals:
         self._early: dict[int, list[Parcel]] = {}
         self._cancelled: dict[int, Failure] = {}
         self._lost_sources: dict[str, Failure] = {}
+        self._felt_losses: dict[str, Failure] = {}
         self._marks: deque[tuple[int, int]] = deque()
         self._notes_bytes_max = heap.quota_bytes + _SPARE_NOTES_BYTES
         self._unweighed_bytes = 0
@@ -168,6 +169,11 @@ class Arrivals:
         self._marks.append((self._last_ticket, request))
         self._note(_MARK_BYTES)
 
+    def take_felt_losses(self) -> list[Failure]:
+        """Those that have cancelled a receive since the last call. The client cannot tell which."""
+        felt, self._felt_losses = self._felt_losses, {}
+        return list(felt.values())
+
     def has_marks(self) -> bool:
         return bool(self._marks)
 
@@ -221,7 +227,10 @@ class Arrivals:
                 cell.layout, cell.label, cell.size_bytes, cell.ticket = layout, OPEN, end, None
 
     def _fail(self, ticket: int, failure: Failure) -> None:
-        cell = self._awaited.pop(ticket).cell
+        awaited = self._awaited.pop(ticket)
+        cell, source = awaited.cell, awaited.intake.source
+        if failure.origin and failure is self._lost_sources.get(source):
+            self._felt_losses[source] = failure
         # One with no origin arose on the way, so the sender has not reported it.
         if not failure.origin:
             failure = self._report(type(failure.error()), failure.message, None)

@@ -44,6 +44,7 @@ from farpoint.wire.weight import check_weight
 
 _decode_command: frames.Decoder[ins.Command] = frames.Decoder(ins.Command)
 _decode_instructions: frames.Decoder[list[ins.Instruction]] = frames.Decoder(list[ins.Instruction])
+_UNKNOWN_GENERATOR = "a restored state lacked this site's random generator: call site.manual_seed"
 _GENERATOR_LAYOUT = tensors.interned(Layout.contiguous("uint8", (limits.GENERATOR_STATE_BYTES,)))
 
 
@@ -172,6 +173,8 @@ class Session:
             self.report()
 
     def report(self, *, force: bool = False) -> None:
+        for loss in self.arrivals.take_felt_losses():
+            self.replies.add(Failed(loss))
         for request in self.arrivals.completed_marks():
             self.replies.add(Answer(request))
         books = (self._consumed_bytes, self.position, self.objects, self.heap.held_bytes)
@@ -462,6 +465,9 @@ class Session:
             return
         try:
             if isinstance(item, ins.Seed):
+                if item.seed is None:
+                    generator.failure = Failure.of(errors.ObjectLost, _UNKNOWN_GENERATOR)
+                    return
                 generator.install().manual_seed(item.seed)
             else:
                 (cell,) = self._interpreter.ready(frame, [item.operand])
