@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 import farpoint as fp
 from farpoint.training.kept_local import named_tensors
-from farpoint.training.shared_memory import LOCATION, views_on
+from farpoint.training.shared_memory import LOCATION, TIES, overlapping_with, views_on
 
 K = TypeVar("K")
 M = TypeVar("M", bound=nn.Module)
@@ -76,6 +76,20 @@ def loose_tensors(module: nn.Module) -> list[Tensor]:
     """Those that it holds, and that are neither parameters nor buffers."""
     registered = {id(each) for _, each in named_tensors(module)}
     return [each for each in _tensors_in(module) if id(each) not in registered]
+
+
+def with_views(module: nn.Module) -> list[Tensor]:
+    """Its parameters and buffers that overlap another of its tensors."""
+    registered = [each for _, each in named_tensors(module)]
+    sharing = overlapping_with(registered, loose_tensors(module))
+    return [each for each in registered if id(each) in sharing]
+
+
+def part_as_in(saved: Mapping[str, Mapping[str, object]], template: nn.Module) -> None:
+    """A run that release 0.2.0 or an earlier one began goes on with each tensor by itself."""
+    if not any(TIES in parts for parts in saved.values()):
+        for each in with_views(template):
+            each.data = each.data.clone()
 
 
 def leaving(tensors: Iterable[Tensor], home: torch.device) -> list[Tensor]:

@@ -11,10 +11,17 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+import farpoint as fp
 from farpoint.training.kept_local import named_tensors
 
 LOCATION = "_location"
 """The attribute that makes a tensor a pointer."""
+TIES = "ties"
+"""The part of a snapshot that `Ties` gives."""
+_STATISTICS = ("running_mean", "running_var")
+
+Wholes = list[tuple[list[int], Tensor]]
+"""The bytes of storages, each after the positions of the tensors that lie in it."""
 
 
 def check_apart(model: nn.Module) -> None:
@@ -27,11 +34,73 @@ def check_apart(model: nn.Module) -> None:
         )
 
 
-def views_on(device: torch.device, registered: list[Tensor], loose: list[Tensor]) -> dict[int, Any]:
-    """By their ids, copies of the registered tensors that overlap another, and of those others."""
+def check_averaged_apart(model: nn.Module) -> None:
+    """A run averages and replaces parameters and statistics one by one. Others may overlap."""
+    names = {id(tensor): name for name, tensor in named_tensors(model)}
+    for pair in _overlapping(tensor for _, tensor in named_tensors(model)):
+        one, other = (names[id(each)] for each in pair)
+        is_statistic = any(name.endswith(_STATISTICS) for name in (one, other))
+        if is_statistic or any(each.requires_grad for each in pair):
+            raise ValueError(
+                f"the model's {one} and {other} share memory, which training would not keep: "
+                "register one tensor, and slice it in forward. To part them, clone one"
+            )
+
+
+class Ties:
+    """The storages in which a model's new copy has views. They are saved and restored whole.
+
+    Tensors are known by their positions among its parameters and buffers.
+    """
+
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        self._storages = {
+            storage
+            for storage, group in self._groups().items()
+            if len(group) > 1 or not _fills_its_storage(*group.values())
+        }
+
+    def state(self) -> Wholes:
+        return [
+            (list(group), fp.Witness.bytes_of(next(iter(group.values()))))
+            for storage, group in self._groups().items()
+            if storage in self._storages
+        ]
+
+    def load(self, state: Wholes, witness: fp.Witness) -> tuple[set[int], set[int]]:
+        """Those that now have their values, and those that share a storage now but did not then."""
+        groups, loaded = self._groups().values(), set()
+        by_position = {position: group for group in groups for position in group}
+        for positions, whole in state:
+            group = by_position.get(positions[0], {})
+            tied = [each for each in positions if each in group]
+            if tied and witness.replace(witness.bytes_of(group[tied[0]]), whole):
+                loaded.update(tied)
+        return loaded, {at for at, group in by_position.items() if len(group) > 1} - loaded
+
+    def _groups(self) -> dict[object, dict[int, Tensor]]:
+        groups: dict[object, dict[int, Tensor]] = defaultdict(dict)
+        for position, (_, tensor) in enumerate(named_tensors(self._model)):
+            if LOCATION in vars(tensor):
+                groups[vars(tensor)[LOCATION][0]][position] = tensor
+        return groups
+
+
+def _fills_its_storage(tensor: Tensor) -> bool:
+    return len(fp.Witness.bytes_of(tensor)) == tensor.nbytes
+
+
+def overlapping_with(registered: list[Tensor], loose: list[Tensor]) -> dict[int, Tensor]:
+    """By their ids, the registered tensors that overlap another, and those others."""
     keys = set(map(id, registered))
     pairs = (pair for pair in _overlapping(registered + loose) if id(pair[0]) in keys)
-    sharing = {id(each): each.detach() for pair in pairs for each in pair}
+    return {id(each): each for pair in pairs for each in pair}
+
+
+def views_on(device: torch.device, registered: list[Tensor], loose: list[Tensor]) -> dict[int, Any]:
+    """Copies of those, by the same ids."""
+    sharing = {key: each.detach() for key, each in overlapping_with(registered, loose).items()}
     # Both `deepcopy` and a module's move keep what is shared.
     holder = nn.Module()
     for key, each in copy.deepcopy(sharing).items():
