@@ -23,5 +23,7 @@ The script for the permuted mean gets the refusal, which it accepts.
 
 **Reductions over the records and the innermost axis.** A tester of the core found, with `slow.py`, that `sum((2, 0))` and `amax((2, 0))` of
 80 MB under a quota of 32 MiB ran for minutes on a busy machine. The reads were bounded, but came a page at a time: 58 passes and 21 s for
-2,000 by 100 by 100 numbers. These were thought to read straight through. On a dense operand they now run on bands too, and 2,000 by 100 by
-101 numbers take 27 passes and 6 to 9 s. `tests/system/test_paged_runs.py` shows it, and compares the bits.
+2,000 by 100 by 100 numbers. These were thought to read straight through. On a dense operand they now run on bands too. That alone left a
+field cast with `float()` at over 70 s, since a narrow band was also fetched page by page. So such a band's slabs are first touched in order.
+The script's cases now take 6 to 10 s with one thread and 9 to 18 s with two, on a busy machine. `tests/system/test_paged_runs.py` shows the
+passes, and compares the bits.

@@ -7,3 +7,7 @@
 | `copy_keeps_original_with_a_planned_method`, `planned_method_makes_a_cycle_that_freeze_keeps` | An instance held a plan of its bound method | The class's plan keeps one for each instance, which gets the instance as an argument |
 
 `tests/plans/test_decorator.py` shows them. A method that is called less often than every 0.7 s now takes a new snapshot each time.
+
+**Still open.** Within those 0.7 s, an allocation that fits op by op can raise (`tests/known_bugs/test_plans.py`). No fix was built. A check
+before each allocation would miss calls that are repeated natively, and kernels' workspace, which the client cannot size. Nor do the guards
+show that an argument was dropped. A whole fix needs the site to ask the client to empty its caches before it refuses, and to wait for the frees.

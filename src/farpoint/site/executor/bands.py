@@ -19,6 +19,7 @@ from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.store.reader import PASSES_MAX
 from farpoint.wire import tensors
 from farpoint.wire.layout import Layout
+from farpoint.wire.limits import KIB
 
 _BY_COLUMN = (
     *("std", "var", "std_mean", "var_mean", "linalg_vector_norm"),
@@ -29,6 +30,9 @@ _BY_GROUPS = ("sum", "mean")
 _GROUP_COLUMNS = 32
 _BY_RUNS = (*_BY_COLUMN, *_BY_GROUPS, "amax", "amin")
 """With the innermost axis reduced, they take one run of it after another for each output."""
+_NARROW_BYTES, _SLAB_BYTES = 64 * KIB, 256 * KIB
+"""A band with less of each row is cut from slabs that are first touched in order, so that the
+pager loads them in large reads."""
 
 
 class Bands(NamedTuple):
@@ -53,10 +57,7 @@ class Bands(NamedTuple):
         results = [tensors.allocate(layout) for layout in self.kernel.results or ()]
         kept = [1 if axis in self.reduced else size for axis, size in enumerate(self.shape)]
         for start, stop in itertools.pairwise(self.cuts):
-            band = operand.view(self.shape).narrow(self.axis, start, stop - start)
-            # The order of its memory decides the order of the arithmetic.
-            stride = torch.empty_like(band, device="meta").stride()
-            copy = buffer.view(band.dtype).as_strided(band.shape, stride).copy_(band)
+            copy = self._copy(operand.view(self.shape), start, stop - start, buffer)
             arguments = self.kernel.arguments([copy], scalars) | {"keepdim": True}
             if self.kernel.operation.packet in _BY_GROUPS:
                 arguments["dim"] = self.reduced
@@ -64,6 +65,26 @@ class Bands(NamedTuple):
             for result, part in zip(results, tensors.flatten(returned), strict=True):
                 result.view(kept).narrow(self.axis, start, stop - start).copy_(part)
         return results
+
+    def _copy(
+        self, operand: torch.Tensor, start: int, width: int, buffer: torch.Tensor
+    ) -> torch.Tensor:
+        band = operand.narrow(self.axis, start, width)
+        # The order of its memory decides the order of the arithmetic.
+        stride = torch.empty_like(band, device="meta").stride()
+        copy = buffer.view(band.dtype).as_strided(band.shape, stride)
+        outer = max(range(band.ndim), key=lambda at: band.stride(at) * (band.shape[at] > 1))
+        row_bytes = operand.stride(outer) * operand.itemsize
+        is_narrow = row_bytes * width < _NARROW_BYTES * self.shape[self.axis]
+        if outer == self.axis or not is_narrow or row_bytes > _SLAB_BYTES:
+            return copy.copy_(band)
+        rows = _SLAB_BYTES // row_bytes
+        for slab, part in zip(operand.split(rows, outer), copy.split(rows, outer), strict=True):
+            # One number of each page, which is too few to be shared among threads.
+            span = tensors.layout_of(slab).span_bytes // slab.itemsize
+            slab.as_strided((span,), (1,))[:: mmap.PAGESIZE // slab.itemsize].clone()
+            part.copy_(slab.narrow(self.axis, start, width))
+        return copy
 
 
 def bands_of(kernel: Kernel, scalars: Sequence[object], room_bytes: int) -> Bands | None:
