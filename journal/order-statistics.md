@@ -9,7 +9,7 @@ gave the brightest scan, and a save of it outlived that scan's withdrawal. `kthv
 The rule covers medians, modes, `kthvalue`, quantiles, norms of infinite order, `scatter_reduce` and running maxima. Such a value holds
 all its records and counts as none. `tests/gate/test_groups_and_extremes.py` shows it.
 
-**Cost.** A median scan is refused now. `x.median(0)` of a table is judged as its central quantile is.
+**Cost.** `x.median(0)` and a median scan are refused now.
 
 **Central quantiles.** `tests/gate/honest/` needs `x.quantile(0.5, 0)` of a table, so central quantiles of under 64 columns still leave. Where one
 patient was in the middle of every column, that gave this patient's row. The rule for `sort` now reads such a table and remembers the ranks at
@@ -19,8 +19,8 @@ which that is so, and a quantile that takes one is refused. It sorts the table a
 of 12 records. A short series is now told from repeated rows by its values.
 
 **Many copies.** A review of 0.2.0 found that 64 or more copies on a new axis passed for an image. Such an operand is now read, and refused if each
-record has at most four kinds of rows, and the records differ. Channels along one axis of maps along two pass however small the maps are.
-`tests/gate/test_any_spelling.py` shows both.
+record has at most four kinds of rows, and the records differ.
+`tests/gate/test_any_spelling.py` shows it.
 
 **Limit.** A loop that takes each column's maximum on its own still gets them all, and so may be one patient's row
 (`tests/known_bugs/test_aggregates.py`). Each call is the one that a cohort's table needs for its oldest patient, and each result can be fetched

@@ -9,7 +9,7 @@ from torch.nn import functional as F
 
 import farpoint as fp
 from farpoint.errors import ReleaseRefused
-from tests.gate.test_groups_and_extremes import EVEN, LOOKUPS, RARE, evaluate
+from tests.gate.test_groups_and_extremes import EVEN, LOOKUPS, RARE
 from tests.gate.wards import RECORDS, PlainWard
 
 SUMS = """
@@ -71,6 +71,8 @@ torch.stack([x] * 64).amax((0, 1))
 torch.stack([x] * 64, 1).flatten(0, 1).quantile(1.0, 0)
 (x[:95, :1] + torch.arange(16, device=x.device)).median(0).values
 x.median(0).indices
+torch.cat([x[:, :1] + torch.arange(15, device=x.device), x[:, 1:2]], 1).median(0).values
+images.view(96, 64, 4, 4).amax((0, 2, 3))
 images.median(0).values
 volumes.amax((0, 2))
 F.embedding(y * 0, x).mean(0)
@@ -86,8 +88,6 @@ x.index_copy(0, torch.arange(1, 96, device=x.device), x.new_zeros(95, 16)).sum(0
 
 ALLOWED = """
 x.relu()[:10].mean(0)
-x.median(0).values
-images.view(96, 64, 4, 4).amax((0, 2, 3))
 images.view(96, 8, 128).amax((0, 2))
 F.one_hot((images[:, 0] > 0).long(), 8).amax((0, 1, 2))
 F.embedding(torch.arange(12, device=x.device), x).mean(0)
@@ -110,6 +110,18 @@ sum(batch.T @ batch for batch in x.split(1))
 sum(batch.T @ batch for batch in x.relu().split(1))
 sum(F.one_hot(a, 4).float().T @ F.one_hot(b, 4).float() for a, b in pairs(g, y, 1))
 """
+
+
+def pairs(first, second, size):
+    return zip(first.split(size), second.split(size), strict=True)
+
+
+def evaluate(expression, ward, groups=RARE):
+    x, y = ward.data["x"], ward.data["y"]
+    protected, classes = classes_of(ward, groups), ward.put(torch.arange(4))
+    names = {name: ward.data[name] for name in ("images", "series", "volumes")}
+    names |= {"x": x, "y": y, "g": protected, "rare": protected, "classes": classes}
+    return eval(expression, globals() | names)
 
 
 @pytest.mark.parametrize("expression", SUMS.strip().splitlines())
@@ -199,10 +211,14 @@ def test_a_table_leaves_only_if_every_class_is_common(ward, lookup, size, wrap):
             ward.fetch(table)
 
 
-@pytest.mark.parametrize("size", [1, 12])
-@pytest.mark.parametrize("lookup", [*LOOKUPS, "shifted"])
-def test_a_table_may_have_more_rows_than_there_are_classes(ward, lookup, size):
-    assert ward.fetch(fitted(ward, TABLES[lookup], ward.data["y"], 50, size)).any()
+@pytest.mark.parametrize("lookup", LOOKUPS)
+def test_a_long_table_stays_if_a_cohort_has_one_patient_of_each_common_class(ward, lookup):
+    table = nn.Parameter(ward.put(torch.zeros(32, 16)))
+    wards = classes_of(ward, torch.arange(RECORDS) % 8)
+    rows = ward.put(torch.arange(12))
+    F.mse_loss(TABLES[lookup](table, wards[rows]), ward.data["x"][rows]).backward()
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(table.grad)
 
 
 @pytest.mark.parametrize("size", [4, 12])
@@ -268,7 +284,7 @@ def test_an_index_that_is_computed_for_each_batch_is_counted(ward):
         for lookup in ("index", "one_hot"):
             table = nn.Parameter(ward.put(torch.zeros(RECORDS, 16)))
             F.mse_loss(TABLES[lookup](table, index), x).backward()
-            if may_leave:
+            if may_leave and lookup == "index":
                 assert ward.fetch(table.grad).any()
                 continue
             with pytest.raises(ReleaseRefused):

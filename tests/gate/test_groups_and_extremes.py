@@ -60,6 +60,7 @@ torch.stack([x, x]).amax((0, 1))
 x.reshape(4, 24, 16).amax((0, 1))
 x[:, :3].repeat(2, 1).aminmax(dim=0).max
 x.kthvalue(96, 0).values
+x.median(0).values
 x.nanmedian(0).values
 x.mode(0).values
 x.quantile(1.0, 0)
@@ -111,15 +112,11 @@ F.one_hot(rare, 4).float().T @ F.one_hot(y, 4).float()
 """
 
 
-def pairs(first, second, size):
-    return zip(first.split(size), second.split(size), strict=True)
-
-
 def evaluate(expression, ward, groups=RARE):
     x, y = ward.data["x"], ward.data["y"]
     protected = y * 0 + ward.put(groups)
     names = {"x": x, "y": y, "images": ward.data["images"], "g": protected, "rare": protected}
-    names |= {name: ward.data[name] for name in ("series", "volumes")}
+    names["series"] = ward.data["series"]
     return eval(
         expression,
         globals() | names | {"functools": functools, "classes": ward.put(torch.arange(4))},

@@ -219,10 +219,7 @@ def extreme(call: RuleCall) -> Results:
         return results
     if not extremes.keeps_positions(call, source, axes):
         return [view and extremes.of_channels(call, source, axes, view) for view in results]
-    picked = extremes.picked(call, source, call.shape)
-    if extremes.is_central(call, source, axes):
-        return [results[0], picked]
-    return [picked] * len(results)
+    return [extremes.picked(call, source, call.shape)] * len(results)
 
 
 def norm(call: RuleCall) -> Results:
@@ -310,10 +307,7 @@ def product(result: str, **factors: str) -> RuleFunction:
             free = [result.index(names[axis]) for axis in view.varying if names[axis] in result]
             # A row of a chosen matrix, such as a graph's, may pick a few records.
             is_chosen = found.role is Role.SUMMARY and view.kind is Kind.OPEN
-            is_table = bool(free) and groups.is_table_lookup(call, view, found, free)
-            if is_table and view.form.support >= view.form.min_records:
-                is_table = terms.thin_axis(call, view, names, result) is not None
-            if free and (is_chosen or is_table):
+            if free and (is_chosen or groups.is_table_lookup(call, view, found, free)):
                 picked = guess(call, [view for view, _ in operands], call.shape, Role.DATA)
                 found = scattered(call.trace, picked, free, call.name)
         found = _by_terms(call, operands, result, found)

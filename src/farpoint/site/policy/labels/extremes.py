@@ -50,10 +50,7 @@ def keeps_positions(call: RuleCall, source: View, axes: Collection[int]) -> bool
             return False
         facts = call.values(source.operand), tuple(sorted(axes)), source.factors[0]
         return call.trace.ask(_are_copies, *facts)
-    # Channels lie along one axis, and a feature map along two or more beside the records'.
-    spanned = set(axes).intersection(source.varying) - {factor.axis for factor in source.factors}
-    is_maps = len(spanned) > 1 and len(set(source.varying) - set(axes)) == 1
-    if (kept >= IMAGE_ELEMENTS_MIN and not is_maps) or area <= CHANNELS_MAX:
+    if kept >= IMAGE_ELEMENTS_MIN or area <= CHANNELS_MAX:
         return True
     values = call.values(source.operand)
     return not call.trace.ask(_are_series, values, tuple(sorted(axes)), source.form.support)
@@ -74,23 +71,6 @@ def _are_copies(values: Tensor, axes: tuple[int, ...], place: Factor) -> bool:
             return False
         sums.append(steps)
     return len(torch.cat(sums).unique()) > CHANNELS_MAX
-
-
-def is_central(call: RuleCall, source: View, axes: Collection[int]) -> bool:
-    """Whether it takes the middle of each column of a table, and that is no one record's row."""
-    kept, area = _extents(source, axes)
-    if call.family != "median" or area > 1 or kept >= IMAGE_ELEMENTS_MIN:
-        return False
-    [axis] = axes
-    if source.shape[axis] != source.form.support:
-        return False  # Copies of some records could fill the middle.
-    values = call.values(source.operand)
-    return kept <= CHANNELS_MAX or not call.trace.ask(_is_one_median, source.rows, values, axis)
-
-
-def _is_one_median(source: rows.Rows, table: Tensor, axis: int) -> bool:
-    whole = _ranked(source, table, axis, descending=False).whole
-    return (table.shape[axis] - 1) // 2 in whole or not any(table.stride())
 
 
 def _are_series(values: Tensor, axes: tuple[int, ...], records: int) -> bool:

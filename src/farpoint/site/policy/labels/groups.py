@@ -283,7 +283,7 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
     """Whether an index gives each record's gradient a row of a parameter that too few share.
 
     The gradient's `axis` lies along the index. A batch need not fill its groups, since others
-    will. So the dataset's census decides, and without one the table's length does."""
+    will. So it is the dataset's census that decides, or else the table's length."""
     axes, is_drawn = axes_of(index), index.kind is Kind.OPEN and index.role is Role.NOISE
     is_chosen = index.operand >= 0 and (is_drawn or index.rows or may_select(index))
     if not gradient.rows or not is_chosen or index.is_mask or len(axes) > 1:
@@ -299,7 +299,7 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
         facts = index.rows, call.values(index.operand), axes, index.form.rare, form.min_records
         if call.trace.ask(_has_rare_group, *facts):
             return True
-    if not is_along or index.form.is_counted or not (_is_table(places, form) or (is_all and axes)):
+    if not is_along or not (_is_table(places, form) or (is_all and axes)):
         return False
     is_fitted = has_row_for_each(places, form)
     if is_drawn and not (is_fitted and count == places):
@@ -342,7 +342,7 @@ def is_table_lookup(call: RuleCall, view: View, result: View, axes: Sequence[int
         return False
     if view.role is Role.GROUPS:
         is_class = not view.factors or _width(view) == places
-        return is_class and not view.form.is_counted and _is_table(places, view.form)
+        return is_class and _is_table(places, view.form)
     # Reading every model's input at every step would cost too much.
     is_suspect = view.kind is Kind.OPEN or has_row_for_each(places, result.form)
     is_chosen = is_suspect and may_select(view) and _is_table(places, result.form)

@@ -110,7 +110,7 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     apart: frozenset[int] = frozenset()
     """The same, once each class has a column of its own."""
     is_counted: bool = False
-    """Whether `rare` is known to be complete."""
+    """Whether the census has seen these classes, and none is the one that losses ignore."""
 
     @property
     def min_records(self) -> int:

@@ -274,16 +274,13 @@ def rare_axis(call: RuleCall, operands: Operands, axes: Axes, result: View) -> i
         return None
     for view, names in operands:
         if view.form.apart and view.rows:
-            axis = thin_axis(call, view, names, axes, view.form.apart)
+            axis = _rare_axis_of(call, view, names, axes)
             if axis is not None:
                 return axis
     return None
 
 
-def thin_axis(
-    call: RuleCall, view: View, names: Sequence[Hashable], axes: Axes, among: frozenset[int] = EVERY
-) -> int | None:
-    """The result's axis at some position of which this operand shows just a few of `among`."""
+def _rare_axis_of(call: RuleCall, view: View, names: Sequence[Hashable], axes: Axes) -> int | None:
     # A small batch's gradient has no axis of records.
     summed_axes = [at for at, name in enumerate(names) if name not in axes]
     fitting = [at for at in summed_axes if view.shape[at] == view.form.support] or summed_axes
@@ -291,7 +288,8 @@ def thin_axis(
     if len(factors) != 1 or factors[0].axis not in summed_axes or len(summed_axes) == len(names):
         return None
     place, needed = _Axes(factors, _kept(names, axes)), view.form.min_records
-    return call.trace.ask(_thin_axis, view.rows, among, needed, place, call.values(view.operand))
+    facts = view.rows, view.form.apart, needed, place, call.values(view.operand)
+    return call.trace.ask(_thin_axis, *facts)
 
 
 def _thin_axis(
