@@ -25,3 +25,4 @@ caller comes back with under 4 s left, the door gives the others the second of g
 A window that was narrowed takes up to 5 s to open fully.
 
 **Left.** The fourth row. A renewal still waits behind the caller's own chunks, and handshakes still lose packets on a link that thin.
+`test_a_short_cut_early_in_an_upload_on_a_very_thin_link_loses_nothing` is the expected failure.

@@ -1,12 +1,13 @@
-"""What callers can still take outside their shares, and what cannot wait for room."""
+"""What callers can still take outside their shares, and what a full site or link still costs."""
 
 import pytest
 import torch
 
-from farpoint.errors import QuotaExceeded
+from farpoint.errors import LeaseExpired, QuotaExceeded
 from farpoint.wire import frames
 from farpoint.wire.limits import MIB
 from tests.races.test_bounds import greeted
+from tests.simulation.excuses import pair
 from tests.simulation.scenes import ones
 from tests.simulation.world import World
 
@@ -43,3 +44,15 @@ def test_a_transfer_ahead_of_its_session_waits_its_turn_at_a_full_site():
         world.cut("ada", "b", 1)
         world.after(3, held.clear)
         assert x.to(ada.device("b")).sum().item() == MIB
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, raises=LeaseExpired, reason="renewals wait behind a first window")
+def test_a_short_cut_early_in_an_upload_on_a_very_thin_link_loses_nothing():
+    with World() as world:
+        ada = world.connect()
+        ones(ada)
+        world.network.bytes_per_s[pair("ada", "a")] = 64 * 125
+        world.expect_delay(100)
+        world.after(3.5, lambda: world.cut("ada", "a", 25))
+        assert torch.ones(20_000).to(ada.device("a")).sum().item() == 20_000
