@@ -31,6 +31,14 @@ The first run after that change broke two rules:
 
 The next run, with the same seed and no change to the test, held all 15 rules.
 
+## What a tester of the Trainer then found
+
+| Script | Cause | Fix |
+|---|---|---|
+| `trainer-step_decay_resumes_with_the_wrong_rate` | A rate that was lowered from its first value passed if it equalled the checkpoint's, and `beta += x` passed for an assignment | The first is refused. So is any variable that earlier epochs changed, unless each set it to one value |
+| `trainer-resumed_report_loses_its_history` | No visible change in a table or a queue counted as no change | Only known kinds of objects are inert |
+| `trainer-metric_with_a_cache_no_longer_resumes` | Recalled looks fill no cache, and `.values` passed for a loop over every dict | Paths that a metric has changed are left out, and only `items` counts |
+
 ## What was rejected
 
 | Option | Why not |
@@ -44,7 +52,7 @@ The next run, with the same seed and no change to the test, held all 15 rules.
 
 A loop that begins at `trainer.step` can make an edit that changes nothing at step 0, such as setting a counter to 0 or clearing Adam's state. If the
 checkpoint is of the end of the first fit, no earlier edit gives it away, and the run goes on without it. A script that only trains for longer looks the same, and
-must not be refused. `tests/known_bugs/test_trainer.py` shows it.
+must not be refused. `tests/known_bugs/test_trainer.py` shows it. The first edit that follows a `fit` is lost in the same way, since the script never makes it.
 
 ## Costs
 

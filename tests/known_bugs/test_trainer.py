@@ -19,9 +19,9 @@ def wards(cluster):
     return name
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the reset changes nothing at step 0")
-@pytest.mark.parametrize("reset", ["counter", "optimizer"])
-def test_a_loop_that_begins_at_its_second_epoch_keeps_its_reset(make_trainer, tmp_path, reset):
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing shows that it is missing")
+@pytest.mark.parametrize("reset", ["counter", "optimizer", "after fit"])
+def test_a_loop_that_begins_at_its_second_epoch_keeps_its_edit(make_trainer, tmp_path, reset):
     def script(epochs, name):
         loss, optimizers = one_machine.Counting(), []
         trainer = make_trainer(loss=loss, optimizer=keeping(optimizers), checkpoint=tmp_path / name)
@@ -30,6 +30,8 @@ def test_a_loop_that_begins_at_its_second_epoch_keeps_its_reset(make_trainer, tm
             for each in optimizers if reset == "optimizer" else ():
                 each.state.clear()
             trainer.fit(2 * epoch + 2)
+            for each in optimizers if reset == "after fit" else ():
+                each.param_groups[0]["lr"] /= 2
         return trainer.losses
 
     script(1, "run")

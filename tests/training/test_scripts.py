@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import io
 import itertools
 import types
 import weakref
@@ -126,8 +127,13 @@ def rate(group, _, epoch):
     group["lr"] = 0.01 / (1 + (epoch + 1) // 2)
 
 
-def weight(_, state, epoch):
-    state.weight = 1 + epoch / 4
+def milestones(group, _, epoch):
+    if epoch in (1, 2):
+        group["lr"] *= 0.1
+
+
+def raise_weight(_, state, epoch):
+    state.weight += epoch**2
 
 
 def lower_rate(group, *_):
@@ -140,11 +146,10 @@ def lower_weight(_, state, __):
 
 @pytest.mark.parametrize("crashes", [(3, 9), (5, 8), (6, 7)], ids=str)
 @pytest.mark.parametrize("schedule", [None, one_machine.cosine], ids=["plain", "scheduled"])
-@pytest.mark.parametrize("edit", [rate, weight])
 def test_a_loop_that_begins_at_its_step_sets_what_each_epoch_needs(
-    make_trainer, tmp_path, edit, schedule, crashes
+    make_trainer, tmp_path, schedule, crashes
 ):
-    script = from_its_step(edit, scheduler=schedule)
+    script = from_its_step(rate, scheduler=schedule)
     saved = functools.partial(make_trainer, checkpoint=tmp_path / "run")
     for step in crashes:
         with pytest.raises(Crash):
@@ -153,14 +158,14 @@ def test_a_loop_that_begins_at_its_step_sets_what_each_epoch_needs(
 
 
 @pytest.mark.parametrize("when", ["before", "after"])
-@pytest.mark.parametrize("edit", [lower_rate, lower_weight])
+@pytest.mark.parametrize("edit", [lower_rate, lower_weight, milestones, raise_weight])
 def test_one_whose_edits_build_on_those_it_leaves_out_is_refused(
     make_trainer, tmp_path, edit, when
 ):
     script = from_its_step(**{when: edit})
     saved = functools.partial(make_trainer, checkpoint=tmp_path / "run")
     with pytest.raises(Crash):
-        outcome(script, saved, 6)
+        outcome(script, saved, 6 if when == "before" else 9)
     with pytest.raises(fp.SetupError, match="fits that this script leaves out"):
         outcome(script, saved)
 
@@ -204,19 +209,24 @@ def curve(_, seen):
     return lambda event: seen.append(event.step)
 
 
+def table(_, seen):
+    seen.append(text := io.StringIO())
+    return lambda event: print(event.step, file=text)
+
+
 def hidden_count(optimizers, _):
     calls = itertools.count()
     return lambda _: next(calls) == 5 and [x.param_groups[0].update(lr=0.1) for x in optimizers]
 
 
-@pytest.mark.parametrize("make_report", [plateau, curve, hidden_count])
+@pytest.mark.parametrize("make_report", [plateau, curve, table, hidden_count])
 def test_but_a_report_with_state_is_still_called_again(make_trainer, tmp_path, make_report):
     def script(steps, name):
         optimizers, seen = [], []
         trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
         assert trainer.step < steps
         trainer.fit(steps, make_report(optimizers, seen))
-        return trainer.losses, seen
+        return trainer.losses, [x if isinstance(x, int) else x.getvalue() for x in seen]
 
     script(3, "run")
     assert script(9, "run") == script(9, "whole")
@@ -239,3 +249,16 @@ def test_a_site_that_joins_such_a_script_is_set_as_the_others(make_trainer, tmp_
     rates = [leg(sites) for sites in legs]
     assert [len(each) for each in rates] == [1] * 4
     assert not sets_rate or rates[-1] == {0.1 / 7}
+
+
+def test_a_metric_with_a_cache_and_a_configuration_resumes(make_trainer, tmp_path):
+    def script(config):
+        def metric(model, batch):
+            if (at := str(batch["scans"].device)) not in scales:
+                scales[at] = torch.ones(2, device=at)
+            return (model(batch["scans"]) * scales[at]).topk(config["top"]).values.mean()
+
+        scales, trainer = {}, make_trainer(checkpoint=tmp_path / "run")
+        return [trainer.fit(steps) or trainer.evaluate(metric) for steps in (1, 2, 3)]
+
+    assert script({"top": 1, "id": 1}) == script({"top": 1, "id": 2})

@@ -146,7 +146,13 @@ class Leap:
         now, due = self._editor._values(), {}
         self._extend_to_newcomers(now)
         paths = self._edited.union(*self._earlier) & now.keys() & self._own.keys()
-        for path in sorted(each for each in paths if self._own[each] != now[each]):
+        for path in sorted(paths):
+            # An edit that builds on the first value may arrive at the checkpoint's by chance.
+            is_settled = path not in self._built_on and (
+                path.startswith(_GROUP) or not any(path in each for each in self._earlier[1:])
+            )
+            if self._own[path] == now[path] and (is_settled or not is_between_fits):
+                continue
             if is_between_fits:
                 if not self._is_new(path, now[path]):
                     return path
@@ -163,8 +169,10 @@ class Leap:
         """Whether the script has set it for the next fit, and from nothing that it lacks."""
         own, later = self._own[path], self._earlier[1:]
         if not path.startswith(_GROUP):
-            is_reset = bool(later) and all(each.get(path) == own for each in later)
-            return is_reset or own not in self._values_of(path)
+            # Nothing shows whether it was assigned or added to, so the two must come to the same.
+            values = [self._earlier[0].get(path, self._first.get(path))] if later else [()]
+            is_reset = all(each == own for each in [*values, *(x.get(path) for x in later)])
+            return is_reset or (now == self._first.get(path) and len(self._values_of(path)) == 1)
         is_stale = path in self._built_on and now != self._first.get(path)
         # It may be the edit that came before the first fit, in a script that now trains for longer.
         is_first = own == self._values_of(path)[-1] and not any(path in each for each in later)

@@ -31,7 +31,6 @@ _FETCHED_ELEMENTS_MAX = 4096
 
 
 UNKNOWN = "unknown"
-_ITERATING = frozenset(("items", "values"))
 
 
 class Fingerprint:
@@ -44,6 +43,7 @@ class Fingerprint:
         self._roots, self._is_of_metric = {**functions, "model": model}, is_given is not None
         self._weights = {id(each) for each in (*model.parameters(), *model.buffers())}
         found = self._relevant()
+        self._paths = set(found)
         self._tensors: dict[str, str] = {}
         for path, each in found.items():
             if isinstance(each, Tensor) and (not is_given or is_given(each)):
@@ -59,6 +59,10 @@ class Fingerprint:
         """Without what has changed since, such as a list of losses, which is no setting."""
         now = _described(self._relevant())
         return self._tensors | dict(sorted(self._others.items() & now.items()))
+
+    def new_paths(self) -> set[str]:
+        """Those that have appeared since, as a cache's entries do."""
+        return self._relevant().keys() - self._paths
 
     def _relevant(self) -> dict[str, Any]:
         found = reachable(
@@ -78,7 +82,7 @@ def _with_walked_dicts(roots: Mapping[str, Any]) -> Callable[[Any], list[Edge]]:
 
     def edges_of(value: Any) -> list[Edge]:
         own = [] if is_plain(value) else list(edges(value))
-        is_spelt = any(key in mentioned for _, _, key in own) and mentioned.isdisjoint(_ITERATING)
+        is_spelt = any(key in mentioned for _, _, key in own) and "items" not in mentioned
         if isinstance(value, dict) and not is_spelt:
             return [(step, child, None) for step, child, _ in own]
         return own

@@ -5,7 +5,12 @@ state, it must also have no way to act on one: it shares nothing with training, 
 Whatever is in doubt is called again.
 """
 
+import argparse
 import dis
+import functools
+import io
+import itertools
+import os
 import sys
 import types
 from collections.abc import Callable, Iterator
@@ -22,6 +27,7 @@ from farpoint.training.owned_generators import states_of
 from farpoint.training.reachable import (
     PLAIN,
     is_opaque,
+    is_own,
     is_own_function,
     is_plain,
     mentioned_by,
@@ -30,6 +36,11 @@ from farpoint.training.reachable import (
 from farpoint.training.timeline import Timeline
 from farpoint.training.untouched import DRAWS, found_from
 
+_SEEN_THROUGH = (
+    *(*PLAIN, list, tuple, dict, set, frozenset, types.SimpleNamespace, argparse.Namespace),
+    *(type, types.FunctionType, types.MethodType, types.BuiltinFunctionType, functools.partial),
+    *(staticmethod, classmethod, property, os.PathLike, torch.device, itertools.count),
+)
 _OF_TRAINING = (nn.Module, torch.optim.Optimizer)
 
 
@@ -58,10 +69,19 @@ def may_act(report: Callable[..., Any], timeline: Timeline) -> bool:
     of_steps = {id(each.value) for each in found_from(timeline.roots() | {"groups": groups})}
     return any(
         isinstance(each, _OF_TRAINING)
+        or _may_hide_state(each)
         or (is_own_function(each) and any(_acts_of(each.__code__)))
         or (id(each) in of_steps and _is_mutable(each))
         for each in named
     )
+
+
+def _may_hide_state(value: Any) -> bool:
+    """A library's object, such as a table or a queue, may change where no search looks."""
+    if isinstance(value, io.IOBase):
+        return not isinstance(getattr(value, "name", None), str | int | os.PathLike)
+    is_known = isinstance(value, _SEEN_THROUGH) or is_opaque(value) or is_own(type(value))
+    return not is_known
 
 
 def _acts_of(code: types.CodeType) -> Iterator[bool]:

@@ -38,6 +38,8 @@ class Looks:
         self._all, self._has_warned = looks, False
         self.room_bytes = room_bytes - sum(len(each.result or b"") for each in looks)
         self._shelf = shelf
+        self._of_metrics = {k for each in looks for k, x in each.code.items() if k and x == _ANY}
+        """What metrics have changed. It is not there in a script whose looks are recalled."""
         self._waiting: tuple[Look, bytes] | None = None
         """A model for the shelf. One that no step follows need not go there."""
         self._unasked: dict[int, list[Look]] = {}
@@ -93,12 +95,19 @@ class Looks:
 
     def _answers(self, saved: Look, asked: Look) -> bool:
         is_same = saved.call == asked.call and asked.line in ("", saved.line)
-        return is_same and _is_same_code(saved.code, asked.code)
+        codes = (
+            {k: x for k, x in code.items() if k.removesuffix(" (its sums)") not in self._of_metrics}
+            for code in (saved.code, asked.code)
+        )
+        return is_same and _is_same_code(*codes)
 
 
 def code_of(fingerprint: Fingerprint) -> dict[str, str]:
     """After the call. Whatever that has changed matches any value."""
-    return dict.fromkeys([_COMPLETE, *fingerprint.at_start()], _ANY) | fingerprint.lasting()
+    return (
+        dict.fromkeys([_COMPLETE, *fingerprint.at_start(), *fingerprint.new_paths()], _ANY)
+        | fingerprint.lasting()
+    )
 
 
 def _is_same_code(saved: dict[str, str], asked: dict[str, str]) -> bool:

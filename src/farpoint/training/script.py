@@ -54,7 +54,9 @@ class Script:
             if self.has_asked_step and resumption.has_fits_before(steps):
                 resumption.leap = Leap(self._editor)
             self._editor.unmark()
-            self._repeats_reports = not (self.has_asked_step and self._is_inert)
+            self._repeats_reports = not (
+                self.has_asked_step and self._is_inert and steps >= resumption.start.step
+            )
         self._has_fitted = True
         self._repeats_reports |= may_act
         self._is_inert = self._is_inert and not may_act
