@@ -6,6 +6,7 @@ import pytest
 import torch
 from torch import nn
 
+import farpoint as fp
 from tests.coverage.comparison import assert_matches
 
 pytestmark = pytest.mark.timeout(120)
@@ -112,3 +113,12 @@ def test_modules_that_leave_a_site_one_by_one_go_on_sharing_a_buffer(session, is
         return other.running_mean
 
     assert_matches(program, session)
+
+
+@pytest.mark.xfail(raises=TypeError, strict=True, reason="on the CPU it would miss later writes")
+def test_a_plain_view_of_a_constant_is_an_array_in_a_replica(session):
+    model = nn.Module()
+    model.register_buffer("grid", torch.ones(2))
+    model.spacing = model.grid[:1]
+    (replica,) = fp.replicate(model, [session.sites["site-00"]])
+    assert replica.spacing.numpy().tolist() == [1]
