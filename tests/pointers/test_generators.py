@@ -188,6 +188,17 @@ def test_a_draw_after_the_default_generator_was_given_its_pickled_state_raises(s
     assert draw(site) == seeded(2)
 
 
+def test_a_site_that_was_left_behind_serves_a_thread_that_has_taken_it_over(session):
+    theirs = session.sites["site-01"]
+    draw(theirs)
+    torch.set_rng_state(torch.Generator().get_state())
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(theirs.manual_seed, 7).result()
+        drawn = pool.submit(draw, theirs).result()
+        torch.set_rng_state(torch.get_rng_state())
+        assert drawn + pool.submit(draw, theirs).result() == seeded(7, 4)
+
+
 def test_a_checkpoint_leaves_a_site_that_a_pool_drives_alone(session):
     mine, theirs, _ = session.sites.values()
     theirs.manual_seed(7)

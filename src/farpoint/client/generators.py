@@ -39,7 +39,7 @@ _PICKLED_COMMON = "farpoint_common"
 
 T = TypeVar("T")
 Saved = Storage | int | None
-"""A state at its site, or the seed of a site that is not dialled, if it has one."""
+"""A state at its site, or the seed of a site that is not dialled. None is an unknown state."""
 
 
 @dataclass
@@ -224,6 +224,8 @@ def covering_the_sites(state: torch.Tensor) -> State:
     _thread.snapshots = [*filter(lambda each: each(), _thread.snapshots), weakref.ref(snapshot)]
     if snapshot.diversion is None:
         snapshot.family.add(threading.current_thread())
+        unknown = [x for x in _thread.left_behind if _drawers.get(x) is threading.current_thread()]
+        snapshot.sites = dict.fromkeys(filter(None, map(_site_of, unknown)))
         _snapshots[snapshot] = None
     return _state(state, snapshot)
 
@@ -263,6 +265,9 @@ def _restore(site: SiteStreams, state: Saved | torch.Tensor) -> None:
         load(issue.upload(site.place(), state)[0])
     elif state and state.place is site.current_place():
         load(state)
+    else:
+        _before_changing(site)
+        site.set_seed(None)
 
 
 def _by_site(listed: list[tuple[str, Any]]) -> dict[SiteStreams, Saved | torch.Tensor]:
