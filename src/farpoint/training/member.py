@@ -15,13 +15,15 @@ import farpoint as fp
 from farpoint.training.kept_local import named_tensors, not_kept
 from farpoint.training.learner import Learner, Recipe
 from farpoint.training.private_steps import PrivateLearner
-from farpoint.training.replication import copy_on, leaving, loose_tensors, renaming
+from farpoint.training.replication import copy_on, leaving, loose_tensors, renaming, with_views
+from farpoint.training.shared_memory import TIES, Ties, check_apart
 from farpoint.training.state import Frozen, load_groups, load_moments, tensors_at_sites
 
 
 class Member:
     def __init__(self, recipe: Recipe, site: "fp.Site", model: nn.Module) -> None:
         self.site, given = site, _hooks_of(model)
+        self._ties = Ties(model) if with_views(recipe.model) else None
         self.learner = (PrivateLearner if recipe.settings.privacy else Learner)(recipe, model)
         self._keep_local = recipe.settings.keep_local
         self._first_trained = [each for each in self.learner.held if each.requires_grad]
@@ -54,6 +56,8 @@ class Member:
         self.add_trained(self._first_trained)
 
     def add_trained(self, parameters: Sequence[Tensor]) -> None:
+        if self._ties:
+            check_apart(self.learner.model)
         averaged = not_kept(self.learner.model, parameters, self._keep_local)
         ids = set(map(id, averaged))
         self.learner.trained += parameters
@@ -71,6 +75,7 @@ class Member:
             "parameters": list(model.parameters()),
             "requires_grad": bytes(each.requires_grad for each in model.parameters()).hex(),
             "buffers": list(model.buffers()),
+            **({TIES: self._ties.state()} if self._ties else {}),
             "optimizer": self.learner.optimizer.state_dict(),
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
         }
@@ -128,10 +133,14 @@ class Member:
                 "the model gained or lost parameters or buffers while it trained, so its state "
                 "cannot be restored: give each a tensor when the model is made"
             )
-        for tensor, value in zip(own, values, strict=True):
+        ties = parts[TIES].thawed(self.site.device) if TIES in parts else []
+        loaded, parting = self._ties.load(ties, witness) if self._ties else ((), ())
+        for position, (tensor, value) in enumerate(zip(own, values, strict=True)):
+            if position in loaded:
+                continue
             if tensor.device != value.device:
                 _replace_buffer(model, tensor, value)
-            elif tensor.is_cpu or not witness.replace(tensor, value):
+            elif tensor.is_cpu or position in parting or not witness.replace(tensor, value):
                 tensor.data = value
 
 

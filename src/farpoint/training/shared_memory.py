@@ -25,16 +25,6 @@ Wholes = list[tuple[list[int], Tensor]]
 
 
 def check_apart(model: nn.Module) -> None:
-    """A run averages, saves and restores each parameter and buffer by itself."""
-    names = {id(tensor): name for name, tensor in named_tensors(model)}
-    for one, other in _overlapping(tensor for _, tensor in named_tensors(model)):
-        raise ValueError(
-            f"the model's {names[id(one)]} and {names[id(other)]} share memory, which training "
-            "would not keep: register one tensor, and slice it in forward. To part them, clone one"
-        )
-
-
-def check_averaged_apart(model: nn.Module) -> None:
     """A run averages and replaces parameters and statistics one by one. Others may overlap."""
     names = {id(tensor): name for name, tensor in named_tensors(model)}
     for pair in _overlapping(tensor for _, tensor in named_tensors(model)):

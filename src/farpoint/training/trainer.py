@@ -38,7 +38,7 @@ from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.reachable import Found
 from farpoint.training.records import Pin, Records, Selection
-from farpoint.training.replication import copy_on
+from farpoint.training.replication import copy_on, part_as_in
 from farpoint.training.reporting import Stopped
 from farpoint.training.run import MODEL_CHANGED, Run
 from farpoint.training.saving import Saving
@@ -145,6 +145,8 @@ class Trainer(Generic[M]):
         start = keeper.read() if keeper else None
         if start and lineage.is_blank(start.step, start.notes):
             start = None
+        if start:
+            part_as_in(start.parts, template)
         spent = start.notes.get("spending") if start else None
         saved = start.notes["terms"] if start else {}
         pins = terms.pins_in(saved, selections)
