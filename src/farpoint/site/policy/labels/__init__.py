@@ -9,6 +9,8 @@ flow, pooling     the general rule, for values with and without a record axis
 masks, batches    which records a product or a `where` keeps; which rows a layer keeps
 groups, extremes  sums by group, and order statistics
 terms, census     which records show in a sum; which classes of a dataset are rare
+uneven            what becomes of a batch's sum that shows a record
+pieces            reading values with bounded memory
 table             the operations with rules of their own, in arithmetic, joining and indexing
 step, trace, rule memoisation, for one call and for a block
 """

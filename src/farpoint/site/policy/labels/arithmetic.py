@@ -4,7 +4,7 @@ import dataclasses
 import math
 from collections.abc import Callable, Sequence
 
-from farpoint.site.policy.labels import extremes, groups, masks, pooling, terms
+from farpoint.site.policy.labels import extremes, groups, masks, pooling, terms, uneven
 from farpoint.site.policy.labels.batches import keeps_rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.flow import (
@@ -128,6 +128,8 @@ def sample(call: RuleCall) -> Results:
 
 
 def _pointwise(call: RuleCall, views: Sequence[View]) -> Results:
+    if call.family in ("add", "lerp") and (total := uneven.added(call, views)):
+        return [total]
     if call.family == "add" and (by_group := groups.added(call, views)):
         return [by_group]
     axes = range(len(call.shape))

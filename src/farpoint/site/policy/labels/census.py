@@ -6,11 +6,12 @@ until a gradient is summed into a row for each class.
 
 import functools
 import math
+from collections.abc import Iterator
 
 import torch
 from torch import Tensor
 
-from farpoint.site.policy.labels import groups, rows
+from farpoint.site.policy.labels import groups, pieces, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.label import (
     EVERY,
@@ -20,6 +21,7 @@ from farpoint.site.policy.labels.label import (
     Label,
     Role,
     interned,
+    united,
 )
 from farpoint.site.policy.labels.masks import IGNORED, IMAGE_ELEMENTS_MIN, PRODUCTS, may_select
 from farpoint.site.policy.labels.pooling import TRAINING
@@ -31,16 +33,25 @@ from farpoint.wire.layout import Layout
 ELEMENTS_MAX = 1 << 22
 _LISTED_MAX = 1024
 """With more rare records than this, all count as rare."""
+_CLASSES_MAX = 1 << 17
+"""The same with more classes than this."""
 _TAKEN_MAX = 256
 _MIXING = (PRODUCTS - {"mul"}) | allow_list.LAYERS | allow_list.LOSSES
 _LOOKUPS = frozenset({"index", "_unsafe_index", "index_select", "gather", "embedding"})
 _SPREADING = _LOOKUPS | {"scatter", "index_put", "_index_put_impl", "eq", "ne"}
 """These can make classes one-hot."""
+_BY_ELEMENT = frozenset({"_to_copy", "clone", "add", "sub", "mul", "remainder"})
 _MERGING = frozenset(
+    {"div", "floor_divide", "floor", "ceil", "round", "trunc", "sign", "lt", "le", "gt", "ge"}
+    | {"clamp", "clamp_min", "clamp_max", "minimum", "maximum", "where", "masked_fill"}
+    | {"bucketize", "searchsorted", "isin"}
+)
+"""These may make a common class of rare ones, such as a band of ages, so the count is void."""
+_PLAIN = frozenset(
     {"_to_copy", "clone", "repeat", "scatter", "add", "sub", "div", "floor_divide", "remainder"}
     | {"clamp", "clamp_min", "clamp_max"}
 )
-"""With no other operand that varies, these may merge classes but never split one."""
+"""With no other operand that varies, these are not how code marks a target as ignored."""
 
 _taken: dict[tuple[Label, str], Label] = {}
 """A write gives its storage a new label, so a label stands for the values too."""
@@ -89,9 +100,10 @@ def taken(label: Label, size_bytes: int, layout: Layout, tensor: Tensor) -> Labe
     shape = form.tiling.count, _width(form, layout)
     table = tensors.view(tensor.detach(), Layout.contiguous(layout.dtype, shape))
     if _holds_classes(form, layout) or (shape[1] == 1 and _are_whole_numbers(table)):
-        is_rare = functools.reduce(torch.logical_or, (_is_rare(c, form) for c in table.unbind(1)))
-        is_counted = not (table.is_signed() and (table == IGNORED).any())
-        form = form.but(rare=_listed(label.rows, is_rare), is_counted=is_counted)
+        columns = tuple(_rare(label.rows, each, form.min_records) for each in table.unbind(1))
+        is_ignored = table.is_signed() and any((it == IGNORED).any() for it in _slabs(table))
+        form = form.but(rare=united(columns), is_counted=not is_ignored)
+        form = form.but(columns=columns if form.rare and shape[1] > 1 else ())
         if shape[1] == 1 and groups.is_binary(table):
             form = form.but(apart=form.rare)
     if shape[1] >= form.min_records and _has_column_for_most(table, form.min_records):
@@ -100,61 +112,86 @@ def taken(label: Label, size_bytes: int, layout: Layout, tensor: Tensor) -> Labe
     return found
 
 
+def _slabs(table: Tensor) -> Iterator[Tensor]:
+    return pieces.along(table, [0])
+
+
 def _are_whole_numbers(table: Tensor) -> bool:
-    return not table.is_floating_point() or bool((table.round() == table).all())
+    return not table.is_floating_point() or all((it.round() == it).all() for it in _slabs(table))
 
 
-def _is_rare(column: Tensor, form: Form) -> Tensor:
-    _, classes, counts = column.long().unique(return_inverse=True, return_counts=True)
-    is_rare: Tensor = counts[classes] < form.min_records
-    return is_rare
-
-
-def _listed(source: rows.Rows, is_rare: Tensor) -> frozenset[int]:
-    if is_rare.count_nonzero() > _LISTED_MAX:
+def _rare(source: rows.Rows, column: Tensor, needed: int) -> frozenset[int]:
+    """The records whose class fewer than `needed` have."""
+    classes = counts = torch.zeros(0, dtype=torch.int64)
+    for slab in _slabs(column):
+        new, sizes = slab.long().unique(return_counts=True)
+        classes, places = torch.cat([classes, new]).unique(return_inverse=True)
+        counts = torch.zeros_like(classes).index_add_(0, places, torch.cat([counts, sizes]))
+        if len(classes) > _CLASSES_MAX:
+            return EVERY
+    is_rare = counts < needed
+    if not is_rare.any():
+        return frozenset()
+    if counts[is_rare].sum() > _LISTED_MAX:
         return EVERY
-    positions = is_rare.nonzero()[:, 0].tolist()
-    return rows.taken(source, len(is_rare), positions).counted
+    found = torch.cat([torch.isin(slab.long(), classes[is_rare]) for slab in _slabs(column)])
+    return rows.taken(source, len(found), found.nonzero()[:, 0].tolist()).counted
 
 
 def _has_column_for_most(table: Tensor, needed: int) -> bool:
     """Whether most records have a dummy column that too few others share."""
-    is_set = table != 0
-    is_thin = is_set.sum(0, dtype=torch.int32) < needed
-    is_thin &= ((table == 1) == is_set).all(0)
-    return bool(2 * is_set[:, is_thin].any(1).count_nonzero() >= len(table))
+    sizes = functools.reduce(torch.add, ((slab != 0).sum(0) for slab in _slabs(table)))
+    ones = functools.reduce(torch.add, ((slab == 1).sum(0) for slab in _slabs(table)))
+    is_thin = (sizes < needed) & (sizes == ones)
+    apart = sum(int((slab != 0)[:, is_thin].any(1).count_nonzero()) for slab in _slabs(table))
+    return 2 * apart >= len(table)
 
 
-def carried(call: RuleCall, value: Value, shape: tuple[int, ...], old: Form | None = None) -> Value:
+def carried(call: RuleCall, value: Value, layout: Layout, old: Form | None = None) -> Value:
     """A result's label with what is known of its operands' classes.
 
     `old` is the storage's form if the result is written into one."""
-    form = value.form.but(rare=frozenset(), apart=frozenset(), is_counted=False)
+    form = value.form.but(rare=frozenset(), columns=(), apart=frozenset(), is_counted=False)
     if not value.rows or form.role is Role.WEIGHTS or call.family in _MIXING:
         return Value(form, value.rows)
     views = call.tensors()
     is_lookup = call.family in _LOOKUPS
-    if is_lookup and views[0].rows and views[0].role not in TRAINING:
+    is_batch = is_lookup and bool(views[0].rows) and views[0].role not in TRAINING
+    if is_batch:
         views = views[:1]  # The index only chooses records.
     held = [view for view in views if view.rows]
     forms = [view.form for view in held] + ([old] if old else [])
     apart = [each.apart for each in forms]
     if call.family in _SPREADING and not form.peers and form.role is not Role.GRADIENT:
-        apart += [view.form.rare for view in held if _is_spread(view, shape)]
+        apart += [view.form.rare for view in held if _is_spread(view, layout.shape)]
     if call.family in ("eq", "ne") and not form.peers:
         apart += [view.form.rare for view in held if _has_one_class(view)]
     if any(_picks_patients(call, view, form) for view in views):
         apart.append(EVERY)
     varying = [view for view in views if view.rows or (view.varying and call.family != "scatter")]
-    is_merged = call.family in _MERGING or is_lookup
-    is_counted = is_merged and len(varying) == 1 and varying[0].form.is_counted
-    is_counted = is_counted and (old is None or not old.datasets)
-    rare = _united([each.rare for each in forms])
-    return Value(form.but(rare=rare, apart=_united(apart), is_counted=is_counted), value.rows)
+    is_plain = call.family in _PLAIN or is_lookup
+    is_counted = is_plain and len(varying) == 1 and varying[0].form.is_counted
+    form = form.but(apart=united(apart), is_counted=is_counted and not (old and old.datasets))
+    is_recoded = is_lookup and not is_batch and "float" not in layout.dtype
+    if call.family in _MERGING or is_recoded:
+        return Value(form, value.rows)
+    columns = held[0].form.columns if len(held) == 1 else ()
+    if is_batch and columns and not _takes_rows(call):
+        # Which columns the index takes is not known, so only what is rare in them all is.
+        shared = [each for each in columns if each != EVERY] or [EVERY]
+        return Value(form.but(rare=frozenset.intersection(*shared)), value.rows)
+    is_table = layout == Layout.contiguous(layout.dtype, (*layout.shape[:-1], len(columns)))
+    is_kept = is_table and (is_batch or call.family in _BY_ELEMENT)
+    if old and old.datasets and old.columns != columns:
+        columns, is_kept = old.columns, old.rare == united([each.rare for each in forms])
+    form = form.but(rare=united([each.rare for each in forms]), columns=columns if is_kept else ())
+    return Value(form, value.rows)
 
 
-def _united(sets: list[frozenset[int]]) -> frozenset[int]:
-    return EVERY if EVERY in sets else frozenset().union(*sets)
+def _takes_rows(call: RuleCall) -> bool:
+    if "dim" in call.arguments:
+        return call.family == "index_select" and call.axes(2) == {0}
+    return call.family == "embedding" or len(call["indices"]) == 1
 
 
 def _is_spread(view: View, shape: tuple[int, ...]) -> bool:

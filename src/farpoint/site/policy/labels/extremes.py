@@ -7,7 +7,7 @@ from collections.abc import Collection, Sequence
 import torch
 from torch import Tensor
 
-from farpoint.site.policy.labels import rows
+from farpoint.site.policy.labels import pieces, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import Role
@@ -64,13 +64,17 @@ def _are_copies(values: Tensor, axes: tuple[int, ...], place: Factor) -> bool:
     within = [at + 2 * (at > place.axis) for at in axes if at != place.axis]
     within += [place.axis, place.axis + 2]
     # A mask has few kinds of rows too, but the same ones in every record.
-    sums = []
-    for record in records.split(1, place.axis + 1):
-        steps = record.nansum([at for at in range(records.dim()) if at not in within]).unique()
-        if len(steps) > CHANNELS_MAX:
-            return False
-        sums.append(steps)
-    return len(torch.cat(sums).unique()) > CHANNELS_MAX
+    across = [at for at in range(records.dim()) if at not in within]
+    kinds: set[float] = set()
+    for number in range(place.length):
+        own: set[float] = set()
+        for piece in pieces.along(records.narrow(place.axis + 1, number, 1), within):
+            own.update(piece.nansum(across).unique()[: CHANNELS_MAX + 1].tolist())
+            if len(own) > CHANNELS_MAX:
+                return False
+        if len(kinds) <= CHANNELS_MAX:
+            kinds |= own
+    return len(kinds) > CHANNELS_MAX
 
 
 def _are_series(values: Tensor, axes: tuple[int, ...], records: int) -> bool:

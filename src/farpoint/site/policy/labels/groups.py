@@ -29,7 +29,7 @@ CHOOSERS = CONDITIONS | {"lerp": "weight"}
 _DRAWS_MIN = 12
 """So many draws are in the order of their records once in 12! times."""
 _COLUMN_MIN = 4
-"""The words of fewer records may lie in rising ranges by chance."""
+"""The words of fewer records may lie in separate ranges by chance."""
 _SLAB_ELEMENTS_MAX = 1 << 20
 """A mask is read in slabs, since what that takes is outside the session's quota."""
 
@@ -155,7 +155,7 @@ def _sizes(
         counts = (slab.sum(0) for slab in _is_in(mask, axes, keeps))
         sizes = functools.reduce(torch.add, counts).tolist()
     else:
-        sizes = _lengths(_members(source, place, mask, axes, keeps, needed))
+        sizes = lengths(_members(source, place, mask, axes, keeps, needed))
     most = min(needed, source.support)
     if min(sizes) >= most:
         return Sizes.FULL
@@ -164,7 +164,7 @@ def _sizes(
     return Sizes.THIN if any(0 < size < least for size in sizes) else Sizes.GAPS
 
 
-def _lengths(members: rows.Rows) -> list[int]:
+def lengths(members: rows.Rows) -> list[int]:
     return [1 if isinstance(entry, int) else len(entry) for entry in members.entries]
 
 
@@ -250,7 +250,7 @@ def added(call: RuleCall, views: Sequence[View]) -> View | None:
     needed, lead = whole.min_records, short[0]
     members = lead.rows
     for view in (view for view in terms if view is not lead):
-        members = call.trace.compute(_pooled, members, view.rows, bool(view.factors), needed)
+        members = call.trace.compute(pooled, members, view.rows, bool(view.factors), needed)
     if call.trace.ask(are_full, members, needed):
         return View(whole.but(least=min(whole.least, needed)), call.shape)
     support = call.trace.ask(support_up_to, members, whole)
@@ -258,7 +258,7 @@ def added(call: RuleCall, views: Sequence[View]) -> View | None:
     return View(form, call.shape, members, lead.factors)
 
 
-def _pooled(members: rows.Rows, more: rows.Rows, is_by_row: bool, needed: int) -> rows.Rows:
+def pooled(members: rows.Rows, more: rows.Rows, is_by_row: bool, needed: int) -> rows.Rows:
     joining = more.entries if is_by_row else [tuple(more.counted)] * len(members.entries)
     groups = zip(members.entries, joining, strict=True)
     entries = tuple(tuple(sorted(set(rows.records_in(group)))[:needed]) for group in groups)
@@ -266,7 +266,7 @@ def _pooled(members: rows.Rows, more: rows.Rows, is_by_row: bool, needed: int) -
 
 
 def are_full(members: rows.Rows, needed: int) -> bool:
-    return min(_lengths(members)) >= needed
+    return min(lengths(members)) >= needed
 
 
 def has_row_for_each(places: int, form: Form) -> bool:
@@ -379,7 +379,8 @@ def has_rare_category(call: RuleCall, index: View) -> bool:
 def _has_rare_column(source: rows.Rows, index: Tensor, rare: frozenset[int], needed: int) -> bool:
     """Words are no categories: they turn up in any column, and some are always rare."""
     low, high = index.aminmax(dim=0)
-    return bool((high[:-1] < low[1:]).all()) and any(
+    order = low.argsort()
+    return bool((high[order][:-1] < low[order][1:]).all()) and any(
         _has_rare_group(source, column, (0,), rare, needed) for column in index.unbind(1)
     )
 

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from farpoint.site.policy.labels import groups, masks, pooling, rows
+from farpoint.site.policy.labels import groups, masks, pooling, rows, uneven
 from farpoint.site.policy.labels.arithmetic import Results, each, without_rule
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.flow import guess
@@ -17,6 +17,11 @@ def cat(call: RuleCall) -> Results:
     shape = call.shape
     [axis] = call.axes(len(shape))
     pieces = [pooling.ripened(piece) for piece in call["tensors"] if piece.elements]
+    if call.family == "stack" and _hide_each_other(call, pieces):
+        batches = [
+            piece.without_axis(piece.form.cause) if piece.factors else piece for piece in pieces
+        ]
+        return [_joined(call, [_with_new_axis(each, axis) for each in batches], axis, True)]
     if call.family == "stack":
         pieces = [_with_new_axis(piece, axis) for piece in pieces]
     factors = [piece.factors[0] for piece in pieces if piece.factors]
@@ -38,6 +43,13 @@ def cat(call: RuleCall) -> Results:
     return [pooling.combine(call, pieces, shape)]
 
 
+def _hide_each_other(call: RuleCall, pieces: Sequence[View]) -> bool:
+    """Whether they are batches' sums, of which some are uneven and whose total is not."""
+    members = uneven.pooled(call, pieces, pieces[0].shape) if len(pieces) > 1 else None
+    needed = max((piece.form.min_records for piece in pieces), default=0)
+    return members is not None and call.trace.ask(uneven.are_hidden, members, needed)
+
+
 def _beside(pieces: Sequence[View], axis: int) -> list[tuple[View, list[int | None]]]:
     return [(p, [None if a == axis else a for a in range(len(p.shape))]) for p in pieces]
 
@@ -53,8 +65,15 @@ def side_by_side(call: RuleCall, views: Sequence[View], axis: int) -> View:
     role = pooling.role_of(call, views, call.shape)
     blended = any(view.form.blended for view in views)
     form = derived(Kind.RECORDS, views, cause=call.name, role=role, blended=blended)
+    form = form.but(table_rows=_table_rows(call, views))
     value = call.trace.rows(form, rows.united, *(view.rows for view in views if view.rows))
     return scattered(call.trace, View(value.form, call.shape, value.rows), [axis], call.name)
+
+
+def _table_rows(call: RuleCall, pieces: Sequence[View]) -> int:
+    """A table's gradient stays one if it is packed with others, as the Trainer packs them."""
+    is_packed = call.family in ("cat", "stack") and any(piece.form.table_rows for piece in pieces)
+    return math.prod(call.shape) if is_packed else 0
 
 
 def _with_new_axis(view: View, axis: int) -> View:
@@ -88,6 +107,7 @@ def _joined(call: RuleCall, pieces: list[View], axis: int, are_losses: bool) -> 
         cause=call.name,
         role=pooling.role_of(call, pieces, call.shape),
         blended=any(piece.form.blended for piece in pieces),
+        table_rows=_table_rows(call, pieces),
     )
     value = trace.rows(form, rows.joined, counts, *(_rows(call, p, are_losses) for p in pieces))
     return View(value.form, call.shape, value.rows, (Factor(axis, inner, sum(counts)),))

@@ -20,6 +20,10 @@ EVERY = frozenset([-1])
 """Stands for a set of all the records."""
 
 
+def united(sets: Collection[frozenset[int]]) -> frozenset[int]:
+    return EVERY if EVERY in sets else frozenset().union(*sets)
+
+
 class Kind(enum.Enum):
     OPEN = "open"
     RECORDS = "records"
@@ -105,8 +109,12 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     """The length of the table whose gradient this is, if one of its rows has too few records."""
     is_empty: bool = False
     """A sum in which no record shows, so it hides nothing that is added to it."""
+    summed_over: int = 0
+    """The records of a sum that has an axis only because some of its elements rest on too few."""
     rare: frozenset[int] = frozenset()
     """The records whose class in this value too few of the dataset share."""
+    columns: tuple[frozenset[int], ...] = ()
+    """The same for each column, if the value is a contiguous table."""
     apart: frozenset[int] = frozenset()
     """The same, once each class has a column of its own."""
     is_counted: bool = False

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from farpoint.site.kernels.kernels import Kernel
-from farpoint.site.policy.labels import arithmetic, census, table
+from farpoint.site.policy.labels import arithmetic, census, table, uneven
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.trace import Ref, Trace, Value
 from farpoint.site.policy.labels.view import Shape, View, read
@@ -73,6 +73,8 @@ class TracedStep:
         views = {name: self._read(item) for name, item in arguments.items() if name not in outs}
         family = table.family_of(operation.packet)
         call = RuleCall(self.trace, operation.packet, family, views, self.values)
+        if uneven.are_features(call.tensors()):
+            call.arguments = {name: _as_sums(item) for name, item in views.items()}
         written = {
             name: [o.index for o in (item if isinstance(item, list) else [item]) if o is not None]
             for name, item in arguments.items()
@@ -95,7 +97,7 @@ class TracedStep:
                 _unruled(call, layout.shape) if layout else results[0] for layout in returned
             ]
         return [
-            census.carried(call, write(call, Destination.fresh(layout), result), layout.shape)
+            census.carried(call, write(call, Destination.fresh(layout), result), layout)
             for layout, result in zip(returned, results, strict=True)
             if layout is not None
         ]
@@ -109,7 +111,13 @@ class TracedStep:
         to = Destination(storage.value, storage.size_bytes, self.offsets[index], layout)
         if view.factors and view.shape != layout.shape:
             view = _unruled(call, layout.shape)
-        storage.value = census.carried(call, write(call, to, view), layout.shape, to.old.form)
+        storage.value = census.carried(call, write(call, to, view), layout, to.old.form)
+
+
+def _as_sums(item: object) -> object:
+    if isinstance(item, list):
+        return [_as_sums(element) for element in item]
+    return uneven.as_sum(item) if isinstance(item, View) else item
 
 
 def _results(call: RuleCall) -> list[View]:

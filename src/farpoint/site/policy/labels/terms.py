@@ -9,29 +9,30 @@ import enum
 import functools
 import math
 import operator
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from typing import NamedTuple
 
 import torch
 from torch import Tensor
 
-from farpoint.site.policy.labels import groups, rows
+from farpoint.site.policy.labels import groups, pieces, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.extremes import CHANNELS_MAX
 from farpoint.site.policy.labels.flow import Axes, guess, summed
 from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import EVERY, Kind, Role
 from farpoint.site.policy.labels.masks import CAUSE, IMAGE_ELEMENTS_MIN, Operands
+from farpoint.site.policy.labels.uneven import DWARFED
 from farpoint.site.policy.labels.view import Shape, View
 
 _TERMS_MAX = 1 << 22
 """Beyond this many, evenly spaced elements of the result stand for all of them."""
-_SAMPLE_MIN = 16
+_SAMPLE_MIN = 8
+_ROWS_MAX = _TERMS_MAX // _SAMPLE_MIN
+_SAME_SIZE = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 _EXPOSED_SHARE = 0.25
 """Less of a record, such as the rim of a body that is wider than the others, is not a scan."""
 _SUSPECTS_MAX = 64
-_DWARFED = 1e-4
-"""Beside a term that is this many times as large, such as a softmax's, a term hides nothing."""
 _FILLING_SHARE, _FILLING_SAMPLE = 0.6, 1021
 
 
@@ -71,6 +72,8 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
     places = _places(operands, axes, lead)
     if not places or _sums_images(lead, places[lead], result):
         return result
+    if math.prod(factor.length for factor in lead.factors) > _ROWS_MAX:
+        return result
     views, trace = [view for view, _ in operands], call.trace
     whole = guess(call, views, lead.shape, Role.DATA)
     values = [call.values(view.operand) for view in places]
@@ -88,7 +91,8 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
         may_fill = not trace.ask(groups.are_full, shown, whole.form.min_records)
         form = whole.form.but(support=support, cause=cause, blended=False, by_group=may_fill)
         factor = Factor(axis, 1, result.shape[axis])
-        return View(form.but(role=Role.SUMMARY), result.shape, shown, (factor,))
+        form = form.but(role=Role.SUMMARY, summed_over=result.form.records or result.form.support)
+        return View(form, result.shape, shown, (factor,))
     if result.kind is Kind.PARTIAL and result.form.support <= support:
         return result
     cause = f"{CAUSE} the terms of {call.name} keeps too few records"
@@ -136,8 +140,7 @@ def _find(
     count = math.prod(factor.length for factor in places[0].records)
     steps = _steps(shape, max(_TERMS_MAX // count, _SAMPLE_MIN))
     filling = _filling(values[0]) if len(values) == 1 else 0
-    amounts = (_amounts(*pair, steps, filling) for pair in pairs)
-    by_row = functools.reduce(torch.logical_and, (a > _DWARFED * a.amax(0) for a in amounts))
+    by_row = functools.reduce(torch.logical_and, (_shown(*pair, steps, filling) for pair in pairs))
     if not by_row.any():
         return _Finding(_Verdict.EMPTY)
     if are_narrow and are_binary:
@@ -145,7 +148,7 @@ def _find(
     source = rows.exactly(source, count)
     records, shown = _by_record(source, by_row, needed)
     flat = shown.flatten(1)
-    sizes = flat.sum(1, dtype=torch.int32)
+    sizes = pieces.counts(flat, 1)
     if sizes.count_nonzero() < min(needed, len(records)) and sizes.max() > CHANNELS_MAX:
         return _Finding(_Verdict.FEW, 0, rows.kept(source, by_row.flatten(1).any(1).tolist()))
     if len(records) >= needed:
@@ -164,7 +167,9 @@ def _width(values: Tensor, place: _Axes) -> int:
 def _filling(values: Tensor) -> float:
     """The constant that most terms are, as those that a mask has dropped may be, or else zero."""
     spread = torch.arange(_FILLING_SAMPLE) * _FILLING_SAMPLE**3 % values.numel()
-    sample = values.detach().take(spread).real.double()
+    # `take` has no kernel for some types, such as uint16.
+    bits = values.detach().view(_SAME_SIZE.get(values.itemsize, values.dtype))
+    sample = bits.take(spread).view(values.dtype).real.double()
     middle = sample.median()
     is_filling = middle.isfinite() and (sample == middle).sum() > _FILLING_SHARE * len(sample)
     return float(middle) if is_filling else 0
@@ -180,23 +185,48 @@ def _steps(shape: Shape, elements_max: int) -> list[int]:
         steps[sizes.index(max(sizes))] += 1
 
 
-def _amounts(values: Tensor, place: _Axes, steps: Sequence[int], filling: float = 0) -> Tensor:
-    """Each row's largest term in each element. The result's axes have size 1 where it lacks one."""
-    for axis, step in zip(place.kept, steps, strict=True):
-        if axis is not None:
-            values = values[(slice(None),) * axis + (slice(None, None, step),)]
-    sizes = [1 if axis is None else values.shape[axis] for axis in place.kept]
-    first = [*(f.axis for f in place.records), *(at for at in place.kept if at is not None)]
-    values = values.detach().movedim(first, list(range(len(first))))
-    parts = []
-    for slab in groups.slabs(values):
-        wide = slab.to(torch.promote_types(slab.dtype, torch.float32))
-        amounts = (wide - filling).abs().float().nan_to_num_(0, 0)
-        parts.append(amounts.reshape(*slab.shape[: len(first)], -1).amax(-1))
-    found = torch.cat(parts).expand(values.shape[: len(first)])
-    for at, factor in enumerate(place.records):
-        found = found.unflatten(at, (-1, factor.length, factor.inner)).amax((at, at + 2))
-    return found.reshape(-1, *sizes)
+def _shown(values: Tensor, place: _Axes, steps: Sequence[int], filling: float = 0) -> Tensor:
+    """Which rows have a term in each element that is not dwarfed by another row's."""
+    terms = _arranged(values.detach(), place, steps)
+    records, dimensions = len(place.records), len(place.records) + len(place.kept)
+    slabs = list(pieces.along(terms, range(records)))
+
+    def amounts() -> Iterator[Tensor]:
+        return (_amounts(slab, dimensions, filling).flatten(0, records - 1) for slab in slabs)
+
+    few = list(amounts()) if len(slabs) == 1 else []
+    least = DWARFED * functools.reduce(torch.maximum, (it.amax(0) for it in few or amounts()))
+    return torch.cat([each > least for each in few or amounts()])
+
+
+def _arranged(values: Tensor, place: _Axes, steps: Sequence[int]) -> Tensor:
+    """A view with the records' axes, the result's, which have size 1 if it lacks them, and more."""
+    sizes, strides = values.shape, values.stride()
+    rest = {at: (sizes[at], strides[at]) for at in range(values.dim()) if at not in place.kept}
+    first, within = [], []
+    for axis, inner, length in place.records:
+        first.append((length, strides[axis] * inner))
+        within.append((inner, strides[axis]))
+        rest[axis] = sizes[axis] // (inner * length), strides[axis] * inner * length
+    first += [
+        (1, 0) if at is None else (-(-sizes[at] // step), strides[at] * step)
+        for at, step in zip(place.kept, steps, strict=True)
+    ]
+    others = [(size, stride) for size, stride in (*rest.values(), *within) if size > 1 and stride]
+    shape, stride = zip(*first, *others, strict=True)
+    return values.as_strided(shape, stride)
+
+
+def _amounts(terms: Tensor, dimensions: int, filling: float) -> Tensor:
+    """The largest finite term at each position of the first few axes."""
+
+    def largest(piece: Tensor) -> Tensor:
+        wide = piece if piece.dtype == torch.float64 or piece.is_complex() else piece.float()
+        amounts = (wide - filling).abs().nan_to_num_(0, 0)
+        return amounts.reshape(*piece.shape[:dimensions], -1).amax(-1)
+
+    parts = pieces.along(terms, range(dimensions, terms.dim()))
+    return functools.reduce(torch.maximum, map(largest, parts))
 
 
 def _by_record(source: rows.Rows, by_row: Tensor, needed: int) -> tuple[Sequence[int], Tensor]:
@@ -219,10 +249,10 @@ def _exposed(shown: Tensor, needed: int, are_counts: bool) -> int | None:
 
     Half of a batch is enough to hide among, or a ReLU's zeros would expose small batches."""
     enough = min(needed, -(-len(shown) // 2))
-    counts = shown.sum(0, dtype=torch.int32)
+    counts = pieces.counts(shown, 0)
     thin = shown[:, counts < enough]
     parts = (shown[:, counts == 1], thin, shown)
-    own, sizes, totals = (each.sum(1, dtype=torch.int32) for each in parts)
+    own, sizes, totals = (pieces.counts(each, 1) for each in parts)
     is_alone = 2 * own > totals
     if not are_counts and 2 * is_alone.count_nonzero() >= len(shown):
         return int(is_alone.nonzero()[0])
@@ -258,7 +288,7 @@ def _grouped(
 
     def company(axis: int) -> tuple[int, float]:
         own = lines[axis][exposed]
-        return int(lines[axis][:, own].sum(0).min()), float(own.float().mean())
+        return int(pieces.counts(lines[axis][:, own], 0).min()), float(own.float().mean())
 
     axis = min(lines, key=company)
     members = tuple(
@@ -297,14 +327,14 @@ def _thin_axis(
 ) -> int | None:
     if among != EVERY and among.isdisjoint(source.counted):
         return None
-    by_row = _amounts(values, place, [1] * len(place.kept)) > 0
+    by_row = _shown(values, place, [1] * len(place.kept))
     records, shown = _by_record(rows.exactly(source, len(by_row)), by_row, needed)
     is_common = torch.tensor([among != EVERY and each not in among for each in records]).bool()
     for axis in range(len(place.kept)):
         if place.kept[axis] is None:
             continue
         lines = _lines(shown, axis)
-        counts = lines.sum(0)
+        counts = pieces.counts(lines, 0)
         is_thin = (counts > 0) & (counts < needed) & ~lines[is_common].any(0)
         # Dense values of a small batch are as thin everywhere, and set nobody apart.
         if is_thin.any() and not lines.all():

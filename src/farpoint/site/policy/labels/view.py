@@ -8,7 +8,7 @@ from typing import Any
 
 from farpoint.site.policy.labels import geometry, rows
 from farpoint.site.policy.labels.geometry import Factor
-from farpoint.site.policy.labels.label import OPEN, UNLIMITED, Form, Kind, Role, Tiling
+from farpoint.site.policy.labels.label import OPEN, UNLIMITED, Form, Kind, Role, Tiling, united
 from farpoint.site.policy.labels.trace import Ref, Trace, Value
 from farpoint.wire.layout import Layout
 
@@ -94,6 +94,8 @@ def read(
 ) -> View:
     """The view that the operation `name` has of a storage."""
     form = value.form if layout.elements else OPEN.form
+    if form.columns:
+        form = _of_columns(form, offset_bytes, layout)
     steps = enumerate(zip(layout.shape, layout.stride, strict=True))
     view = View(
         form.but(tiling=None, peers=None, steers=False),
@@ -135,6 +137,22 @@ def read(
         # Rows that never held a record, such as the generated half of a critic's batch.
         return view.but(form=derived(Kind.AGGREGATE, [view], role=view.role), rows=None)
     return view.along(factors[:2], name)
+
+
+def _of_columns(form: Form, offset_bytes: int, layout: Layout) -> Form:
+    """Only the rare classes of the columns that a view of a table crosses."""
+    width = len(form.columns)
+    crossed, axes = [offset_bytes // layout.item_bytes % width], []
+    for axis, (size, stride) in enumerate(zip(layout.shape, layout.stride, strict=True)):
+        if size > 1 and stride % width:
+            moved = (
+                (at + step * stride) % width for at in crossed for step in range(min(size, width))
+            )
+            crossed = list(dict.fromkeys(moved))
+            axes.append(axis)
+    columns = tuple(form.columns[at] for at in crossed)
+    is_table = axes == [1] and layout.shape[1:] == (len(columns),)
+    return form.but(rare=united(columns), columns=columns if is_table else ())
 
 
 def _guess(

@@ -68,6 +68,8 @@ def _write_part(call: RuleCall, to: Destination, new: View) -> Value:
     role = pooling.role_of(RuleCall(trace, call.name), views, ())
     blended = before.blended or new.form.blended
     form = derived(Kind.RECORDS, views, cause=call.name, role=role, blended=blended)
+    if before.table_rows or new.form.table_rows:
+        form = form.but(table_rows=to.size_bytes // to.layout.item_bytes)
     is_tiled = before.tiling is not None and before.tiling.count > 1
     if is_tiled and (new.rows is None or trace.holds(rows.includes, old.rows, new.rows)):
         there = read(trace, to.old, to.size_bytes, to.offset_bytes, to.layout, call.name)

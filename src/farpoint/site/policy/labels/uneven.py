@@ -1,0 +1,113 @@
+"""A batch's sum in which some elements rest on too few records, as padded series give.
+
+It may not leave as it is. But other batches may fill it, and a model may compute with it.
+"""
+
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from farpoint.site.policy.labels import groups, pieces, rows
+from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.label import Kind, Role
+from farpoint.site.policy.labels.trace import Ref
+from farpoint.site.policy.labels.view import View, derived
+
+DWARFED = 1e-4
+"""Beside a term that is this many times as large, such as a softmax's, a term hides nothing."""
+
+
+def is_uneven(view: View) -> bool:
+    return bool(view.form.summed_over) and len(view.factors) == 1
+
+
+def are_features(views: Sequence[View]) -> bool:
+    """Whether such a sum meets a gradient or records, which have to be summed again to leave."""
+    return any(map(is_uneven, views)) and any(
+        view.role is Role.GRADIENT or (view.factors and not (is_uneven(view) or view.form.by_group))
+        for view in views
+    )
+
+
+def as_sum(view: View) -> View:
+    """The label that it would have if its terms had not been read."""
+    if not is_uneven(view):
+        return view
+    count = view.form.summed_over
+    if count < view.form.min_records:
+        return view.with_form(by_group=False, summed_over=0).without_axis(view.form.cause)
+    form = derived(Kind.AGGREGATE, [view], least=count, role=Role.SUMMARY)
+    return view.but(form=form, rows=None, factors=())
+
+
+def added(call: RuleCall, views: Sequence[View]) -> View | None:
+    """Its total with other batches' sums: an aggregate once no group has just a few records."""
+    members = pooled(call, views, call.shape)
+    if members is None:
+        return None
+    lead = next(filter(is_uneven, views))
+    held = call.trace.compute(rows.united, *(view.rows for view in views if view.rows))
+    count = max(
+        call.trace.ask(groups.support_up_to, held, lead.form),
+        *(
+            min(view.form.summed_over or view.form.records, lead.form.min_records)
+            for view in views
+            if view.form.sources
+        ),
+    )
+    if count >= lead.form.min_records and call.trace.ask(
+        are_hidden, members, lead.form.min_records
+    ):
+        return View(derived(Kind.AGGREGATE, views, least=count, role=Role.SUMMARY), call.shape)
+    support = call.trace.ask(groups.support_up_to, members, lead.form)
+    form = derived(Kind.RECORDS, views, support=support, cause=lead.form.cause, role=Role.SUMMARY)
+    return View(form.but(by_group=True, summed_over=count), call.shape, members, lead.factors)
+
+
+def pooled(call: RuleCall, views: Sequence[View], shape: Sequence[int]) -> Ref | None:
+    """The records of each group in the total of these sums, if that is all that they are."""
+    terms = [v for v in views if v.form.sources and (v.rows or not v.form.is_empty)]
+    lead = next(filter(is_uneven, terms), None)
+    if lead is None or not all(_may_join(view, lead, shape) for view in terms):
+        return None
+    members, needed, [factor] = lead.rows, lead.form.min_records, lead.factors
+    for view in (view for view in terms if view is not lead):
+        more = view.rows
+        if not view.factors:
+            records = view.rows or call.trace.compute(rows.anonymous, needed)
+            values = call.values(view.operand), call.values(lead.operand)
+            more = call.trace.compute(_where_shown, records, *values, factor.axis, needed)
+        members = call.trace.compute(groups.pooled, members, more, True, needed)
+    return members
+
+
+def _may_join(view: View, lead: View, shape: Sequence[int]) -> bool:
+    if view.shape != shape or view.operand < 0:
+        return False
+    if view.factors:
+        return view.factors == lead.factors and view.form.by_group and not view.form.blended
+    return view.role is Role.SUMMARY and view.kind is not Kind.SEALED
+
+
+def _where_shown(
+    source: rows.Rows, total: Tensor, beside: Tensor, axis: int, needed: int
+) -> rows.Rows:
+    """A sum's records, in each group in which it is not dwarfed by the sum beside it."""
+
+    def largest(values: Tensor) -> Tensor:
+        lines = values.detach().movedim(axis, 0)
+        parts = (
+            (piece if piece.is_complex() else piece.double()).abs().reshape(len(piece), -1)
+            for piece in pieces.along(lines, [0])
+        )
+        return torch.cat([part.nan_to_num_(0, 0).amax(1) for part in parts])
+
+    records = tuple(sorted(source.counted))[:needed]
+    is_shown = (largest(total) > DWARFED * largest(beside)).tolist()
+    held = frozenset(record for record in source.held if record >= 0)
+    return rows.Rows(tuple(records if each else rows.BLANK for each in is_shown), held)
+
+
+def are_hidden(members: rows.Rows, needed: int) -> bool:
+    return not any(0 < length < needed for length in groups.lengths(members))
