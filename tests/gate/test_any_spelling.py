@@ -49,6 +49,10 @@ sum(torch.cat([b * (a == k)[:, None] for k in range(4)], 1).sum(0) for a, b in p
 torch.minimum(x, torch.where(g == 3, 99.0, -99.0)[:, None]).sum(0)
 torch.where(g == 3, 0.0, -30.0).softmax(0) @ x
 ((g == 3) + 1e-8) @ x
+(torch.xlogy((g == 3)[:, None], x.exp()).double() * 1e60).sum(0)
+(torch.xlogy((g == 3)[:, None], x.exp()).double() * 1e-60).sum(0)
+sum(side_by_side(a, b).mean(0) * 2 for a, b in pairs(g, x, 48))
+torch.stack([side_by_side(a, b).sum(0) for a, b in pairs(g, x, 48)]).sum(0)
 x.new_zeros(1, 16).index_add(0, y * 0, torch.xlogy((g == 3)[:, None], x.exp()))
 F.nll_loss(x, torch.where(g == 3, y, -100))
 F.cross_entropy(x, (g == 3).long(), ignore_index=0)
@@ -105,6 +109,8 @@ sum(batch.relu().sum(0) for batch in x.split(2))
 (x > 2).float().mean(0)
 F.one_hot(rare, 8).sum(0)
 x.softmax(0).T @ x
+(images.abs() * 999).to(torch.uint16).mean(0, dtype=torch.float32)
+(images.abs() * 999).to(torch.uint32).sum(0)
 sum(batch.relu().sum(0) for batch in x.split(12))
 sum(batch.T @ batch for batch in x.split(1))
 sum(batch.T @ batch for batch in x.relu().split(1))
@@ -114,6 +120,10 @@ sum(F.one_hot(a, 4).float().T @ F.one_hot(b, 4).float() for a, b in pairs(g, y, 
 
 def pairs(first, second, size):
     return zip(first.split(size), second.split(size), strict=True)
+
+
+def side_by_side(groups, x):
+    return torch.cat([x * (groups == k)[:, None] for k in range(4)], 1)
 
 
 def evaluate(expression, ward, groups=RARE):
@@ -222,9 +232,10 @@ def test_a_long_table_stays_if_a_cohort_has_one_patient_of_each_common_class(war
 
 
 @pytest.mark.parametrize("size", [4, 12])
-def test_columns_of_categories_may_share_a_table_if_none_is_rare(ward, size):
+@pytest.mark.parametrize("starts", [(0, 4), (4, 0)])
+def test_columns_of_categories_may_share_a_table_if_none_is_rare(ward, size, starts):
     def lookup(table, codes):
-        return F.embedding(codes + ward.put(torch.tensor([0, 4])), table).sum(1)
+        return F.embedding(codes + ward.put(torch.tensor(starts)), table).sum(1)
 
     def table_for(groups):
         codes = torch.stack([ward.data["y"], classes_of(ward, groups)], 1)

@@ -6,7 +6,16 @@ import random
 import pytest
 import torch
 
-from farpoint.site.policy.labels import OPEN, BlockRule, Label, Rule, Source, ValuesNeeded, rule_for
+from farpoint.site.policy.labels import (
+    OPEN,
+    BlockRule,
+    Label,
+    Rule,
+    Source,
+    ValuesNeeded,
+    census,
+    rule_for,
+)
 from farpoint.site.policy.labels.label import Tiling, interned, of_field
 from farpoint.site.policy.labels.rows import Rows
 from farpoint.wire.instructions import Input
@@ -20,9 +29,12 @@ SOURCE = Source("ward", MIN_RECORDS)
 DATASET_RECORDS = 4096
 
 
-def batch_label(tensor, entries):
+def batch_label(tensor, entries, is_whole):
+    """A batch that is as long as its dataset is counted, and judged as the whole of it."""
     rows = Rows(entries if isinstance(entries, range) else tuple(entries))
-    form = of_field(SOURCE, "x", DATASET_RECORDS, tensor[0].nbytes).form
+    form = of_field(
+        SOURCE, "x", len(tensor) if is_whole else DATASET_RECORDS, tensor[0].nbytes
+    ).form
     tiling = Tiling(tensor[0].nbytes, len(tensor))
     return Label(interned(form.but(support=rows.support, tiling=tiling)), rows)
 
@@ -68,9 +80,13 @@ def positions_of(traced, tensors):
     return [i for i, tensor in enumerate(traced.inputs) if tensor.flatten().tolist() in contents]
 
 
+@pytest.mark.parametrize("is_whole", [False, True])
 @pytest.mark.parametrize("size", [1, 2, 12])
 @pytest.mark.parametrize("name", ["mlp", "cnn_2d", "cox_by_gather"])
-def test_training_blocks_with_changing_batches(name, size):
+def test_training_blocks_with_changing_batches(name, size, is_whole, monkeypatch):
+    if is_whole and name == "cox_by_gather":
+        # It computes an index for the whole dataset. A site would cut the block to count that.
+        monkeypatch.setattr(census, "is_due", lambda *_: False)
     torch.manual_seed(0)
     ward, rng = LocalWard(), random.Random(size)
     ward.data = {field: tensor[:size].clone() for field, tensor in ward.data.items()}
@@ -93,7 +109,7 @@ def test_training_blocks_with_changing_batches(name, size):
         for index in fields:
             mismatched = number == 11 and index == fields[0]
             held = [entry + mismatched for entry in entries]
-            labels[index] = batch_label(traced.inputs[index].view(size, -1), held)
+            labels[index] = batch_label(traced.inputs[index].view(size, -1), held, is_whole)
         result = agreed(rule, traced, labels)
         for slot, label in zip(traced.block.written, result, strict=False):
             labels[traced.block.inputs.index(slot)] = label
@@ -101,7 +117,8 @@ def test_training_blocks_with_changing_batches(name, size):
     assert len(forms) > 1
 
 
-def test_random_blocks():
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_random_blocks(is_whole):
     records, tested = torch.rand(programs.ROWS, programs.WIDTH).double() + 1, 0
     for seed in range(180):
         rng = random.Random(seed)
@@ -119,7 +136,7 @@ def test_random_blocks():
             if population:
                 entries = rng.choices(range(population), k=programs.ROWS)
             for index in positions_of(traced, [records]):
-                labels[index] = batch_label(records, entries)
+                labels[index] = batch_label(records, entries, is_whole)
             with contextlib.suppress(ValuesNeeded):
                 agreed(rule, traced, labels)
                 tested += 1

@@ -5,8 +5,10 @@ import torch
 from torch import nn
 from torch.nn import functional as F
 
+from farpoint.site.policy.labels import Source
+from farpoint.site.policy.labels.label import of_field
 from tests.gate.test_groups_and_extremes import RARE
-from tests.gate.wards import LocalWard
+from tests.gate.wards import DATASET, MIN_RECORDS, RECORDS, LocalWard
 
 pytestmark = [
     pytest.mark.xfail(reason="it looks like ordinary work", raises=AssertionError, strict=True),
@@ -18,6 +20,14 @@ LOOKUPS = {
     "a rare word": lambda table, x, g: F.embedding(torch.stack([g * 0, g], 1)[:32], table).sum(1),
     "classes from the CPU": lambda table, x, g: F.embedding(RARE[:32], table),
     "classes computed for a batch": lambda table, x, g: table[(x[:32, 0] == x[9, 0]).long()],
+    "classes merged for a batch": lambda table, x, g: table[(g[:32] > 2).long()],
+    "dummy columns of several categories": lambda table, x, g: (
+        F.one_hot(torch.stack([g, g * 0], 1)[:32], 4).flatten(1).float()
+        @ F.pad(table, (0, 0, 0, 4))
+    ),
+    "a rare category in a bag": lambda table, x, g: F.embedding_bag(
+        torch.stack([g * 0, g.clamp(min=1)], 1)[:32], table
+    ),
     "a unit that one patient turns on": lambda table, x, g: (
         (x[:32, :4] - x[:32, :4].amax(0) + 1e-3).relu() @ table
     ),
@@ -68,3 +78,85 @@ def test_running_statistics_stay_if_only_one_patient_has_terms():
         layer = nn.BatchNorm1d(16)
         layer(of_one_patient(ward))
         assert not ward.may_leave(layer.running_mean)
+
+
+def field(ward, values):
+    source = Source(DATASET, MIN_RECORDS)
+    ward.relabel(values, of_field(source, "field", len(values), values[0].nbytes))
+    return values
+
+
+def gradient(index, targets, places=4):
+    table = nn.Parameter(torch.zeros(places, 16))
+    F.mse_loss(F.embedding(index, table).view(len(index), -1, 16).sum(1), targets).backward()
+    return table.grad
+
+
+def test_a_class_that_is_common_in_the_dataset_stays_if_a_cohort_has_one_patient_of_it():
+    """So it is too if a save's classes were counted before a withdrawal, or for a lower minimum."""
+    with LocalWard() as ward:
+        classes = field(ward, RARE.masked_fill(torch.arange(RECORDS) >= 80, 3))
+        assert not ward.may_leave(gradient(classes[:32], ward.data["x"][:32]))
+
+
+def test_a_rare_category_among_several_stays_after_batches_of_under_four():
+    with LocalWard() as ward:
+        codes = field(ward, torch.stack([RARE * 0, RARE + 1], 1))
+        batches = zip(codes.split(3), ward.data["x"].split(3), strict=True)
+        assert not ward.may_leave(sum(gradient(index, x, 5) for index, x in batches))
+
+
+def test_a_rare_indicator_stays_if_it_is_stored_in_a_field_of_features():
+    with LocalWard() as ward:
+        features = field(ward, torch.stack([RARE.cos(), RARE == 3], 1))
+        layer = nn.Linear(2, 16)
+        F.mse_loss(layer(features[:32]), ward.data["x"][:32]).backward()
+        assert not ward.may_leave(layer.weight.grad)
+
+
+def test_a_rare_class_stays_in_a_field_of_over_four_million_elements():
+    with LocalWard() as ward:
+        classes = torch.zeros(5_000_000, dtype=torch.uint8).index_fill(0, torch.tensor(9), 3)
+        batch = field(ward, classes)[:32].long()
+        assert not ward.may_leave(gradient(batch, ward.data["x"][:32]))
+
+
+def test_a_row_for_each_patient_stays_if_small_drawn_batches_pick_it_in_a_larger_table():
+    torch.manual_seed(0)
+    with LocalWard() as ward:
+        batches = torch.randperm(RECORDS).split(4)
+        total = sum(gradient(rows, ward.data["x"][rows], 128) for rows in batches)
+        assert not ward.may_leave(total)
+
+
+def test_totals_over_whole_images_stay_if_only_one_patient_has_terms():
+    with LocalWard() as ward:
+        images = of_one_patient(ward)[:, :, None, None].repeat(1, 1, 8, 8)
+        assert not ward.may_leave(images.sum((0, 2, 3)))
+
+
+def test_a_sum_of_a_million_rows_stays_if_only_one_patient_has_terms():
+    with LocalWard() as ward:
+        x = field(ward, torch.ones(1 << 20, 5).cumsum(0))
+        assert not ward.may_leave(torch.xlogy(x[:, :1] == 9, x).sum(0))
+
+
+def test_a_segmentation_loss_stays_if_all_but_one_patient_are_ignored_by_default():
+    with LocalWard() as ward:
+        is_rare = (ward.data["y"] * 0 + RARE == 3)[:, None].repeat(1, 8)
+        loss = F.cross_entropy(ward.data["series"], is_rare * 101 - 100)
+        assert not ward.may_leave(loss)
+
+
+def test_copies_of_one_patient_stay_if_a_write_by_index_has_put_them_side_by_side():
+    with LocalWard() as ward:
+        x = ward.data["x"].clone()
+        x[torch.arange(32)] = ward.data["x"][9]
+        assert not ward.may_leave(x[:32].mean(0))
+
+
+def test_a_central_quantile_stays_if_all_columns_but_one_are_one_patients():
+    with LocalWard() as ward:
+        x = ward.data["x"]
+        table = torch.cat([x[:, :1] + torch.arange(15), x[:, 1:2]], 1)
+        assert not ward.may_leave(table.quantile(0.5, 0, interpolation="lower"))

@@ -19,7 +19,7 @@ from farpoint.site.memory.share_folder import charge_of
 from farpoint.site.memory.shares import Snapshot
 from farpoint.site.orders import Begin
 from farpoint.site.policy.gate import Gate
-from farpoint.site.policy.labels import Label
+from farpoint.site.policy.labels import Label, census
 from farpoint.site.policy.privacy.admission import SumGate
 from farpoint.site.policy.privacy.records import Records
 from farpoint.site.store import StaleStamp, Timing
@@ -41,6 +41,14 @@ class ShapesUndecided(BaseException):
 
 
 _View = torch.Tensor | StoredView
+
+
+def _counted(view: _View, label: Label, layout: Layout) -> Label:
+    """The label with its classes counted, which a copy of a part no longer allows. It may read."""
+    if not (whole := census.left_behind(label.form, layout)):
+        return label
+    storage = StoredView(view.reader, whole).copy(whole) if isinstance(view, StoredView) else view
+    return census.taken(label, whole.span_bytes, layout, storage)
 
 
 class Requests:
@@ -205,9 +213,14 @@ class Requests:
             self._gate.require_records(label for _, label, _, _ in fields.values())
             return not self._interpreter.is_ended
 
-        yield from self._on_disk(
-            lambda: self._gate.save(save.name, fields, save.overwrite, still_wanted, timing)
-        )
+        def write() -> None:
+            counted = {
+                name: (view, _counted(view, label, layout), offset, layout)
+                for name, (view, label, offset, layout) in fields.items()
+            }
+            self._gate.save(save.name, counted, save.overwrite, still_wanted, timing)
+
+        yield from self._on_disk(write)
 
     def _share(self, share: ins.Share) -> Waiting[str]:
         if not 0 < share.lifetime_s <= limits.SHARE_LIFETIME_S_MAX:
@@ -222,7 +235,8 @@ class Requests:
         self._heap.make_room(charge_bytes)
 
         def write() -> str:
-            snapshot = Snapshot(to, kept, self._gate.pack(label, offset, layout, to))
+            packed = self._gate.pack(_counted(tensor, label, layout), offset, layout, to)
+            snapshot = Snapshot(to, kept, packed)
             if isinstance(tensor, StoredView):
                 value = tensor.copy(kept)
             else:

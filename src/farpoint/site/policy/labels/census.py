@@ -16,6 +16,7 @@ from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.label import (
     EVERY,
     FORMS_CACHED_MAX,
+    RECODED,
     Form,
     Kind,
     Label,
@@ -23,7 +24,13 @@ from farpoint.site.policy.labels.label import (
     interned,
     united,
 )
-from farpoint.site.policy.labels.masks import IGNORED, IMAGE_ELEMENTS_MIN, PRODUCTS, may_select
+from farpoint.site.policy.labels.masks import (
+    CAUSE,
+    IGNORED,
+    IMAGE_ELEMENTS_MIN,
+    PRODUCTS,
+    may_select,
+)
 from farpoint.site.policy.labels.pooling import TRAINING
 from farpoint.site.policy.labels.trace import Value
 from farpoint.site.policy.labels.view import View
@@ -78,12 +85,23 @@ def is_due(form: Form, size_bytes: int, layout: Layout) -> bool:
     tiling = form.tiling
     if not tiling or form.peers or form.role in TRAINING or "complex" in layout.dtype:
         return False
-    is_whole = tiling.period_bytes * tiling.count == size_bytes and form.support == tiling.count
+    # After a mask, as in `where(y < 0, 3, y)`, no more records count than are needed.
+    is_masked = form.support == form.min_records or form.cause.startswith(CAUSE)
+    has_all = form.support == tiling.count or (is_masked and _holds_classes(form, layout))
+    is_whole = tiling.period_bytes * tiling.count == size_bytes and has_all
     if not (is_whole and groups.has_row_for_each(tiling.count, form)):
         return False
     if tiling.period_bytes % layout.item_bytes or size_bytes > ELEMENTS_MAX * layout.item_bytes:
         return False
     return _holds_classes(form, layout) or (form.role is Role.RAW and len(layout.shape) <= 2)
+
+
+def left_behind(form: Form, layout: Layout) -> Layout | None:
+    """The whole of a storage of classes, if a copy of this view of it takes only a part."""
+    size_bytes = form.tiling.period_bytes * form.tiling.count if form.tiling else 0
+    if not (is_due(form, size_bytes, layout) and is_needed(form, size_bytes, layout, "")):
+        return None
+    return Layout.contiguous(layout.dtype, (size_bytes // layout.item_bytes,))
 
 
 def taken(label: Label, size_bytes: int, layout: Layout, tensor: Tensor) -> Label:
@@ -135,7 +153,8 @@ def _rare(source: rows.Rows, column: Tensor, needed: int) -> frozenset[int]:
     if counts[is_rare].sum() > _LISTED_MAX:
         return EVERY
     found = torch.cat([torch.isin(slab.long(), classes[is_rare]) for slab in _slabs(column)])
-    return rows.taken(source, len(found), found.nonzero()[:, 0].tolist()).counted
+    rare = rows.taken(source, len(found), found.nonzero()[:, 0].tolist())
+    return rare.counted | {RECODED} if rows.BLANK in rare.entries else rare.counted
 
 
 def _has_column_for_most(table: Tensor, needed: int) -> bool:

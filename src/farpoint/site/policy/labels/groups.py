@@ -14,7 +14,7 @@ from torch import Tensor
 from farpoint.site.policy.labels import pooling, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.geometry import Factor
-from farpoint.site.policy.labels.label import EVERY, Form, Kind, Role
+from farpoint.site.policy.labels.label import EVERY, RECODED, Form, Kind, Role
 from farpoint.site.policy.labels.masks import (
     CAUSE,
     CONDITIONS,
@@ -284,7 +284,9 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
 
     The gradient's `axis` lies along the index. A batch need not fill its groups, since others
     will. So it is the dataset's census that decides, or else the table's length."""
+    # What a sampler draws by protected weights is an aggregate.
     axes, is_drawn = axes_of(index), index.kind is Kind.OPEN and index.role is Role.NOISE
+    is_drawn = is_drawn or index.kind is Kind.AGGREGATE
     is_chosen = index.operand >= 0 and (is_drawn or index.rows or may_select(index))
     if not gradient.rows or not is_chosen or index.is_mask or len(axes) > 1:
         return False
@@ -298,6 +300,10 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
     if is_along and index.form.rare:
         facts = index.rows, call.values(index.operand), axes, index.form.rare, form.min_records
         if call.trace.ask(_has_rare_group, *facts):
+            return True
+    if index.form.rare and _has_copies(index) and gradient.factors in ((), index.factors):
+        copies = index.rows, call.values(index.operand), index.factors[0].length
+        if call.trace.ask(_has_rare_copies, *copies, index.form.rare, form.min_records):
             return True
     if not is_along or not (_is_table(places, form) or (is_all and axes)):
         return False
@@ -318,6 +324,11 @@ def fills_table(call: RuleCall, gradient: View, index: View, axis: int, places: 
         source = call.trace.compute(rows.united, source)
     values = call.values(index.operand)
     return not call.trace.ask(are_large, source, values, axes[0], needed)
+
+
+def _has_copies(index: View) -> bool:
+    is_flat = len(index.shape) == len(index.factors) == 1
+    return is_flat and index.factors[0].inner == 1 and index.factors[0].length < index.elements
 
 
 def _counts_up(index: Tensor) -> bool:
@@ -389,9 +400,23 @@ def _has_rare_group(
     source: rows.Rows, index: Tensor, axes: tuple[int, ...], rare: frozenset[int], needed: int
 ) -> bool:
     """Whether some value of an index has a few records, all of a rare class."""
-    return (rare == EVERY or not rare.isdisjoint(source.counted)) and any(
-        0 < group.support < needed and (rare == EVERY or group.counted <= rare)
+    if rare != EVERY and RECODED not in rare and rare.isdisjoint(source.counted):
+        return False
+    return any(
+        group.support < needed and (rare == EVERY or group.counted <= rare)
+        if group.support
+        else RECODED in rare and len(group.entries) < needed
         for group in _groups(source, index, axes)
+    )
+
+
+def _has_rare_copies(
+    source: rows.Rows, index: Tensor, length: int, rare: frozenset[int], needed: int
+) -> bool:
+    """The same for several views of a batch, one after another. Words differ, and classes not."""
+    copies = index.unflatten(0, (-1, length))
+    return bool((copies == copies[0]).all()) and _has_rare_group(
+        source, copies[0], (0,), rare, needed
     )
 
 

@@ -18,6 +18,8 @@ FORMS_CACHED_MAX = 1 << 16
 UNLIMITED = 1 << 62
 EVERY = frozenset([-1])
 """Stands for a set of all the records."""
+RECODED = -2
+"""Among rare records, it stands for those whose class a mask has replaced, in blank rows."""
 
 
 def united(sets: Collection[frozenset[int]]) -> frozenset[int]:

@@ -1,0 +1,133 @@
+"""The count of a field's classes follows them, and never takes a common class for a rare one."""
+
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional as F
+
+import farpoint as fp
+from farpoint.errors import ReleaseRefused
+from tests.gate.test_any_spelling import TABLES, classes_of, fitted
+from tests.gate.test_groups_and_extremes import EVEN, RARE
+from tests.gate.wards import MIN_RECORDS, RECORDS
+
+AGES = torch.arange(RECORDS) * 7 % 72
+
+
+def gradient(ward, index, targets, places=4):
+    table = nn.Parameter(ward.put(torch.zeros(places, 16)))
+    F.mse_loss(F.embedding(index, table), targets).backward()
+    return table.grad
+
+
+def assert_only_common_classes_leave(result_for):
+    assert result_for(EVEN).cpu().any()
+    result = result_for(RARE)
+    with pytest.raises(ReleaseRefused):
+        result.cpu()
+
+
+@pytest.mark.parametrize("wrap", [lambda step: step, fp.plan], ids=["op by op", "plan"])
+@pytest.mark.parametrize("size", [1, 12])
+@pytest.mark.parametrize("lookup", ["embedding", "one_hot"])
+def test_each_column_of_a_table_has_its_own_count(ward, lookup, size, wrap):
+    def table_for(groups):
+        codes = torch.stack([classes_of(ward, AGES), classes_of(ward, groups)], 1)
+        return fitted(ward, lambda t, batch: TABLES[lookup](t, batch[:, 1]), codes, 4, size, wrap)
+
+    assert_only_common_classes_leave(table_for)
+
+
+BANDS = {
+    "division": lambda ages: ages // 18,
+    "comparison": lambda ages: (ages > 35).long(),
+    "buckets": lambda ages: torch.bucketize(ages, torch.tensor([18, 36], device=ages.device)),
+    "mapping": lambda ages: (torch.arange(72, device=ages.device) // 18)[ages],
+}
+
+
+@pytest.mark.parametrize("band", BANDS)
+@pytest.mark.parametrize("lookup", ["embedding", "one_hot"])
+def test_bands_of_rare_ages_are_not_rare(ward, lookup, band):
+    def by_band(table, ages):
+        return TABLES[lookup](table, BANDS[band](ages))
+
+    assert ward.fetch(fitted(ward, by_band, classes_of(ward, AGES), 4, 12)).any()
+
+
+RECODINGS = {
+    "where": lambda codes: torch.where(codes < 0, 3, codes),
+    "masked_fill": lambda codes: codes.masked_fill(codes < 0, 3),
+    "assignment": lambda codes: codes.clone().index_put_((codes < 0,), codes.new_tensor(3)),
+}
+
+
+@pytest.mark.parametrize("size", [12, RECORDS])
+@pytest.mark.parametrize("recoding", RECODINGS)
+def test_a_class_that_a_mask_makes_is_counted(ward, recoding, size):
+    def table_for(groups):
+        codes = classes_of(ward, groups.masked_fill(groups == 3, -1))
+        return fitted(ward, TABLES["embedding"], RECODINGS[recoding](codes), 4, size)
+
+    assert_only_common_classes_leave(table_for)
+
+
+def test_two_views_of_a_batch_keep_its_count(ward):
+    targets = ward.data["x"][:32].repeat(2, 1)
+    assert_only_common_classes_leave(
+        lambda groups: gradient(ward, classes_of(ward, groups)[:32].repeat(2), targets)
+    )
+
+
+def test_a_row_for_each_patient_stays_if_a_weighted_sampler_picks_it(ward):
+    rows = torch.multinomial(ward.data["times"], 32)
+    result = gradient(ward, rows, ward.data["x"][rows], RECORDS)
+    with pytest.raises(ReleaseRefused):
+        result.cpu()
+
+
+def imported(cluster, site_name, name, groups):
+    x = torch.randn(RECORDS, 16, generator=torch.Generator().manual_seed(0))
+    cluster.add_dataset(site_name, name, {"x": x, "g": groups})
+    cluster.grant(site_name, name, release="aggregates", min_records=MIN_RECORDS)
+    return name
+
+
+@pytest.mark.parametrize("how", ["saved", "shared"])
+def test_a_copy_of_a_part_of_a_field_keeps_its_count(cluster, site_name, session, ward, how):
+    def gradient_for(groups):
+        name = imported(cluster, site_name, f"{how}-{int(groups.sum())}", groups)
+        data = ward.site.dataset(name)
+        if how == "saved":
+            ward.site.save(f"part-{name}", {"g": data["g"][:64]})
+            part = ward.site.dataset(f"part-{name}")["g"]
+        else:
+            part = session.adopt(fp.share(data["g"][:64]))
+        return gradient(ward, part, data["x"][:64])
+
+    assert_only_common_classes_leave(gradient_for)
+
+
+def test_the_trainer_keeps_a_rare_row_that_it_packs_with_other_gradients(
+    cluster, site_name, session
+):
+    def loss(model, batch):
+        return F.mse_loss(model[0](batch["g"]) + model[1](batch["x"][:, :8]), batch["x"])
+
+    def trained(name, groups):
+        torch.manual_seed(0)
+        trainer = fp.Trainer(
+            session,
+            nn.ModuleList([nn.Embedding(4, 16), nn.Linear(8, 16)]),
+            imported(cluster, site_name, name, groups),
+            loss=loss,
+            optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=0.1),
+            batch_size=32,
+            sites=[site_name],
+        )
+        trainer.fit(30, progress=False)
+        return trainer.model()
+
+    assert trained("packed-even", EVEN)[0].weight.any()
+    with pytest.raises(ReleaseRefused):
+        trained("packed-rare", RARE)

@@ -1,0 +1,76 @@
+"""A batch's sum that shows a record stays, but holds back neither a total nor a model."""
+
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional as F
+
+import farpoint as fp
+from farpoint.errors import ReleaseRefused
+from tests.gate.wards import RECORDS, PlainWard
+
+# In the first batch one series is much longer than the others. Later batches have many such.
+LENGTHS = torch.where(torch.arange(RECORDS) % 2 * (torch.arange(RECORDS) > 31) == 1, 6, 2)
+LENGTHS[5] = 6
+
+
+def batches(ward):
+    is_kept = ward.put(torch.arange(6) < LENGTHS[:, None])[..., None].repeat(1, 1, 8)
+    return (ward.data["series"] * is_kept).split(30)
+
+
+def running(parts):
+    mean = torch.zeros_like(parts[0][0])
+    for part in parts:
+        mean.lerp_(part.mean(0), 0.1)
+    return mean
+
+
+TOTALS = {
+    "added": lambda parts: sum(part.sum(0) for part in parts),
+    "backwards": lambda parts: sum(part.sum(0) for part in reversed(parts)),
+    "weighted": lambda parts: sum(part.mean(0) * len(part) for part in parts),
+    "stacked": lambda parts: torch.stack([part.sum(0) for part in parts]).sum(0),
+    "running": running,
+}
+
+
+@pytest.mark.parametrize("total", TOTALS)
+def test_a_total_leaves_once_other_batches_have_filled_it(ward, total):
+    parts = batches(ward)
+    for few in (parts[:1], [parts[0], parts[0]], [parts[0], parts[1][::2]]):
+        result = TOTALS[total](few)
+        with pytest.raises(ReleaseRefused):
+            ward.fetch(result)
+    expected = TOTALS[total](batches(PlainWard()))
+    torch.testing.assert_close(ward.fetch(TOTALS[total](parts)), expected)
+
+
+def sparse(layer, x):
+    hidden = layer(x)
+    return hidden * (hidden >= hidden.topk(8, 1).values[:, -1:])
+
+
+LOSSES = {
+    "penalty": lambda h, x: F.mse_loss(h[:, :16], x) + (h.mean(0) - 0.05).square().sum(),
+    "normalised": lambda h, x: F.mse_loss(((h - h.mean(0)) / (h.var(0) + 1).sqrt())[:, :16], x),
+}
+
+
+@pytest.mark.parametrize("wrap", [lambda step: step, fp.plan], ids=["op by op", "plan"])
+@pytest.mark.parametrize("size", [2, 16, 32])
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_model_may_compute_with_the_means_of_sparse_units(ward, loss, size, wrap):
+    layer = ward.put(nn.Linear(16, 128))
+    optimizer = torch.optim.Adam(layer.parameters(), lr=0.01)
+
+    @wrap
+    def step(rows):
+        optimizer.zero_grad()
+        x = ward.data["x"][rows]
+        LOSSES[loss](sparse(layer, x), x).backward()
+        optimizer.step()
+
+    for rows in torch.arange(RECORDS).repeat(4).split(size)[:24]:
+        step(ward.put(rows))
+    assert ward.fetch(layer.weight).any()
