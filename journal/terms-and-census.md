@@ -13,7 +13,7 @@ a parameter times a rare flag, a second index, and `index_add` of single records
 - `labels/terms.py` reads the terms of every sum or product over records that is no gradient and gives five or more values, and counts the records that
   show in each element. A sum in which none shows is marked, so that it hides nothing that is added to it.
 - `labels/census.py` counts the classes of any storage with a row for each of the dataset's records, once for each label. The rare records stay in the
-  labels of batches. A gradient that gives them a row of their own stays at the site. A counted field with no rare class may have a table of any length.
+  labels of batches. A gradient that gives them a row of their own stays at the site.
 
 `ignore_index` blanks the records that it leaves out, a field that serves as an embedding table is indexed, and any protected index counts, however it
 was computed. `tests/gate/test_any_spelling.py` shows all of it, op by op, and the tables and one sum in plans too.
@@ -27,7 +27,7 @@ is averaged at every step, and every language model for good.
 
 **Still refused, since they are not safe.** `x.T @ x` with a rare column holds those patients' rows, and `lstsq` their residuals. A logit of a batch of one is
 a value of one record. Time steps from the CPU cannot be told from patients' numbers. A codebook of 10 or more rows with one code for each record passes
-only if the dataset has 10 records a row, or each code that the batch uses has 10.
+only if the dataset has 10 records a row.
 
 **Cost.** These are the best of 7, in each of two runs on a local cluster and a busy machine, for a field of 4,096 by 256.
 
@@ -38,7 +38,7 @@ only if the dataset has 10 records a row, or each code that the batch uses has 1
 | `x.mean(0)` | 0.6 to 1.1 ms | 8 to 14 ms |
 | `x.T @ x` | 13 to 14 ms | 37 to 40 ms |
 
-A plan's block is cut where it reads terms. Up to about four million terms are held outside the session's quota while they are counted.
+A plan's block is cut where it reads terms. A byte for each of up to four million terms is held outside the session's quota while they are counted.
 A model with a row for a rare class is refused, and so is an atlas of sparse masks that is added up batch by batch.
 
 **Limits.** `tests/known_bugs/test_aggregates.py` has these.

@@ -55,6 +55,17 @@ def test_bands_of_rare_ages_are_not_rare(ward, lookup, band):
     assert ward.fetch(fitted(ward, by_band, classes_of(ward, AGES), 4, 12)).any()
 
 
+def test_a_rare_length_may_pick_a_series_last_step_in_small_batches(ward):
+    lengths, layer = classes_of(ward, RARE), ward.put(nn.Linear(8, 32))
+    optimizer = torch.optim.SGD(layer.parameters(), lr=0.1)
+    for series, last in zip(ward.data["series"].split(4), lengths.split(4), strict=True):
+        optimizer.zero_grad()
+        hidden = (layer(series).cumsum(1) * F.one_hot(last, 6)[..., None]).sum(1)
+        (hidden * 10).softmax(1)[:, 0].mean().backward()
+        optimizer.step()
+    assert ward.fetch(layer.weight).any()
+
+
 RECODINGS = {
     "where": lambda codes: torch.where(codes < 0, 3, codes),
     "masked_fill": lambda codes: codes.masked_fill(codes < 0, 3),

@@ -46,12 +46,27 @@ def test_a_total_leaves_once_other_batches_have_filled_it(ward, total):
     torch.testing.assert_close(ward.fetch(TOTALS[total](parts)), expected)
 
 
+def test_one_records_distance_from_an_uneven_mean_stays(ward):
+    first = batches(ward)[0]
+    for record in (first[0], first[:1].sum(0)):
+        distance = (record.flatten() - first.flatten(1).mean(0)).abs().sum()
+        with pytest.raises(ReleaseRefused):
+            ward.fetch(distance)
+
+
 def sparse(layer, x):
     hidden = layer(x)
     return hidden * (hidden >= hidden.topk(8, 1).values[:, -1:])
 
 
+def by_moments(h, x):
+    mean = h.mean(0)
+    scale = (h.square().mean(0) - mean.square() + 1).rsqrt()
+    return F.mse_loss((h * scale - mean * scale)[:, :16], x)
+
+
 LOSSES = {
+    "moments": by_moments,
     "penalty": lambda h, x: F.mse_loss(h[:, :16], x) + (h.mean(0) - 0.05).square().sum(),
     "normalised": lambda h, x: F.mse_loss(((h - h.mean(0)) / (h.var(0) + 1).sqrt())[:, :16], x),
 }

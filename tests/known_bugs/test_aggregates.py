@@ -1,10 +1,14 @@
 """Honest programs that release one patient's values under an aggregates grant."""
 
+import contextlib
+
 import pytest
 import torch
 from torch import nn
 from torch.nn import functional as F
 
+import farpoint as fp
+from farpoint.errors import ReleaseRefused
 from farpoint.site.policy.labels import Source
 from farpoint.site.policy.labels.label import of_field
 from tests.gate.test_groups_and_extremes import RARE
@@ -87,7 +91,7 @@ def field(ward, values):
 
 
 def gradient(index, targets, places=4):
-    table = nn.Parameter(torch.zeros(places, 16))
+    table = nn.Parameter(torch.zeros(places, 16, device=targets.device))
     F.mse_loss(F.embedding(index, table).view(len(index), -1, 16).sum(1), targets).backward()
     return table.grad
 
@@ -160,3 +164,35 @@ def test_a_central_quantile_stays_if_all_columns_but_one_are_one_patients():
         x = ward.data["x"]
         table = torch.cat([x[:, :1] + torch.arange(15), x[:, 1:2]], 1)
         assert not ward.may_leave(table.quantile(0.5, 0, interpolation="lower"))
+
+
+def test_a_total_stays_if_one_group_has_a_patient_in_each_of_two_batches():
+    with LocalWard() as ward:
+        x = ward.data["x"]
+        wide = torch.cat([x.repeat(1, 4), of_one_patient(ward)], 1)[:48]
+        narrow = F.pad(x.repeat(1, 4), (0, 16))[48:].clone()
+        narrow[0, :64], narrow[0, 64:] = 0, x[48]
+        assert not ward.may_leave(wide.sum(0) + narrow.sum(0))
+
+
+ON_DISK = {
+    "terms": (lambda: torch.zeros(200, 50_000), lambda values: values.sum(0)),
+    "classes": (
+        lambda: torch.zeros(4_000_000, dtype=torch.int64),
+        lambda values: gradient(values[:32], values[:32, None].float().repeat(1, 16)),
+    ),
+}
+
+
+@pytest.mark.parametrize("what", ON_DISK)
+def test_one_patient_stays_if_the_field_is_too_large_for_memory(what):
+    zeros, work = ON_DISK[what]
+    with fp.LocalCluster(1, 0, session_memory_bytes=24 << 20, cache_bytes=8 << 20) as cluster:
+        [name] = cluster.site_names
+        cluster.add_dataset(name, DATASET, {"f": zeros().index_fill(0, torch.tensor(9), 3)})
+        cluster.grant(name, DATASET, release="aggregates", min_records=MIN_RECORDS)
+        with cluster.connect() as session:
+            result, released = work(session.sites[name].dataset(DATASET)["f"]), None
+            with contextlib.suppress(ReleaseRefused):
+                released = result.cpu()
+    assert released is None

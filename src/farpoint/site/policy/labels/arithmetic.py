@@ -128,7 +128,7 @@ def sample(call: RuleCall) -> Results:
 
 
 def _pointwise(call: RuleCall, views: Sequence[View]) -> Results:
-    if call.family in ("add", "lerp") and (total := uneven.added(call, views)):
+    if call.family in uneven.ADDING and (total := uneven.added(call, views)):
         return [total]
     if call.family == "add" and (by_group := groups.added(call, views)):
         return [by_group]

@@ -62,7 +62,7 @@ def flow(
             return _summed(call, View(form.but(support=group), shape))
     by_group = len(kept) == len(places) == 2 and any(map(groups.is_spread, views))
     if form.summed_over and kept:  # A mean that is scaled may still be added to other batches'.
-        by_group = all(view.form.by_group for view in views if view.rows)
+        by_group = [view.form.by_group for view in views if view.rows] == [True]
     result = View(value.form.but(by_group=by_group), shape, value.rows, tuple(kept[:2]))
     return result if kept else _summed(call, result)
 
@@ -161,7 +161,7 @@ def merged(
         blended=any(view.form.blended for view in records),
         leading=all(view.form.leading for view in records),
         table_rows=max(view.form.table_rows for view in records),
-        summed_over=0 if others else first.form.summed_over,
+        summed_over=min(view.form.summed_over for view in records),
     )
     value = Value(form, first.rows)
     for view in others:

@@ -73,7 +73,7 @@ class TracedStep:
         views = {name: self._read(item) for name, item in arguments.items() if name not in outs}
         family = table.family_of(operation.packet)
         call = RuleCall(self.trace, operation.packet, family, views, self.values)
-        if uneven.are_features(call.tensors()):
+        if uneven.are_features(call):
             call.arguments = {name: _as_sums(item) for name, item in views.items()}
         written = {
             name: [o.index for o in (item if isinstance(item, list) else [item]) if o is not None]

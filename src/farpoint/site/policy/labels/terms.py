@@ -185,7 +185,9 @@ def _steps(shape: Shape, elements_max: int) -> list[int]:
         steps[sizes.index(max(sizes))] += 1
 
 
-def _shown(values: Tensor, place: _Axes, steps: Sequence[int], filling: float = 0) -> Tensor:
+def _shown(
+    values: Tensor, place: _Axes, steps: Sequence[int], filling: float, dwarfed: float = DWARFED
+) -> Tensor:
     """Which rows have a term in each element that is not dwarfed by another row's."""
     terms = _arranged(values.detach(), place, steps)
     records, dimensions = len(place.records), len(place.records) + len(place.kept)
@@ -195,7 +197,7 @@ def _shown(values: Tensor, place: _Axes, steps: Sequence[int], filling: float = 
         return (_amounts(slab, dimensions, filling).flatten(0, records - 1) for slab in slabs)
 
     few = list(amounts()) if len(slabs) == 1 else []
-    least = DWARFED * functools.reduce(torch.maximum, (it.amax(0) for it in few or amounts()))
+    least = dwarfed * functools.reduce(torch.maximum, (it.amax(0) for it in few or amounts()))
     return torch.cat([each > least for each in few or amounts()])
 
 
@@ -327,7 +329,7 @@ def _thin_axis(
 ) -> int | None:
     if among != EVERY and among.isdisjoint(source.counted):
         return None
-    by_row = _shown(values, place, [1] * len(place.kept))
+    by_row = _shown(values, place, [1] * len(place.kept), filling=0, dwarfed=0)
     records, shown = _by_record(rows.exactly(source, len(by_row)), by_row, needed)
     is_common = torch.tensor([among != EVERY and each not in among for each in records]).bool()
     for axis in range(len(place.kept)):

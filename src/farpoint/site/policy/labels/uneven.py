@@ -8,12 +8,13 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
-from farpoint.site.policy.labels import groups, pieces, rows
+from farpoint.site.policy.labels import groups, pieces, pooling, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.label import Kind, Role
 from farpoint.site.policy.labels.trace import Ref
 from farpoint.site.policy.labels.view import View, derived
 
+ADDING = ("add", "lerp")
 DWARFED = 1e-4
 """Beside a term that is this many times as large, such as a softmax's, a term hides nothing."""
 
@@ -22,12 +23,20 @@ def is_uneven(view: View) -> bool:
     return bool(view.form.summed_over) and len(view.factors) == 1
 
 
-def are_features(views: Sequence[View]) -> bool:
+def are_features(call: RuleCall) -> bool:
     """Whether such a sum meets a gradient or records, which have to be summed again to leave."""
-    return any(map(is_uneven, views)) and any(
-        view.role is Role.GRADIENT or (view.factors and not (is_uneven(view) or view.form.by_group))
-        for view in views
-    )
+    views = call.tensors()
+    lead = next(filter(is_uneven, views), None)
+    return lead is not None and any(_is_individual(call, view, lead) for view in views)
+
+
+def _is_individual(call: RuleCall, view: View, lead: View) -> bool:
+    if view.role is Role.GRADIENT:
+        return True
+    if view.factors:
+        return not (is_uneven(view) or view.form.by_group)
+    is_term = call.family in (*ADDING, "stack") and _may_join(view, lead, lead.shape)
+    return bool(view.rows) and not (is_term or view.form.is_ripe or pooling.rides([view]))
 
 
 def as_sum(view: View) -> View:
