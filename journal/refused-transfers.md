@@ -19,3 +19,7 @@ each be out of credit before their `Receive`, so overflow is refused once its se
 
 **Open.** Parcels that come before their session has opened are still refused at a full site, with an error that says to use the site once first. The door
 would have to keep overflow for a session that may never come. `test_a_transfer_ahead_of_its_session_waits_its_turn_at_a_full_site` is the expected failure.
+
+**A second tester** found, with `first_transfer_to_full_site`, that a waiting parcel was refused after 25 s although its session was still receiving an
+earlier tensor on a thin link. Each piece that arrives now counts as progress (`test_a_transfer_waits_for_room_while_an_earlier_one_is_still_coming`).
+That script's other form, a transfer ahead of its session, is the one that stays open.

@@ -35,6 +35,17 @@ def test_a_mark_fails(world, ada, moved, is_early):
         world.result(early if is_early else ada.session.mark())
 
 
+def test_a_pending_mark_fails_although_another_call_has_seen_the_loss(world, ada, moved):
+    pending = ada.session.mark()
+    world.run(1)
+    world.cut("ada", "b", 4)
+    crash_after(world, 0)
+    with pytest.raises(fp.SiteUnreachable):
+        ones(ada, "a")
+    with pytest.raises(fp.SiteUnreachable):
+        world.result(pending)
+
+
 def test_it_is_not_raised_again_once_it_is_seen(world, ada, moved):
     world.run(1)
     world.cut("ada", "b", 4)

@@ -7,6 +7,7 @@ import torch
 
 import farpoint as fp
 from farpoint.site.door import holdings
+from farpoint.site.executor import replies
 from farpoint.site.memory.reservations import BUSY_PATIENCE_S
 from farpoint.wire import instructions as ins
 from farpoint.wire.layout import Layout
@@ -131,3 +132,14 @@ def test_full_sites_that_send_to_each_other_do_not_wait_for_ever(world, ada, fre
         else:
             assert answer.failure.kind == "QuotaExceeded"
         streams[site].caller.close()
+
+
+def test_a_transfer_waits_for_room_while_an_earlier_one_is_still_coming(world, ada):
+    slow, large = numbers(ada, "c", 1), numbers(ada, "a", 8)
+    held = filled(world, ada, "b")
+    world.patch(replies, "VALUE_PIECE_BYTES", MIB // 16)
+    world.network.bytes_per_s[pair("c", "b")] = MIB // 40
+    world.after(BUSY_PATIENCE_S + 5, held.clear)
+    world.expect_delay(60)
+    first = slow.to(ada.device("b")).clone()
+    assert is_whole(large.to(first.device)) and is_whole(first)

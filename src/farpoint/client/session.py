@@ -85,7 +85,8 @@ class Session:
                 future.settle(answer.failure, lambda: None)
             elif len(answers) == len(places) and not any(each.failure for each in answers):
                 # A site that had answered may have been lost with a tensor still on its way.
-                future.settle(self._courier.unseen_loss(), lambda: None)
+                loss = self._courier.lost_transfer(place.stream for place in places)
+                future.settle(loss or self._courier.unseen_loss(), lambda: None)
 
         if loss := self._courier.unseen_loss():
             future.fail(loss)

@@ -102,6 +102,7 @@ class Courier:
         """By origin, each with the site that it came from."""
         self._losses: deque[tuple[str, Failure]] = deque(maxlen=_LOSSES_REMEMBERED)
         self._idle_losses: set[str] = set()
+        self._cancelling_losses: set[str] = set()
         self._last_callers: dict[str, Caller] = {}
         self._abandoned: list[Caller] = []
         """Those whose sites may not know yet, and would hold their objects for a whole lease."""
@@ -242,6 +243,10 @@ class Courier:
                 return failure
         return None
 
+    def lost_transfer(self, sources: Iterable[Stream]) -> Failure | None:
+        """The loss of one of them with a tensor on its way, whether or not it has been seen."""
+        return next((it.failure for it in sources if it.id in self._cancelling_losses), None)
+
     def close(self, timeout_s: float, cause: Failure | None = None) -> None:
         """End every stream. A site that does not answer in time reclaims at the lease's end.
 
@@ -303,6 +308,7 @@ class Courier:
         if any(failure.origin == loss.origin for _, loss in self._losses):
             # It has cancelled a receive there. It is on record already, unless it has been seen.
             self._idle_losses.discard(failure.origin)
+            self._cancelling_losses.add(failure.origin)
         elif len(self._unseen) < _UNSEEN_MAX:
             self._unseen.setdefault(failure.origin, (site, failure))
 

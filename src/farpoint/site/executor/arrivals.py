@@ -203,6 +203,7 @@ class Arrivals:
     def _fill(self, awaited: _Awaited, parcel: Parcel) -> None:
         cell, intake, data = awaited.cell, awaited.intake, parcel.data
         layout = intake.layout
+        self._overflow.note_progress()
         if parcel.planes:
             try:
                 data = compression.decompress(data, parcel.planes)

@@ -52,6 +52,10 @@ class Overflow:
         if size_bytes != self._told_bytes:
             self._tell(size_bytes)
 
+    def note_progress(self) -> None:
+        """A session whose awaited value is coming is in no deadlock, however long that takes."""
+        self._still_since = math.inf
+
     def gives_up(self, *, is_still: bool) -> bool:
         """Call it at each tick while parcels wait."""
         now = self._host.now()
