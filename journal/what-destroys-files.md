@@ -39,3 +39,27 @@ under `src/farpoint/`. The faults are described in `files-copied-into-a-running-
 | `importers/fitting.py`, `site/executor/sum_process.py`, `site/cores/table.py`, `site/memory/ledger.py`, `cluster/emulator/network.py` | They size shared memory | No data |
 
 `test_a_command_that_meets_a_read_error_fails_or_is_right`, in `tests/steward/test_killed_commands.py`, checks the rule from outside.
+
+## What changed after 0.2.0
+
+Another model, which had written none of these changes, read them in the same way.
+
+| Place | What goes, and on what ground | Verdict |
+|---|---|---|
+| `site/store/_files.py`, `_remove_attempt` | The mark and segment of a commit that the catalogue has abandoned | Sound. A confirmed commit has no attempt, and an overwrite is not abandoned while the old version's manifest is missing |
+| `_is_half_made_deletion` | A deletion's mark, or else the dataset | **Fixed.** A missing or unreadable file on the marked disk made the deletion count: `failed-write-of-an-earlier-release.md` |
+| `_copies.py`, `settle` | The current version, for a newer signed mark | **Fixed** for a store that was away, in the same file |
+| `_stale`, for `is_superseded` | A segment that a readable older manifest named, once the current one is whole and does not name it | Sound |
+| `_tidy`, for `is_superseded` | A lone data file of format 1, once its head has come and gone and format 2 is whole | Sound. Whole means that the files exist, so a backup in format 1 that cures damage may have to be copied twice |
+| `erase`, the punch | A segment that the new manifest no longer uses, after that is synced in every folder | Sound. A block that cannot be read keeps its segment in use |
+| `erase`, the promotion | Nothing itself. Backups become older | Sound: it needs every segment, and nothing stranded |
+| `_manifest_of` and `_spread` | A manifest, for another of the same name | **Fixed**, after a tester's find that this reading had missed. One form is open: `flawed-backup-outranked-the-current-store.md` |
+| `_has_waited` | A save's segment whose name is dated before the current generation | New with this reading, so read only by its author |
+| `site/catalogue/embedded.py`, `_catch_up` | A damaged copy whose noted age the current state has reached | Sound. An age that cannot be read keeps the copy |
+| `_take_down` | A notice, only in folders that have just synced its changes | Sound |
+| `mirror.py`, `_note` | An age that could not be written | Sound: without one, a damaged copy is never replaced |
+| `site/folders.py`, `_list_changes` | The last list of a store's changes, for a new one | No data |
+| `_turning.py`, `_order.py` | Their own scratch file, and notes in the run folder | No data |
+| `cli/record_map.py` | As above, with rows for patients | Sound |
+| `training/shelves.py`, `drop_others` | Earlier results beside a checkpoint, when a run writes the first one under that name | It goes by the checkpoint's absence, so the results of one that was moved away alone are lost. Reported to the Trainer's author |
+| `drop_one` | A kept result, to make room for a checkpoint | By design, and no checkpoint or dataset |

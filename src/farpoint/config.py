@@ -173,7 +173,8 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
         for name in (self.name, *self.peers):
             check_name("site", name)
-        if len({store.resolve() for store in self.stores}) < len(self.stores):
+        # Following links could hang on a silent disk. The store refuses two links to one folder.
+        if len(set(map(os.path.abspath, self.stores))) < len(self.stores):
             raise SetupError("`stores` names a folder twice: give each copy its own")
         if not self.session_memory_bytes:
             quarter_bytes = max(self.memory_bytes // 4, 1)

@@ -224,3 +224,21 @@ def test_a_cancelled_one_is_charged_its_time(clinic, running):
     time.sleep(4)
     running.session.close()
     soon(lambda: charged_s() >= before_s + 4, 10)
+
+
+@pytest.mark.parametrize("act", ["withdraw", "delete"])
+def test_it_has_ended_when_an_erasure_of_its_records_returns(clinic, running, act):
+    clinic.steward.withdraw(clinic.add({"x": torch.ones(4, 2)}), [0])
+    assert not is_gone(running.worker)
+    running.overseer.suspend()
+    try:
+        if act == "withdraw":
+            clinic.steward.withdraw(running.name, [0])
+        else:
+            clinic.steward.delete_dataset(running.name)
+        assert is_gone(running.worker)
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            assert not holds(running.overseer.pid, running.secret)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            running.overseer.resume()

@@ -161,3 +161,24 @@ def test_an_append_leaves_the_rows_alone_and_a_withdrawal_ends_them(clinic):
     # Rows have shifted, so the old pass cannot go on.
     clinic.site.private(data.name).sum(scan, [20], clip=1, noise=2).cpu()
     assert data.budget().spent == 2 / 4
+
+
+@pytest.mark.parametrize("lowered", ["budget", "cap"])
+def test_a_limit_that_falls_below_what_is_spent_stops_a_pass_that_is_paid_for(clinic, lowered):
+    def limit(is_ample):
+        if lowered == "budget":
+            clinic.steward.grant(data.name, "researcher", epsilon=7 * is_ample)
+        else:
+            clinic.steward.set_cap(data.name, 1 * is_ample)
+
+    def total(rows):
+        return data.sum(scan, rows, clip=1, noise=1).cpu()
+
+    data = clinic.open(FIELDS)
+    total(range(5))
+    limit(True)
+    total(range(5, 10))
+    limit(False)
+    with pytest.raises(fp.ReleaseRefused, match="lowered"):
+        total(range(10, 15))
+    assert data.budget().spent == pytest.approx(1)

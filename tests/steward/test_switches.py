@@ -10,17 +10,22 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from farpoint.cli.shared import steward_of
+from farpoint.config import write_site_config
 from farpoint.errors import OperationFailed, SetupError
+from farpoint.site.policy import audit_chain
 from farpoint.site.policy.steward import Steward
+from tests.steward.helpers import config_in
 from tests.steward.test_folders import contents, is_whole, site_in, start
+from tests.steward.test_stopped_holders import in_a_process
 
 
 @contextlib.contextmanager
-def failing(folder, fault):
+def failing(folder, fault, calls=("open", "stat", "pread", "pwrite"), itself=False):
     def wrap(call):
         def wrapped(file, *rest, **options):
             path = os.readlink(f"/proc/self/fd/{file}") if isinstance(file, int) else str(file)
-            if path.startswith(f"{folder}/"):
+            if path.startswith(f"{folder}/") or (itself and path == str(folder)):
                 if fault == "errors":
                     raise OSError(errno.EIO, os.strerror(errno.EIO))
                 is_mended.wait()
@@ -35,7 +40,7 @@ def failing(folder, fault):
         away.rename(folder)
         return
     with pytest.MonkeyPatch.context() as patch:
-        for name in ("open", "stat", "pread", "pwrite"):
+        for name in calls:
             patch.setattr(os, name, wrap(getattr(os, name)))
         try:
             yield
@@ -91,3 +96,61 @@ def test_a_slow_change_of_a_grant_never_undoes_a_revocation(tmp_path, monkeypatc
     with pytest.raises(OperationFailed, match="changed or revoked meanwhile"):
         steward.grant("chest", "ada", expires=time.time() + 1000)
     assert not steward.grants.list()
+
+
+SWITCHES = (
+    lambda steward: steward.stop_releases(True),
+    lambda steward: steward.revoke("chest", "ada"),
+    lambda steward: steward.block("eve"),
+)
+
+
+def are_all_set(config):
+    grants = Steward(config).grants
+    return (grants.releases_stopped(), grants.list(), grants.blocked()) == (True, [], ["eve"])
+
+
+@pytest.mark.timeout(60)
+def test_they_pass_a_file_server_that_answers_nothing(tmp_path):
+    start(config := site_in(tmp_path)).grant("chest", "ada")
+    write_site_config(config, tmp_path / "site.toml")
+    calls = ("open", "stat", "lstat", "listdir", "scandir")
+    with failing(config.stores[0], "hangs", calls, itself=True):
+        for act in SWITCHES:
+            act(steward_of(tmp_path / "site.toml", for_switches=True))
+    assert are_all_set(config)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("act", range(3))
+def test_they_return_while_the_log_hangs_in_a_write(tmp_path, monkeypatch, act):
+    def run():
+        monkeypatch.setattr(audit_chain, "_insert", lambda *_: time.sleep(50))
+        monkeypatch.setattr("farpoint.site.policy.steward._LOGGING_S_MAX", 2)
+        with (
+            failing(config.state, "hangs", ("pwrite", "fsync")),
+            pytest.raises(OperationFailed, match="it has taken effect"),
+        ):
+            SWITCHES[act](Steward(config, for_switches=True))
+
+    config = config_in(tmp_path)
+    in_a_process(lambda: start(site_in(tmp_path)).grant("chest", "ada"))
+    in_a_process(run)
+    (site := start(config)).acts.finish()
+    [entry] = list(site.audit.entries())[2:]
+    assert entry.event == ("stop-releases", "revoke", "block")[act]
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("second", ["hangs", "away"])
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_slow_moments_never_part_the_catalogue(tmp_path, order, second):
+    (config := site_in(tmp_path)).stores.pop()
+    start(config).grant("chest", "ada")
+    faults = [(config.stores[0], "hangs"), (config.state, second)][::order]
+    for (folder, fault), act in zip(faults, SWITCHES[1:], strict=True):
+        with failing(folder, fault), contextlib.suppress(OperationFailed):
+            act(Steward(config, for_switches=True))
+    Steward(config, for_switches=True).stop_releases(True)
+    assert are_all_set(config) and is_whole(config)
+    assert Steward(config).audit.verify().problem is None

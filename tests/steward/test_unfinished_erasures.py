@@ -2,11 +2,13 @@
 
 import errno
 import os
+import sqlite3
 
 import pytest
 import torch
 
 from farpoint.errors import ObjectLost, OperationFailed
+from farpoint.site.policy import audit_chain
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.recovery import recover_records
 from farpoint.site.store import Writer
@@ -99,3 +101,24 @@ def test_the_label_of_a_whole_field_stays_small_after_a_withdrawal(tmp_path):
     save(steward, "copy", slice(None))
     assert len(steward.store.describe("copy").provenance) < 1000
     assert [each.name for each in steward.withdraw("chest", [49_999])] == ["copy"]
+
+
+def test_a_save_is_confirmed_and_listed_though_the_log_fails_just_after_it(
+    steward, tmp_path, monkeypatch
+):
+    def full(*_):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    def saves():
+        return [each for each in steward.audit.entries() if each.event == "save"]
+
+    finish = Writer.finish
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            Writer, "finish", lambda it: (finish(it), patch.setattr(audit_chain, "_insert", full))
+        )
+        save(steward, "copy", slice(4))
+    assert [(each.number, each.datasets) for each in saves()] == [(0, ("copy", "chest"))]
+    steward.audit.recover()
+    assert [each.number > 0 for each in saves()] == [True]
+    assert steward.audit.verify().problem is None

@@ -65,6 +65,8 @@ def claim(
                 "check the datasets, grants, budgets and stop switch."
             )
         typer.echo(f"{folder} is {settings.name}'s.")
+        if folder.resolve() in map(Path.resolve, settings.stores):
+            typer.echo("The running site, or its next start, copies there whatever it lacks.")
 
 
 @commands.command()

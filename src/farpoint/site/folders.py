@@ -51,15 +51,19 @@ class Folders:
         self._name = config.name
         self._stamp = _STAMP + config.name
         self.state = config.state.resolve()
-        self._stores = [each for each in map(Path.resolve, config.stores) if each not in silent]
+        self._stores = [each.resolve() for each in config.stores if each not in silent]
+        self._stores = [each for each in self._stores if each not in silent]
         self.paths = list(dict.fromkeys([self.state, *self._stores]))
         self.paths = [each for each in self.paths if each not in silent]
         self.signature = hashlib.sha256(config.name.encode() + bytes(self.state)).hexdigest()[:16]
         """It differs in a copy of the site, too."""
         self._claims = Path(CATALOGUE, f"claimed-by-{self.signature}")
+        self._returns = Path(CATALOGUE, "came-back-with")
 
     def create(self) -> None:
         """Make a new site's folders. Any that is this site's already stays as it is."""
+        if len(set(self._stores)) < len(self._stores):
+            raise SetupError("`stores` names a folder twice: give each copy its own")
         for folder in self.paths:
             self.refuse_strangers(folder)
             if _CONTENTS & (names := _names_in(folder)) and self._stamp not in names:
@@ -105,15 +109,28 @@ class Folders:
         self.refuse_strangers(folder)
         self.stamp(folder)
         make_directory(folder / CATALOGUE, folder)
+        self._list_changes(folder, self._claims)
+
+    def note_return(self, folder: Path) -> None:
+        """Before its catalogue is brought up to date, after which nothing shows its absence."""
+        self._list_changes(folder, self._returns)
+
+    def has_claimed(self, change: bytes) -> bool:
+        return self._is_listed(change, self._claims)
+
+    def has_come_back(self, change: bytes) -> bool:
+        return self._is_listed(change, self._returns)
+
+    def _list_changes(self, folder: Path, name: Path) -> None:
         if changes := changes_in(folder):
-            with (folder / self._claims).open("wb") as file:
+            with (folder / name).open("wb") as file:
                 file.write(b"\n".join(changes))
                 file.flush()
                 os.fsync(file)
             sync_directory(folder / CATALOGUE)
 
-    def has_claimed(self, change: bytes) -> bool:
-        paths = (store / self._claims for store in self._stores)
+    def _is_listed(self, change: bytes, name: Path) -> bool:
+        paths = (store / name for store in self._stores)
         return any(change in path.read_bytes() for path in paths if path.exists())
 
     def stamp(self, folder: Path) -> None:

@@ -20,12 +20,12 @@ import msgspec
 from farpoint.config import SiteConfig
 from farpoint.errors import OperationFailed, SetupError
 from farpoint.site.catalogue import stalls
-from farpoint.site.catalogue.interface import Changes, Transaction, View
+from farpoint.site.catalogue.interface import Changes, Transaction, Unread, View
 from farpoint.site.catalogue.mirror import Mirror, encode
 from farpoint.site.catalogue.notices import Notice, notices_in
 from farpoint.site.catalogue.state import Age, Commit, State, epoch_key
 from farpoint.site.durable import inode_of, make_directory, opened
-from farpoint.site.folders import DISKS, HOME, Folders, Refused, file_system_of
+from farpoint.site.folders import DISKS, HOME, Folders, Refused, changes_in, file_system_of
 from farpoint.site.locks import file_lock
 
 T = TypeVar("T")
@@ -61,6 +61,7 @@ class Embedded:
         self._memory = threading.Lock()
         self._locked: list[int] = []
         """The directories of the writer whose turn it is."""
+        self._is_for_switches = self._has_unread = False
 
     @classmethod
     def of(cls, config: SiteConfig, *, for_switches: bool = False) -> "Embedded":
@@ -68,11 +69,15 @@ class Embedded:
 
         One `for_switches` also does without `state`, a silent folder and another site's store.
         """
-        site = Folders(config)
+        silent: set[Path] = set()
         if for_switches:
-            silent = stalls.silent(site.paths, _read_through)
+            # Even resolving a path can hang.
+            silent = stalls.silent([config.state.resolve(), *config.stores], _read_through)
             site = Folders(config, silent | Folders(config, silent).strangers_stores())
+        else:
+            site = Folders(config)
         catalogue = cls(site.paths, site)
+        catalogue._is_for_switches, catalogue._has_unread = for_switches, bool(silent)
         site.check_site(catalogue.get, needs_state=not for_switches)
         return catalogue
 
@@ -108,6 +113,20 @@ class Embedded:
             return True
         unsigned = self.get(_UNSIGNED)
         return not signature and (attests() if unsigned is None else change in unsigned)
+
+    def went_on_without(self, change: bytes) -> bool:
+        if not self._site or self._site.has_claimed(change):
+            return False
+        left = filter(self._was_left_behind, self._mirrors)
+        return any(change in changes_in(each.folder) for each in left) or (
+            self._site.has_come_back(change)
+        )
+
+    def _was_left_behind(self, mirror: Mirror) -> bool:
+        """One that a crash kept from the last commit is still in the current epoch."""
+        commits = Mirror(mirror.folder).read()
+        with self._current() as state:
+            return bool(commits) and state.has_epoch_after(commits[-1].generation)
 
     def vouch_for_unsigned(self, changes: Callable[[], list[bytes]]) -> None:
         if self._site and self.get(_UNSIGNED) is None:
@@ -154,6 +173,14 @@ class Embedded:
                 if not overtakes:
                     raise
                 return self._post(change)
+            # The others may be behind a copy that was not read. A commit would part them from it.
+            lacks_state = any(bytes(each.folder) == self._home for each in failures)
+            if self._has_unread and not overtakes:
+                raise Unread("a folder of the site does not answer: mend its disk")
+            if overtakes and (self._has_unread or (self._is_for_switches and lacks_state)):
+                # A full disk has room only in the log.
+                with contextlib.suppress(OperationFailed):
+                    return self._post(change)
             notices = self._notices()
             with self._current():
                 transaction = self._laid_over(notices)
@@ -385,6 +412,9 @@ class Embedded:
             ]
         for mirror in behind:
             with _noting(failures, mirror):
+                if self._site and self._was_left_behind(mirror):
+                    note = partial(self._site.note_return, mirror.folder)
+                    self._on_disk(mirror, failures, note)
                 self._rewrite(mirror, failures)
                 self._unsynced.discard(mirror)
                 if state.generation:
@@ -454,7 +484,7 @@ def _again_if_removed(attempt: Callable[[], T]) -> T:
 
 
 def _read_through(folder: Path) -> None:
-    os.listdir(folder)
+    os.listdir(folder.resolve())
     Mirror(folder).read()
 
 

@@ -5,9 +5,15 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol, TypeVar
 
+from farpoint.errors import OperationFailed
+
 T = TypeVar("T")
 Changes = dict[str, bytes | None]
 """None deletes its key."""
+
+
+class Unread(OperationFailed):
+    """A change was not made, since a copy that does not answer may be the newest."""
 
 
 class View(Protocol):
@@ -99,6 +105,9 @@ class Catalogue(View, Protocol):
 
     def vouches_for(self, change: bytes, signature: str, attests: Callable[[], bool]) -> bool:
         """Whether a change that a store has, and this does not, is the site's own."""
+
+    def went_on_without(self, change: bytes) -> bool:
+        """Whether a store brought that change back after an absence, and nobody has claimed it."""
 
     def vouch_for_unsigned(self, changes: Callable[[], list[bytes]]) -> None:
         """Earlier releases signed nothing, so until the first call it goes by `attests`.

@@ -81,6 +81,9 @@ class State:
         is_epoch = at >= 0 and self._keys[at].startswith(EPOCHS)
         return Age(generation, self._items[self._keys[at]] if is_epoch else b"")
 
+    def has_epoch_after(self, generation: int) -> bool:
+        return self.age_at(self.generation).epoch != self.age_at(generation).epoch
+
     def has_reached(self, age: Age) -> bool:
         return age.generation <= self.generation and self.age_at(age.generation) == age
 

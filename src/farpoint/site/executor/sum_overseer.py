@@ -23,6 +23,7 @@ from farpoint.site.catalogue import Embedded
 from farpoint.site.executor.keeper import open_store
 from farpoint.site.executor.sum_messages import Done, Failed, Go, Link, Order, Ready, Started
 from farpoint.site.executor.sum_worker import Worker
+from farpoint.site.policy import sweeps
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.privacy import noise, overruns, padding
 
@@ -62,6 +63,7 @@ class _Overseer:
         stored = self._store.open(order.dataset, order.revision)
         if stored.version != order.version:
             raise errors.ObjectLost(f"the steward has replaced {order.dataset!r}")
+        sweeps.mark_sum(self._config.run_dir, stored.description)
         readers = [stored.readers[name] for name in order.request.fields]
         worker.link.send(Go())
         timing = self._answer()

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING
 from farpoint.config import SiteConfig
 from farpoint.errors import AccessDenied, FarpointError, ObjectLost, OperationFailed
 from farpoint.site.catalogue import Catalogue
+from farpoint.site.catalogue.interface import Unread
 from farpoint.site.policy.audit import Audit
 from farpoint.site.policy.grants import STALE_SECONDS_MAX, Grants, grant_on_record
 from farpoint.site.policy.intents import Act, Intents, signed
@@ -141,20 +142,18 @@ class Acts:
 
     def _sequel(self, act: Act) -> list[_Step]:
         name = act.dataset
+        purge = functools.partial(self._purge_site, name)
         if act.event == "withdraw":
-            return [
-                self._purge_site,
-                lambda: self._store().withdraw(name, act.version, [act.record]),
-            ]
+            return [purge, lambda: self._store().withdraw(name, act.version, [act.record])]
         if act.event == "delete" and not act.researcher:
-            return [self._purge_site, lambda: self._end_grants(name)]
+            return [purge, lambda: self._end_grants(name)]
         if act.event == "import":
-            purges = [self._purge_site] if act.overwrites else []
+            purges = [purge] if act.overwrites else []
             return [lambda: self._grants.carry_over(name, act.version), *purges]
         return []
 
-    def _purge_site(self) -> None:
-        from farpoint.site.policy.sweeps import await_sweeps
+    def _purge_site(self, name: str) -> None:
+        from farpoint.site.policy.sweeps import await_sums, await_sweeps
         from farpoint.site.policy.withdrawals import erase_shares, erase_unfinished_saves
 
         generation = self._catalogue.generation
@@ -168,7 +167,9 @@ class Acts:
                 lambda: erase_unfinished_saves(store),
                 store.tidy,
                 lambda: self.purge(store.list()),
+                store.require_all_known,
                 lambda: await_sweeps(self._run_dir, generation),
+                lambda: await_sums(self._run_dir, name, store.entry(name)),
             ]
         )
 
@@ -208,6 +209,8 @@ class Acts:
                 detail=act.detail,
                 size_bytes=act.size_bytes,
             )
+        except Unread:
+            pass  # The entry is on disk, and the catalogue counts it with the next.
         except OperationFailed as error:
             raise OperationFailed(f"it has taken effect, but is not logged: {error}") from error
 

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from farpoint.errors import OperationFailed
 from farpoint.site.catalogue import Catalogue
 from farpoint.site.policy.audit_chain import RELEASE, Chain, Entry, Verdict
 
@@ -129,6 +130,18 @@ class Audit:
         kind = EventKind(event, (researcher, tuple(datasets), ""), destination, detail)
         with self._chain.appending([kind.entry(size_bytes, count)]):
             pass
+
+    def record_done(
+        self, event: str, researcher: str, datasets: Sequence[str], size_bytes: int
+    ) -> None:
+        """For what cannot be taken back. If the log fails, it waits as an allowance does."""
+        entry = EventKind(event, (researcher, tuple(datasets), "")).entry(size_bytes, 1)
+        try:
+            with self._chain.appending([entry]):
+                pass
+        except OperationFailed:
+            key, stored = _ALLOWANCES + secrets.token_hex(8), msgspec.json.encode(entry)
+            self._catalogue.update(lambda transaction: transaction.put(key, stored), any_copy=True)
 
     def tally(
         self,

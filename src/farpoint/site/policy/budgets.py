@@ -65,6 +65,13 @@ class Budgets:
 
         self._catalogue.update(change)
 
+    def covers_spent(self, grant: Grant) -> bool:
+        """False once the steward has lowered the budget or the cap below what is paid."""
+        view, dataset = self._catalogue, grant.dataset
+        own = _units(view, _spent_key(dataset, grant.researcher))
+        total = _units(view, _total_key(dataset))
+        return _fits(own, _limit(grant)) and _fits(total, self.cap(dataset) * default_budget())
+
     def balance(self, dataset: str, researcher: str) -> Balance:
         """What remains is the less of the researcher's own budget and the dataset's."""
         spent = _units(self._catalogue, _spent_key(dataset, researcher)) / _UNITS

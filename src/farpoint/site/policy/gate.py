@@ -403,7 +403,8 @@ class Gate:
 
     def _record_done(self, event: str, datasets: list[str], size_bytes: int) -> None:
         try:
-            self._record(event, datasets, size_bytes)
+            names = list(dict.fromkeys(datasets))
+            self._audit.record_done(event, self._researcher, names, size_bytes)
         except OperationFailed as error:
             raise OperationFailed(f"it has taken effect, but is not confirmed: {error}") from error
 

@@ -10,13 +10,14 @@ import functools
 import logging
 import math
 import os
+import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import TYPE_CHECKING
 
 from farpoint.accounting import cost_of
 from farpoint.config import SiteConfig, check_name
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed, SetupError
-from farpoint.site.catalogue import Embedded
+from farpoint.site.catalogue import Embedded, stalls
 from farpoint.site.locks import hurrying
 from farpoint.site.policy import terms
 from farpoint.site.policy.acts import Acts, outwait_cached_grants
@@ -34,6 +35,8 @@ if TYPE_CHECKING:
     from farpoint.site.store import Batch, Description, Entry, Store, Writer
 
 _IDS_LOGGED_MAX = 100
+_LOGGING_S_MAX = 10
+"""How long a switch that has taken effect waits for its entry in the log."""
 _log = logging.getLogger(__name__)
 
 
@@ -47,7 +50,7 @@ class Steward:
                 f"{config.state} belongs to user {uid}: run this as the site's own user, "
                 f"for example with sudo -u '#{uid}'"
             )
-        self._config = config
+        self._config, self._is_for_switches = config, for_switches
         self.catalogue = Embedded.of(config, for_switches=for_switches)
         with contextlib.suppress(OSError) if for_switches else contextlib.nullcontext():
             if for_switches:
@@ -219,13 +222,16 @@ class Steward:
 
     def revoke(self, dataset: str, researcher: str) -> None:
         act = Act("revoke", researcher, dataset)
-        with self._passing_holders(act):
+
+        def revoke() -> None:
             if not self.acts.has_effect(act):
-                self._narrow(act, lambda: self.grants.revoke(dataset, researcher))
+                self._do(act, lambda: self.grants.revoke(dataset, researcher))
             elif not self._resumed(act):
                 raise SetupError(
                     f"{researcher!r} has no grant on {dataset!r}: `farpoint site grants` lists them"
                 )
+
+        self._switch(act, revoke)
 
     def set_cap(self, dataset: str, budgets: float) -> None:
         """Let all of a dataset's researchers together spend this many default budgets."""
@@ -265,12 +271,38 @@ class Steward:
         self.audit.accept_losses()
 
     def _narrow(self, act: Act, change: Callable[[], object]) -> None:
-        with self._passing_holders(act):
-            if not (self.acts.has_effect(act) and self._resumed(act)):
-                with self.acts.doing(act):
-                    change()
-                    outwait_cached_grants()
-            self.acts.finish(switches_only=True)
+        self._switch(act, functools.partial(self._do, act, change))
+
+    def _do(self, act: Act, change: Callable[[], object]) -> None:
+        if not (self.acts.has_effect(act) and self._resumed(act)):
+            with self.acts.doing(act):
+                change()
+                outwait_cached_grants()
+        self.acts.finish(switches_only=True)
+
+    def _switch(self, act: Act, work: Callable[[], None]) -> None:
+        """A write to the log cannot be cancelled, so a command leaves it behind."""
+        since = time.monotonic()
+
+        def is_overdue() -> bool:
+            nonlocal since
+            if not self.acts.has_effect(act):
+                since = time.monotonic()
+            if time.monotonic() > since + _LOGGING_S_MAX:
+                raise OperationFailed(
+                    "it has taken effect, but is not logged, since a disk does not answer: "
+                    "mend it, and the next command or start will log it"
+                )
+            return False
+
+        def run() -> None:
+            with self._passing_holders(act):
+                work()
+
+        if self._is_for_switches:
+            stalls.call(self._config.state, run, is_overdue, marks=False)
+        else:
+            run()
 
     @contextlib.contextmanager
     def _passing_holders(self, act: Act) -> Iterator[None]:

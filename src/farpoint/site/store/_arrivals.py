@@ -1,7 +1,7 @@
 """Notices files that were copied into a store, since an older backup brings erased records back.
 
 It compares the files' sizes and times, which needs no lock. It acts once they have stopped
-changing, so that it sees a dataset's files together.
+changing, so that it sees a dataset's files together. It also gives a new disk its copies.
 """
 
 import time
@@ -22,6 +22,7 @@ class Arrivals:
         self._store, self._purge = store, purge
         self._seen: dict[str, int] = {}
         self._settled: dict[str, int] = {}
+        self._filled: dict[str, int] = {}
         self._due_at = 0.0
 
     def look(self) -> None:
@@ -34,3 +35,8 @@ class Arrivals:
         for key, found in self._seen.items():
             if earlier.get(key) == found != self._settled.get(key):
                 self._settled[key] = self._store.erase_again(key, self._purge)
+        for key, found in self._seen.items():
+            if earlier.get(key) == found != self._filled.get(key):
+                if not self._store.fill(key):
+                    return
+                self._filled[key] = found

@@ -7,7 +7,8 @@
   every folder before the catalogue names it. So a manifest that is newer than the entry is whole.
 - A disk that failed in the middle of a change must not carry it out when it comes back. So the
   catalogue notes each commit first, and one whose mark no folder shows is abandoned. A deletion
-  writes nothing first, and is dropped if it had neither reached every folder nor removed anything.
+  writes nothing first, and is dropped if it had not reached every folder. Any other mark that a
+  folder brings back, after the site has run without it, replaces nothing until it is claimed.
 - A withdrawal goes the other way: it counts once the entry has it, and the manifest follows. That
   finishes an interrupted one, and repeats it on folders that come back old.
 - Nothing is answered from a mark, and nothing older is removed, until every folder has synced it
@@ -67,6 +68,7 @@ from farpoint.site.store._folder import (
     MARK,
     Folder,
     Incoming,
+    began_ns,
     deletion_name,
     manifest_name,
     names_in,
@@ -187,6 +189,21 @@ class Copies(Files):
         found = filter(self._is_attested, self._generations_ahead())
         return [change_name(self.key, each) for each in found]
 
+    def require_known(self) -> None:
+        """Raises for data that may be the site's own, under a name that no listing shows."""
+        entry = self.entry()
+        if (entry and entry.version) or not (self._generations_ahead() and self.has_data()):
+            return
+        with self.manifest_lock():
+            try:
+                self.settle()
+            except ObjectLost:
+                found = self._manifest_of(self._newest_mark())
+                if not (found and found.signature) or self._catalogue.vouches_for(
+                    change_name(self.key, found.generation), found.signature, bool
+                ):
+                    raise
+
     def note_lost(self) -> None:
         """Needs the manifest lock."""
         if (entry := self.entry()) and entry.owner is not None and not entry.was_lost:
@@ -210,9 +227,12 @@ class Copies(Files):
                 raise self._not_ours(generation_of(mark))
             self._require_own(mark)
             self._changes.begin(self.key)
-            if mark and self._is_half_made_deletion(mark):
+            was_passed_over = self._was_passed_over(generation_of(mark), attempts)
+            if mark and self._is_half_made_deletion(mark, was_passed_over):
                 self._remove([each / mark for each in self._directories], is_durable=True)
                 return self.settle(sweeps)
+            if was_passed_over:
+                raise self._failed_write(generation_of(mark))
         manifest = self._settle(mark, sweeps)
         for each in attempts:
             if not each.is_abandoned and each.generation > generation_of(mark):
@@ -292,6 +312,12 @@ class Copies(Files):
         earlier = _migration.newest_generation(self.folders, self.key)
         return list(filter(self._is_ahead, (generation_of(self._newest_mark()), earlier)))
 
+    def _was_passed_over(self, generation: int, attempts: Sequence[Attempt]) -> bool:
+        entry = self.entry()
+        if not (entry and entry.version) or any(each.generation == generation for each in attempts):
+            return False
+        return self._catalogue.went_on_without(change_name(self.key, generation))
+
     def _is_attested(self, generation: int) -> bool:
         """A site whose log shows no dataset has nothing to tell by."""
         entry, logged = self.entry(), self._logged_writes()
@@ -326,6 +352,14 @@ class Copies(Files):
             f"format-*/datasets/{self.key}/{generation:020}.*. If they are another site's, the "
             "steward must remove those or take that store out of `stores`. If they are from a "
             "backup of this site, name the store to `farpoint site claim`. Then restart the site"
+        )
+
+    def _failed_write(self, generation: int) -> ObjectLost:
+        return ObjectLost(
+            "a store that the site has run without holds a change to this dataset that failed, or "
+            f"that the catalogue lacks, as format-*/datasets/{self.key}/{generation:020}.*. The "
+            "steward must remove that file to keep the dataset as it was, or name the store to "
+            "`farpoint site claim` to carry the change out. Then restart the site"
         )
 
     def _settle(self, mark: str | None, sweeps: bool) -> Manifest | None:
@@ -528,6 +562,8 @@ def _files_of(manifest: Manifest) -> set[str]:
 
 def _has_waited(path: Path, generation: int = 0) -> bool:
     """One that was written before that generation, which is a time, waits for nothing."""
+    if began_ns(path.stem) < generation:
+        return True
     try:
         status = path.stat()
     except FileNotFoundError:

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -42,6 +43,11 @@ class Files:
         directories = (*self._directories, *self._earlier)
         return any(name.endswith(".data") for each in directories for name in names_in(each))
 
+    def is_uneven(self) -> bool:
+        """Whether one folder lacks a data file that another has."""
+        found = ({n for n in names_in(each) if n.endswith(".data")} for each in self._directories)
+        return len(set(map(frozenset, found))) > 1
+
     def sizes_and_times(self) -> dict[tuple[Path, int], int]:
         """When each file last changed, by its path and size."""
         found = {}
@@ -81,11 +87,16 @@ class Files:
         readable = filter(None, (read_manifest(each / mark) for each in self._directories))
         if first := next(readable, None):
             # An erasure that was repeated on old folders has the same name, and another segment.
-            return first if self._is_whole(first) else next(filter(self._is_whole, readable), first)
+            # If they were flawed, it lacks records that the other has.
+            return min([first, *readable], key=self._flaws) if self._flaws(first) else first
         raise ObjectLost(
             "every copy of the dataset's manifest is damaged: "
             "ask the steward to restore it from a backup or to delete it"
         )
+
+    def _flaws(self, manifest: Manifest) -> float:
+        stranded_bytes = sum(each.end - each.start for each in manifest.stranded)
+        return stranded_bytes if self._is_whole(manifest) else math.inf
 
     def _is_whole(self, manifest: Manifest) -> bool:
         return all(any(map(Path.exists, self.paths_of(each))) for each in manifest.segments)
@@ -148,15 +159,16 @@ class Files:
             if is_older and (old := read_manifest(path)):
                 yield path, old
 
-    def _is_half_made_deletion(self, mark: str) -> bool:
+    def _is_half_made_deletion(self, mark: str, was_passed_over: bool) -> bool:
+        """Older manifests go last, so nothing was answered from it while its folders have one."""
         marked = {each for each in self._directories if (each / mark).exists()}
         if not mark.endswith(".deleted") or len(marked) == len(self._directories):
             return False
-        return marked <= {
-            path.parent
-            for path, old in self._older_manifests(generation_of(mark), set())
-            if all(path.with_name(segment_name(each)).exists() for each in old.segments)
-        }
+        unfinished = {path.parent for path in self._all_but({mark}) if path.suffix == ".manifest"}
+        older = self._older_manifests(generation_of(mark), set())
+        return (was_passed_over or marked <= unfinished) and any(
+            self._is_whole(old) for _, old in older
+        )
 
     def _remove_attempt(self, generation: int, segment: str) -> None:
         files = self._all_but(set())

@@ -14,9 +14,11 @@ folders that file servers make, are not the store's and are passed over.
 
 import contextlib
 import fcntl
+import math
 import os
 import re
 import secrets
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -29,6 +31,8 @@ FORMAT = "format-2"
 _EARLIER_FORMAT = "format-1"
 _INCOMING_LOCK = 0
 _LABELS = ".labels"
+_DATED = "5a7ed000"
+"""Begins the name of a segment that goes on with a time, in 11 digits of milliseconds."""
 MARK = re.compile(r"[0-9]{20}\.(manifest|([0-9a-f]{16}\.)?deleted)")
 KEY = re.compile(r"[0-9a-f]{64}")
 SEGMENT_FILE = re.compile(r"[0-9a-f]{32}\.(data|pending)")
@@ -180,6 +184,17 @@ def manifest_name(generation: int) -> str:
 
 def deletion_name(generation: int, signature: str = "") -> str:
     return f"{generation:020}.{signature}.deleted" if signature else f"{generation:020}.deleted"
+
+
+def dated_segment() -> str:
+    """For saves, which are too many for the catalogue to remember. A copy keeps a file's name."""
+    return f"{_DATED}{time.time_ns() // 10**6 + 1:011x}{secrets.randbits(52):013x}"
+
+
+def began_ns(segment: str) -> float:
+    """Infinity if its name does not say."""
+    digits = segment[len(_DATED) :][:11]
+    return int(digits, 16) * 10**6 if segment.startswith(_DATED) else math.inf
 
 
 def segment_name(segment: str) -> str:

@@ -21,7 +21,7 @@ from farpoint.site.store._changes import Changes
 from farpoint.site.store._copies import Copies, Disks, key_of
 from farpoint.site.store._entries import Entry
 from farpoint.site.store._erasure import require_erased
-from farpoint.site.store._folder import Folder, Incoming
+from farpoint.site.store._folder import Folder, Incoming, dated_segment
 from farpoint.site.store._index import Index
 from farpoint.site.store._manifest import (
     Description,
@@ -380,6 +380,31 @@ class Store:
         # A file that has come or grown meanwhile has not been seen to.
         return _fingerprint(after if after.keys() <= before.keys() else before)
 
+    def require_all_known(self) -> None:
+        """For an erasure, which cannot look into a dataset that the site does not believe."""
+        with _disk_errors("list", "the store"):
+            for copies in self._disks.every_dataset():
+                try:
+                    copies.require_known()
+                except ObjectLost as error:
+                    raise ObjectLost(
+                        "the records are out of use, but an unknown dataset may still hold them, "
+                        f"so run this again after its cure: {error}"
+                    ) from error
+
+    def fill(self, key: str) -> bool:
+        """Copy a dataset to the folders that lack some of it. False while one cannot be used."""
+        copies = Copies(self._disks, key)
+        if copies.is_uneven():
+            if not all(map(Folder.is_readable, copies.folders)):
+                return False
+            with _logging_errors(copies):
+                with copies.manifest_lock():
+                    manifest = copies.settle()
+                if manifest:
+                    _repair.restore(copies, manifest)
+        return True
+
     def restore(self) -> None:
         """Copy to each folder every segment that it lacks."""
         for copies, manifest in self._each_manifest(""):
@@ -488,7 +513,8 @@ def _description(
 ) -> Description:
     fields = {key: contiguous(each.dtype, each.shape) for key, each in layouts.items()}
     described = checked(descriptions or {}, fields)
-    description = Description(name, secrets.token_hex(16), owner, provenance, fields, described)
+    version = secrets.token_hex(16) if owner is None else dated_segment()
+    description = Description(name, version, owner, provenance, fields, described)
     check(description)
     return with_ids(description, is_named)
 

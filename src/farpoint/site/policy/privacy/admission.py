@@ -17,6 +17,7 @@ from farpoint.wire.passes import Pass, Rows
 
 _PASSES_MAX = 64
 """Open at a time in one session. To forget one only starts the next sooner."""
+_LOWERED = "the steward has lowered your budget, or the dataset's cap, below what is spent"
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,6 +95,7 @@ class SumGate:
 
         if cost := current.cost(rows, noise):
             return charge
+        self.label(admission)
         current.add(rows, noise)
         return None
 
@@ -114,7 +116,8 @@ class SumGate:
         """The grant may have ended meanwhile, and an open result passes no gate again."""
         self.require(admission.records)
         if admission.is_private:
-            self._gate.grant_for_sum(admission.records.source)
+            if not self._budgets.covers_spent(self._gate.grant_for_sum(admission.records.source)):
+                self._refuse(admission.records, _LOWERED)
         elif denial := self._gate.revoked(admission.label):
             raise denial
         return admission.label

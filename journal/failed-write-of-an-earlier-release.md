@@ -1,0 +1,19 @@
+# A disk that came back carried out a write that had failed
+
+**How it showed.** The store's author listed it by reading: release 0.2.0 noted no attempt, so its failed overwrite's manifest was believed
+when the disk returned. A tester of the store showed the same for a deletion, in `store-mended_disk_still_deletes_the_dataset`, once the
+mended disk had lost a data file or a byte of its manifest. The reading in `what-destroys-files.md` found that too.
+
+**Cause.** A signed mark beyond the catalogue was believed at a start, whichever disk brought it. A deletion counted as begun if its own
+disk lacked a file.
+
+**Fix.** A store whose catalogue is from an earlier epoch was away while the site ran. Before that copy is brought up to date, the store's
+newest marks are listed in `catalogue/came-back-with`. Such a mark replaces nothing: the dataset raises `ObjectLost` until the steward removes
+the mark or claims the store. It is not removed, because a backup that was taken during a commit looks the same. A deletion that some folder
+lacks is dropped if the dataset is whole across the folders, and its own folder was away or still has a manifest, readable or not.
+
+**Left.** A failed write of a new name is still believed, since it replaces nothing.
+
+**Tests.** `tests/steward/test_returning_disks.py`.
+
+**Cost.** One listing of a store and one synced file when it returns.
