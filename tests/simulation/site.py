@@ -64,7 +64,7 @@ class _NoSteward:
     def record(self, *_, **__):
         pass
 
-    tally = record
+    tally = record_done = record
 
 
 class ExecutorProcess(Process):

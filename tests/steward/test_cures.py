@@ -24,6 +24,8 @@ from farpoint.site.store._copies import key_of
 from tests.catalogue.helpers import fail_in
 from tests.catalogue.test_unknown_age import zero_start
 from tests.steward.helpers import back_up, restore
+from tests.steward.test_folders import start
+from tests.steward.test_returning_disks import leave_a_write
 from tests.store.helpers import data_files, files_holding, flip_byte, store_on
 
 SITE = "site-00"
@@ -443,6 +445,33 @@ def restore_the_save(scene):
 @cures("A save cannot be read, so it may still hold the records")
 def delete_the_save(scene):
     withdraw_with_a_damaged_save(scene, lambda: scene.do("delete", "copy", "--yes"))
+
+
+@cures("An unknown dataset may still hold them")
+def claim_the_unknown_dataset(scene):
+    store_on([other := scene.root / "other"], scene.root).save("old", {"x": SMALL}, owner="ada")
+    shutil.copytree(other / "format-2", scene.stores[0] / "format-2", dirs_exist_ok=True)
+    withdraw = ("withdraw", "chest", "--id", "23", "--yes")
+    assert "an unknown dataset may still hold them" in scene.command(*withdraw)
+    scene.do("claim", scene.stores[0])
+    scene.stop()
+    scene.start()
+    scene.do(*withdraw)
+    scene.expected = SCANS[:23]
+
+
+@cures('"A store that the site has run without holds a change ..."')
+def remove_the_failed_write(scene):
+    scene.stop()
+    config = scene.cluster.config(SITE)
+    leave_a_write(config, "overwrite", {"scans": -SCANS})
+    start(replace(config, stores=config.stores[1:]))
+    scene.carry_on()
+    with pytest.raises(fp.ObjectLost, match="that the site has run without") as refusal:
+        scene.cluster._steward(SITE).store.open("chest")
+    next(scene.stores[0].glob(re.search(r"format-\S+\*", str(refusal.value))[0])).unlink()
+    scene.stop()
+    scene.start()
 
 
 def withdraw_with_read_errors(scene, cure):

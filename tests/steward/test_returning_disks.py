@@ -26,14 +26,14 @@ from tests.store.helpers import data_files, files, files_holding, flip_byte
 LONG = torch.arange(128_000.0).view(2000, 64)
 
 
-def leave_a_write(config, write):
+def leave_a_write(config, write, fields=None):
     """As release 0.2 did, which noted no attempt, when the first disk failed after its mark."""
     folders = [config.state, *config.stores]
     back_up(folders, "before")
     if write == "delete":
         Steward(config).delete_dataset("chest")
     else:
-        Steward(config).add_dataset("chest", {"x": -OURS}, overwrite=True)
+        Steward(config).add_dataset("chest", fields or {"x": -OURS}, overwrite=True)
     left = {path: path.read_bytes() for path in files(config.stores[0])}
     restore(folders, ["before"] * 3)
     for path, content in left.items():

@@ -223,11 +223,12 @@ class Copies(Files):
         # Once, since a newer one may arrive at any moment.
         mark = self._newest_mark()
         if self._is_ahead(generation_of(mark)):
-            if not self._changes.are_expected(self.key):
-                raise self._not_ours(generation_of(mark))
             self._require_own(mark)
-            self._changes.begin(self.key)
             was_passed_over = self._was_passed_over(generation_of(mark), attempts)
+            if not self._changes.are_expected(self.key):
+                refusal = self._failed_write if was_passed_over else self._not_ours
+                raise refusal(generation_of(mark))
+            self._changes.begin(self.key)
             if mark and self._is_half_made_deletion(mark, was_passed_over):
                 self._remove([each / mark for each in self._directories], is_durable=True)
                 return self.settle(sweeps)
