@@ -17,4 +17,9 @@ So `evaluate(summary=)` now tries all the records as one batch first, as it does
 the quota. The trace knows the five spellings, and doubts only the kinds of call that are known to need their batch first. The same test has
 their cases, and `test_dropout_in_layers_that_put_the_sequence_first_passes` shows the refusal.
 
-**Cost.** A summary takes the memory of one batch of all records, up to the quota. One that does not fit pays for a failed try.
+**A third tester** found more spellings where one batch does not fit, with `summary_in_batches_still_wrong`. No list of calls can be whole, so such a
+summary is now also taken at a second size of batch, and is an error if the two differ by over a thousandth
+(`test_a_summary_that_changes_with_the_size_of_its_batches_is_an_error`). That is evidence and no proof.
+
+**Cost.** A summary takes the memory of one batch of all records, up to the quota. One that does not fit pays for a failed try and two passes, and
+a metric that draws random numbers may then be refused.

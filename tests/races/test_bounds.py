@@ -218,10 +218,11 @@ def parcels_for_a_silent_site(raw):
     "fill", [unfinished_message, backlog_behind_a_wait, unread_answers, parcels_for_a_silent_site]
 )
 def test_more_sessions_give_a_researcher_no_more_room_for_messages(fill):
-    """Each session has its whole credit here, so that only the door's last bound holds them."""
     with World(memory_bytes=7 * MIB) as world:
         world.patch(holdings, "_BYTES_MIN", 0)
-        world.patch(holdings, "credit_bytes", lambda *_: limits.CREDIT_BYTES)
+        if fill in (unread_answers, parcels_for_a_silent_site):
+            # Executors would wait for their share of the credit, and never reach the last bound.
+            world.patch(holdings, "credit_bytes", lambda *_: limits.CREDIT_BYTES)
         world.cut("a", "b", 20)
         bystander, sessions = greeted(world, "bob", "f" * 32), []
         fill(bystander)

@@ -146,6 +146,27 @@ def test_values_that_depend_on_their_batch_are_of_all_the_records_or_an_error(tr
         trainer_on("large").evaluate(ranks, summary=torch.mean)
 
 
+def seeded_subset(model, batch):
+    chosen = torch.rand(len(batch["labels"]), generator=torch.Generator().manual_seed(0)) < 0.5
+    return scores(model, batch)["scores"].abs() * chosen.to(batch["labels"].device)
+
+
+def by_position(model, batch):
+    table = torch.arange(2.0 * RECORDS, device=batch["labels"].device).view(-1, 2)
+    return scores(model, batch)["scores"].abs() * table.gather(1, batch["labels"][:, None])[:, 0]
+
+
+def by_count(model, batch):
+    found = scores(model, batch)["scores"].abs()
+    return found / found.new([len(found)])
+
+
+@pytest.mark.parametrize("metric", [seeded_subset, by_position, by_count])
+def test_a_summary_that_changes_with_the_size_of_its_batches_is_an_error(trainer_on, metric):
+    with pytest.raises(fp.QuotaExceeded, match="may depend on the rest of its batch"):
+        trainer_on("large").evaluate(metric, summary=torch.mean)
+
+
 def test_a_summary_needs_a_value_for_each_record(trainer_on):
     with pytest.raises(ValueError, match="a value for each record"):
         trainer_on("small").evaluate(cross_entropy, summary=torch.mean)

@@ -26,6 +26,8 @@ _JOINED_MAX = 256
 """Tensors that one call joins."""
 _ROUNDING = 1e-5
 """How far the two poolings of a mean may lie apart, as a share of its size."""
+_SUMMARY_ROUNDING = 1e-3
+"""The same for two summaries, which may count or rank."""
 _CURE = "Let metric give a value for each record, and give the rest as summary="
 
 T = TypeVar("T")
@@ -81,21 +83,32 @@ class Evaluation:
     def _summaries(self, pairs: Mapping[str, tuple[nn.Module, Records]]) -> dict[str, Any]:
         """As one batch, or else in several if each record's values are shown to be its own."""
 
-        def issue(name: str, is_one_batch: bool) -> _Arrivals:
-            work = functools.partial(self._summarise, is_one_batch)
+        def issue(name: str, size: int) -> _Arrivals:
+            work = functools.partial(self._summarise, size)
             return _or_failure(lambda: self._issue(work, *pairs[name]))
 
-        arrivals = {name: issue(name, True) for name in pairs}
+        def refusal(name: str, doubt: str | None) -> Exception:
+            return fp.QuotaExceeded(
+                f"{_too_large(pairs[name][1])}, and a record's value may depend on the rest of "
+                f"its batch: {doubt}. Move what compares records from metric to summary"
+            )
+
+        arrivals = {name: issue(name, pairs[name][1].count) for name in pairs}
         errors = {name: _failure_among(own) for name, own in arrivals.items()}
         if too_large := [name for name in pairs if isinstance(errors[name], fp.QuotaExceeded)]:
             self._settle((fp.QuotaExceeded,))
             doubts = self._doubts_about_batches([pairs[name][1] for name in too_large])
             for name in filter(doubts.get, too_large):
-                raise fp.QuotaExceeded(
-                    f"{_too_large(pairs[name][1])}, and a record's value may depend on the rest of "
-                    f"its batch: {doubts[name]}. Move what compares records from metric to summary"
-                ) from errors[name]
-            arrivals |= {name: issue(name, False) for name in too_large}
+                raise refusal(name, doubts[name]) from errors[name]
+            others = {}
+            for name in too_large:
+                settings, records = self._settings, pairs[name][1]
+                size = settings.micro_batch_size or batch_size_for(records, settings.batch_size)
+                arrivals[name], others[name] = issue(name, size), issue(name, size // 2 or 2)
+            for name in too_large:
+                if not _agree(arrivals[name], others[name]):
+                    doubt = "batches of two sizes give other results"
+                    raise refusal(name, doubt) from errors[name]
         return {
             name: as_numbers({key: arrival.result() for key, arrival in own.items()})
             for name, own in arrivals.items()
@@ -153,10 +166,8 @@ class Evaluation:
             groups.append((len(rows), _fetched(plan(rows, small)), _fetched(plan(rows, 2 * small))))
         return groups
 
-    def _summarise(self, is_one_batch: bool, model: nn.Module, records: Records) -> _Arrivals:
+    def _summarise(self, size: int, model: nn.Module, records: Records) -> _Arrivals:
         assert self._summary
-        size = self._settings.micro_batch_size or batch_size_for(records, self._settings.batch_size)
-        size = records.count if is_one_batch else size
         plan = fp.plan(functools.partial(_for_each_record, self._metric, model, records.source))
         parts = [plan(rows) for rows in records.rows(torch.arange(records.count)).split(size)]
         joined = {key: _joined([part[key] for part in parts]) for key in parts[0]}
@@ -195,6 +206,20 @@ def _or_failure(issue: Callable[[], _Arrivals]) -> _Arrivals:
         failed: Future[Tensor] = Future()
         failed.set_exception(error)
         return {UNNAMED: failed}
+
+
+def _agree(one: _Arrivals, other: _Arrivals) -> bool:
+    """Kernels round differently at other sizes, which may also move a record past a threshold."""
+    results = [{key: each.result() for key, each in own.items()} for own in (one, other)]
+    for key, first in results[0].items():
+        rounding = torch.finfo(first.dtype).eps if first.is_floating_point() else 0
+        first, second = (own[key].double().nan_to_num() for own in results)
+        if first.shape != second.shape:
+            return False
+        allowed = _ROUNDING + max(_SUMMARY_ROUNDING, 4 * rounding) * first.abs().sum()
+        if (first - second).abs().sum() > allowed:
+            return False
+    return True
 
 
 def _failure_among(arrivals: _Arrivals) -> BaseException | None:
