@@ -26,5 +26,6 @@ is charged from the second call on, and MKL's other buffers never are. A transfo
 free workspace. But the author found, while measuring, that oneDNN keeps the code of its last 1,024 kernels and PyTorch as many descriptions, whatever the quota.
 Limiting oneDNN's cache alone had left half of the growth. Both now keep one kernel for each 4 MiB of the quota, between 256 and 1,024. In an executor's
 environment with a quota of 8 MiB, 1,200 shapes grow a process by 25 MiB where they grew it by 71 (`tests/system/test_kernel_caches.py`).
+A tester judged that test alone less strict than the expected failure that it replaced, so that one runs too, on a real site and with the same bound.
 The caches are bounded and not charged, since neither library says what an entry takes. Under a quota below 4 GiB, a model with more kernels than are kept
 generates them again at every step.
