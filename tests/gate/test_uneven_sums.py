@@ -48,7 +48,7 @@ def test_a_total_leaves_once_other_batches_have_filled_it(ward, total):
 
 def test_one_records_distance_from_an_uneven_mean_stays(ward):
     first = batches(ward)[0]
-    for record in (first[0], first[:1].sum(0)):
+    for record in (first[0], first[:1].sum(0), first.amax(0)):
         distance = (record.flatten() - first.flatten(1).mean(0)).abs().sum()
         with pytest.raises(ReleaseRefused):
             ward.fetch(distance)

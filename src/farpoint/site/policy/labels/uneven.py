@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
-from farpoint.site.policy.labels import groups, pieces, pooling, rows
+from farpoint.site.policy.labels import groups, pieces, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.label import Kind, Role
 from farpoint.site.policy.labels.trace import Ref
@@ -36,7 +36,7 @@ def _is_individual(call: RuleCall, view: View, lead: View) -> bool:
     if view.factors:
         return not (is_uneven(view) or view.form.by_group)
     is_term = call.family in (*ADDING, "stack") and _may_join(view, lead, lead.shape)
-    return bool(view.rows) and not (is_term or view.form.is_ripe or pooling.rides([view]))
+    return bool(view.rows) and not (is_term or view.form.is_ripe)
 
 
 def as_sum(view: View) -> View:
