@@ -26,3 +26,11 @@ Seeding or restoring a lost site used to swallow its error, after which `synchro
 trainer found it, when this change made `test_a_site_outside_the_run_is_left_to_the_session` fail. Lost sites are now passed over.
 
 Tests: `test_generators.py`. Cost: a Python call more for these methods of any generator.
+
+## Restored bytes were ignored after a loader, a checkpoint or a fork
+
+A tester of the second fixes found it, with `again-restored_bytes_ignored_in_silence.py`. Every seed or load made the thread forget that it
+had drawn at the site, so restoring older bytes raised nothing. Now only `torch.manual_seed`, a site's own seed and a site's stored state do
+that. Programs that restore bytes after those ran in 0.2.0 and are often right, so that form stays as an expected failure. The test is
+`test_a_draw_after_older_bytes_raises_whatever_set_the_generator_between`. The cost is that bytes taken just before a `fork_rng` block that
+draws now raise too.

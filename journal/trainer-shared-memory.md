@@ -22,3 +22,10 @@ run goes on with a model whose tensors are apart. Tied ones would issue other op
 which it averages one by one. In a copy, a plain attribute that is a view of a buffer is at the site, so its `numpy()` raises, as that script
 still shows. Nothing tells whether the buffer will be written to, and a view that stayed on the CPU would then be stale in silence.
 `tests/known_bugs/test_pointers.py` has the expected failure.
+
+## Views of parameters, and chains of views
+
+A tester of the second fixes found both, with `again-views_of_parameters_still_untied.py`. A kept view with a graph was copied detached, and
+so was frozen. Refusing the model would also refuse one whose `forward` makes the view anew, so the copy holds an `UntiedView`, which
+raises when it is used. Overlap was also not followed from one plain attribute to the next, and now is. The tests are the last three in
+`tests/training/test_shared_memory.py`. Kept results that are no views, and views first made at a site, stay as expected failures.

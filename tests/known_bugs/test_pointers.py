@@ -122,3 +122,52 @@ def test_a_plain_view_of_a_constant_is_an_array_in_a_replica(session):
     model.spacing = model.grid[:1]
     (replica,) = fp.replicate(model, [session.sites["site-00"]])
     assert replica.spacing.numpy().tolist() == [1]
+
+
+@differs("the bytes hold nothing of a site's generator, and may be newer than the seed")
+def test_bytes_that_are_restored_after_a_seed_reach_the_site(session):
+    def program(device):
+        torch.rand(2, device=device)
+        saved = torch.get_rng_state().tolist()
+        torch.manual_seed(5)
+        torch.set_rng_state(torch.tensor(saved, dtype=torch.uint8))
+        return torch.rand(2, device=device)
+
+    assert_matches(program, session)
+
+
+@differs("it cannot be told from what `weight_norm` leaves behind")
+def test_a_kept_result_of_a_parameter_passes_gradients_in_a_replica(session):
+    model = nn.Linear(2, 2)
+    model.shifted = model.bias + 1
+    (replica,) = fp.replicate(model, [session.sites["site-00"]])
+    (replica.bias.cpu() + replica.shifted).sum().backward()
+    assert replica.bias.grad.tolist() == [2, 2]
+
+
+class ViewedOnce(nn.Linear):
+    gain = None
+
+    def forward(self, x):
+        if self.gain is None:
+            self.gain = self.bias[0]
+        return super().forward(x) * self.gain
+
+
+@differs("it cannot be told from a view that each forward pass makes anew")
+def test_a_view_that_the_first_forward_keeps_is_tied_in_a_trainer_s_model(make_cluster):
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    cluster.add_dataset("site-00", "d", {"x": torch.ones(128, 2)})
+    cluster.grant("site-00", "d", release="aggregates")
+    with cluster.connect() as session:
+        trainer = fp.Trainer(
+            session,
+            ViewedOnce(2, 2),
+            "d",
+            loss=lambda model, batch: model(batch["x"]).square().mean(),
+            optimizer=lambda model: torch.optim.SGD(model.parameters(), 0.1),
+        )
+        trainer.fit(2)
+        model = trainer.model()
+    nn.init.constant_(model.bias, 7)
+    assert model.gain.item() == 7

@@ -344,3 +344,26 @@ def test_a_compiled_function_with_dropout_runs_op_by_op(matches, backend):
         return run(torch.ones(32, device=device))
 
     matches(program)
+
+
+@pytest.mark.parametrize("between", ["loader", "seed", "checkpoint", "fork"])
+def test_a_draw_after_older_bytes_raises_whatever_set_the_generator_between(session, between):
+    site = session.sites["site-00"]
+    draw(site)
+    saved = torch.get_rng_state().tolist()
+    draw(site)
+    if between == "loader":
+        monai.data.DataLoader([1])
+    elif between == "seed":
+        torch.default_generator.manual_seed(5)
+    elif between == "checkpoint":
+        x = torch.ones(4, device=site.device, requires_grad=True)
+        checkpoint(lambda it: F.dropout(it) ** 2, x, use_reentrant=False).sum().backward()
+    else:
+        with torch.random.fork_rng():
+            draw(site)
+    torch.set_rng_state(torch.tensor(saved, dtype=torch.uint8))
+    with pytest.raises(fp.OperationFailed, match="could not undo"):
+        draw(site)
+    site.manual_seed(2)
+    assert draw(site) == seeded(2)

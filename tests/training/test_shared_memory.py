@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 import torch
 from torch import Tensor, nn
+from torch.nn.utils import prune
 
 import farpoint as fp
 from farpoint.training import replication
@@ -22,6 +23,9 @@ class Centred(nn.Module):
         elif view == "part of an attribute":
             self.table = torch.cat([self.statistics, torch.ones(1, 6)])
             self.statistics, self.mean = self.table[:2], self.table[0]
+        elif view == "chain":
+            self.table = torch.zeros(3, 6)
+            self.statistics, self.mean = self.table[:2], self.table[2]
         elif view == "attribute":
             self.mean = self.statistics[0]
 
@@ -192,3 +196,49 @@ def test_a_registered_view_stays_tied_through_a_newcomer_and_a_lost_site(make_cl
         found, expected = (trainer.model() for trainer in trainers)
     assert torch.equal(found.layer.weight, expected.layer.weight)
     assert torch.equal(found.mean, expected.statistics[0])
+
+
+def test_a_view_that_only_another_attribute_joins_to_a_buffer_stays_tied(two_sites):
+    (replica,) = fp.replicate(Centred("chain"), [two_sites.sites["site-00"]])
+    replica.table.fill_(7)
+    assert replica.mean.tolist() == replica.statistics[0].tolist() == [7] * 6
+
+
+class Gained(nn.Module):
+    def __init__(self, use, is_renewed=False):
+        super().__init__()
+        torch.manual_seed(0)
+        self.layer, self.scales = nn.Linear(6, 2), nn.Parameter(torch.ones(2))
+        self.gain, self.use, self.is_renewed = self.scales[0], use, is_renewed
+
+    def forward(self, x):
+        if self.is_renewed:
+            self.gain = self.scales[0]
+        return self.use(self.layer(x), self.gain)
+
+
+@pytest.mark.parametrize("use", [lambda x, gain: x * gain, lambda x, gain: x * gain.to(x.device)])
+def test_using_a_kept_view_of_a_parameter_raises(two_sites, use):
+    site = two_sites.sites["site-00"]
+    (replica,) = fp.replicate(Gained(use), [site])
+    with pytest.raises((ValueError, AttributeError), match="keeps a view of a parameter"):
+        replica(torch.ones(6, device=site.device))
+
+
+@pytest.mark.filterwarnings("ignore:.*weight_norm:FutureWarning")
+@pytest.mark.parametrize(
+    "wrap",
+    [nn.utils.weight_norm, nn.utils.spectral_norm, lambda it: prune.identity(it, "weight")],
+)
+def test_tensors_with_graphs_that_each_forward_renews_train_and_resume(two_sites, tmp_path, wrap):
+    def trained(steps, **settings):
+        model = Gained(lambda x, gain: x * gain, is_renewed=True)
+        wrap(model.layer)
+        model(torch.ones(6))
+        (trainer := trainer_of(two_sites, model, **settings)).fit(steps)
+        return trainer.model()
+
+    trained(3, checkpoint=tmp_path / "run")
+    found, expected = trained(6, checkpoint=tmp_path / "run"), trained(6)
+    assert found.scales[0] != 1
+    assert torch.equal(found(torch.ones(6)), expected(torch.ones(6)))

@@ -80,7 +80,7 @@ class _OfThread(threading.local):
     def __init__(self) -> None:
         self.snapshots: list[weakref.ref[_Snapshot]] = []
         self.drawn_at: weakref.WeakSet[Stream] = weakref.WeakSet()
-        """Since it last seeded or loaded their generators."""
+        """Since it last started them afresh. Bytes that it restores may be older than a load."""
         self.left_behind: weakref.WeakSet[Stream] = weakref.WeakSet()
         """Those of them that were missing from a state that it has restored since."""
 
@@ -114,12 +114,12 @@ def add(sites: Iterable[SiteStreams]) -> None:
     _sites.update(dict.fromkeys(sites))
 
 
-def seed(site: SiteStreams, value: int, *, is_own: bool = True) -> None:
+def seed(site: SiteStreams, value: int, *, is_own: bool = True, is_afresh: bool = True) -> None:
     _before_changing(site)
     site.manual_seed(value)
     (_apart.add if is_own else _apart.discard)(site)
     if place := site.current_place():
-        _note_as_set(place.stream)
+        _note_as_set(place.stream, is_afresh=is_afresh)
 
 
 def seed_all(value: int, *, spares_others: bool = False) -> None:
@@ -132,7 +132,7 @@ def seed_all(value: int, *, spares_others: bool = False) -> None:
         # A lost site must not stop the others from being seeded.
         with contextlib.suppress(errors.FarpointError):
             if not (_is_lost(site) or (spares_others and _is_apart(site))):
-                seed(site, value, is_own=False)
+                seed(site, value, is_own=False, is_afresh=not spares_others)
 
 
 def before_drawing(stream: Stream) -> None:
@@ -160,13 +160,13 @@ def save(place: Place) -> Storage:
     return storage
 
 
-def load(state: Storage, original: Storage | None = None) -> None:
+def load(state: Storage, original: Storage | None = None, *, is_afresh: bool = False) -> None:
     """`original` is the state of which this one is a copy."""
     if site := _site_of(state.place.stream):
         _before_changing(site)
         (_apart.discard if (original or state) in _common else _apart.add)(site)
     issue.issue(state.place, ins.LoadGenerator(state.id), issue.PLAIN, (state,))
-    _note_as_set(state.place.stream)
+    _note_as_set(state.place.stream, is_afresh=is_afresh)
 
 
 def watch_threads() -> None:
@@ -260,7 +260,7 @@ def _is_lost(site: SiteStreams) -> bool:
 
 def _restore(site: SiteStreams, state: Saved | torch.Tensor) -> None:
     if isinstance(state, int):
-        seed(site, state, is_own=isinstance(state, _OwnSeed))
+        seed(site, state, is_own=isinstance(state, _OwnSeed), is_afresh=False)
     elif isinstance(state, torch.Tensor):
         load(issue.upload(site.place(), state)[0])
     elif state and state.place is site.current_place():
@@ -299,8 +299,9 @@ def _was_common(site: SiteStreams, snapshot: _Snapshot) -> bool:
     return site not in _apart if saved is None else not isinstance(saved, _OwnSeed)
 
 
-def _note_as_set(stream: Stream) -> None:
-    _thread.drawn_at.discard(stream)
+def _note_as_set(stream: Stream, *, is_afresh: bool) -> None:
+    if is_afresh:
+        _thread.drawn_at.discard(stream)
     _thread.left_behind.discard(stream)
 
 

@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 import farpoint as fp
 from farpoint.training.kept_local import named_tensors
-from farpoint.training.shared_memory import LOCATION, TIES, overlapping_with, views_on
+from farpoint.training.shared_memory import LOCATION, TIES, UntiedView, overlapping_with, views_on
 
 K = TypeVar("K")
 M = TypeVar("M", bound=nn.Module)
@@ -36,8 +36,8 @@ def replicate(module: M, sites: "Iterable[fp.Site]") -> list[M]: ...
 def replicate(module: nn.Module, sites: Any) -> Any:
     """A copy of the module at each site, without its gradients: a list, or a dict for a mapping.
 
-    Tied weights and views stay tied, and parameters keep their hooks and attributes. A module that
-    is at a site already goes directly from there.
+    Tied weights and views stay tied, and parameters keep their hooks and attributes. A kept view
+    of a trained parameter raises if it is used. A module at a site goes directly from there.
     """
     if isinstance(sites, Mapping):
         return dict(zip(sites, replicate(module, sites.values()), strict=True))
@@ -46,7 +46,14 @@ def replicate(module: nn.Module, sites: Any) -> Any:
     targets = list(sites) if isinstance(sites, Iterable) else None
     if targets is None or not all(isinstance(site, fp.Site) for site in targets):
         raise TypeError(f"sites is {sites!r}: give session.sites, or a list of its values")
-    return [copy_on(module, site.device) for site in targets]
+    return [first_copy_on(module, site.device) for site in targets]
+
+
+def first_copy_on(module: M, device: torch.device) -> M:
+    """Of the user's own module, whose views with graphs would stop following their parameters."""
+    with_graphs = [each for each in loose_tensors(module) if each.grad_fn]
+    sharing = overlapping_with(list(module.parameters()), with_graphs)
+    return copy_on(module, device, {id(x): UntiedView() for x in with_graphs if id(x) in sharing})
 
 
 def copy_on(module: M, device: torch.device, given: Mapping[int, Any] | None = None) -> M:

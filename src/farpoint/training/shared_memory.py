@@ -5,7 +5,7 @@ import itertools
 import types
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 import torch
@@ -82,10 +82,30 @@ def _fills_its_storage(tensor: Tensor) -> bool:
 
 
 def overlapping_with(registered: list[Tensor], loose: list[Tensor]) -> dict[int, Tensor]:
-    """By their ids, the registered tensors that overlap another, and those others."""
-    keys = set(map(id, registered))
-    pairs = (pair for pair in _overlapping(registered + loose) if id(pair[0]) in keys)
-    return {id(each): each for pair in pairs for each in pair}
+    """By their ids, the registered tensors that overlap another, and all joined to them."""
+    keys, pairs = set(map(id, registered)), list(_overlapping(registered + loose))
+    while joined := {id(x) for pair in pairs if keys & set(map(id, pair)) for x in pair} - keys:
+        keys |= joined
+    return {id(each): each for pair in pairs for each in pair if id(each) in keys}
+
+
+class UntiedView:
+    """Stands for a view with a graph. A forward pass may replace it, but any use of it raises."""
+
+    _CAUSE = (
+        "the model keeps a view of a parameter, which its copy cannot keep tied: "
+        "make the view in forward"
+    )
+
+    def __getattr__(self, name: str) -> NoReturn:
+        raise AttributeError(self._CAUSE)
+
+    def __getitem__(self, index: object) -> NoReturn:
+        raise ValueError(self._CAUSE)
+
+    @classmethod
+    def __torch_function__(cls, *_: Any, **__: Any) -> NoReturn:
+        raise ValueError(cls._CAUSE)
 
 
 def views_on(device: torch.device, registered: list[Tensor], loose: list[Tensor]) -> dict[int, Any]:

@@ -69,7 +69,8 @@ class Backend:
 
     def set_rng_state(self, state: torch.Tensor, device: Device = None) -> None:
         copy = location_of(state.to(self._device(device), copy=True))[0]
-        generators.load(copy, location_of(state)[0] if isinstance(state, Pointer) else None)
+        original = location_of(state)[0] if isinstance(state, Pointer) else None
+        generators.load(copy, original, is_afresh=original is None)
 
     def _device(self, device: Device) -> torch.device:
         device = self.current_device() if device is None else device
