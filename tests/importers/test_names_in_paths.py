@@ -1,5 +1,7 @@
 """What names say of records, visits, channels and fields is heeded, and ordinary names pass."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -417,3 +419,97 @@ def test_a_numbered_id_names_no_field(imported, tmp_path, name):
     np.savez(tmp_path / "a.npz", **{name: VOLUME})
     with pytest.raises(SetupError, match="identify somebody"):
         imported(tmp_path / "a.npz")
+
+
+@pytest.mark.parametrize(
+    ("records", "names"),
+    [
+        ("case01 case02", "ct_{own} seg_{other}"),
+        ("case01 case02", "ct tumour_{other}_seg"),
+        ("case01 case02", "ct {other}/seg"),
+        ("case01 case02", "ct_{other} seg"),
+        ("case01 case02", "ct seg_case07"),
+        ("case01 case02", "ct seg_Case_2"),
+        ("case01 case02", "ct {other}seg"),
+        ("ann_lee bo", "ct seg_{other}"),
+        ("ann ann_lee", "ct seg_ann_lee"),
+        ("p1 p2", "ct seg_{other}"),
+        ("p1 p2", "ct venous_p2_seg"),
+        ("001 002", "ct seg_{other}"),
+    ],
+)
+def test_another_record_s_name_counts_anywhere_in_a_path(imported, scans, records, names):
+    for own, other in itertools.permutations(records.split()):
+        write_all(scans / own, *names.format(own=own, other=other).split())
+    fields = ("scans", scans), ("masks", scans)
+    with pytest.raises(SetupError, match="named after"):
+        imported(*fields, patterns={"scans": ["*ct*"], "masks": ["*seg*"]}, same_visits=["masks"])
+
+
+@pytest.mark.parametrize(
+    ("records", "names"),
+    [
+        ("case01 case02", "ct_{own} {own}/seg_{own}"),
+        ("case01 case02", "ct_{own} seg_{own}"),
+        ("ann ann_lee", "ct_{own} seg_{own}"),
+        ("p1 p2", "ct_sag_p2_iso seg_sag_p2_iso"),
+        ("p001 p002", "ct_p2 seg"),
+        ("1 2", "ct seg_1"),
+        ("301 302", "ct_301 seg_301"),
+        ("liver lung", "ct seg_liver"),
+        ("a b", "ct seg_a"),
+    ],
+)
+def test_protocols_counts_and_organs_name_no_other_record(imported, scans, records, names):
+    for own in records.split():
+        write_all(scans / own, *names.format(own=own).split())
+    fields = ("scans", scans), ("masks", scans)
+    found = imported(*fields, patterns={"scans": ["ct*"], "masks": ["*seg*"]})
+    assert corners(found["masks"]) == [[2], [2]]
+
+
+def test_a_pattern_may_ask_for_a_word_that_is_also_a_record_s_name(imported, scans):
+    write_all(scans, "255/ct", "255/seg_256", "256/ct", "256/seg_256")
+    fields = ("scans", scans), ("masks", scans)
+    with pytest.raises(SetupError, match=r"named after '256'.*--match"):
+        imported(*fields, patterns={"scans": ["ct*"], "masks": ["seg*"]})
+    found = imported(*fields, patterns={"scans": ["ct*"], "masks": ["seg_256*"]})
+    assert corners(found["masks"]) == [[2], [4]]
+
+
+@pytest.mark.parametrize("visit", ["fu1", "FU_01", "year1", "month1", "week-1", "day1"])
+def test_a_first_follow_up_is_a_later_visit(imported, scans, visit):
+    write_all(scans / "p", "ct", f"{visit}/mask")
+    with pytest.raises(SetupError, match=r"two visits.*--same-visit masks"):
+        imported(scans)
+    assert corners(imported(scans, same_visits=["masks"])["masks"]) == [[2]]
+
+
+@pytest.mark.parametrize("visit", ["ses-01", "visit1", "tp1", "month0", "ses-pre", "preop"])
+def test_a_first_visit_goes_with_a_path_that_names_none(imported, scans, visit):
+    write_all(scans / "p", f"{visit}/ct", "mask")
+    assert corners(imported(scans)["masks"]) == [[2]]
+
+
+@pytest.mark.parametrize("patterns", ["", "*flair* *t1.nii"])
+@pytest.mark.parametrize("form", ["scan_{}/", "scan_{}_", "mri_{}/", "brain_3d_{}/", "{}_mri/"])
+def test_channels_of_numbered_examinations_are_refused(imported, scans, form, patterns):
+    write_all(scans / "p", form.format(1) + "t1", form.format(2) + "flair")
+    with pytest.raises(SetupError, match=r"two visits.*--same-visit scans"):
+        imported(scans, **scans_options(patterns))
+    found = imported(scans, **scans_options(patterns), same_visits=["scans"])
+    assert corners(found["scans"]) == [[2, 1]]
+
+
+@pytest.mark.parametrize(
+    ("names", "patterns"),
+    [
+        ("series_3/t1 series_5/flair", "t1* flair*"),
+        ("t1_3/image flair_5/image", "*t1* *flair*"),
+        ("scan_1/t1 scan_01/flair", "t1* flair*"),
+        ("mri_1/t1 mri_2/t1", "mri_1 mri_2"),
+    ],
+)
+def test_folders_of_series_and_those_asked_for_may_be_numbered(imported, scans, names, patterns):
+    write_all(scans / "p", *names.split())
+    assert corners(imported(scans, **scans_options(patterns))["scans"]) == [[1, 2]]

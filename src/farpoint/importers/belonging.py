@@ -33,7 +33,9 @@ _ENTITY = re.compile(
     r"|atlas|seg|label|desc|chunk|sample|stain|voi|nuc)-[a-zA-Z0-9]+(?=_)"
 )
 """The keys of BIDS that name no visit."""
-_FIRST_VISIT = re.compile("[01]?|baseline|bl|pre.*")
+_FIRST_VISIT = re.compile("|baseline|bl|pre.*")
+_COUNTED_FROM_ONE = ("ses", "session", "visit", "timepoint", "tp")
+"""In contrast, `fu1` and `year1` come after a baseline."""
 _SIDE = re.compile(r"(?<![a-z])(left|right)(?![a-z])")
 _WITHIN_A_VISIT = ("run", "phase")
 """Scans of one visit may differ in these, but a mask is drawn on one of them."""
@@ -84,10 +86,7 @@ def require_one_patient(members: Sequence[Member], records: Collection[str]) -> 
         is_own = _bare(folder) in _bare(stem)
         is_another = stem in records or _are_siblings(stem, folder)
         if (is_name and stem != folder and is_another) or (others and not is_own):
-            raise SetupError(
-                f"{each.path} is in the folder of {folder!r}, but is named after {stem!r}: "
-                "move it, or correct its name"
-            )
+            raise _misplaced(each, stem)
     scans = [each for each in members if not each.is_mask]
     paths = {each.path for each in members}
     for mask in (each for each in nested if each.is_mask and not each.is_apart):
@@ -101,6 +100,44 @@ def require_one_patient(members: Sequence[Member], records: Collection[str]) -> 
                     f"{mask.path} would be the mask of {scan.path}, but lies beside {twin}: pick "
                     "that scan, or name the mask's folder in --match if it fits both"
                 )
+
+
+def require_no_other_record(members: Sequence[Member], spellings: Collection[str]) -> None:
+    """Another record's name counts anywhere in a path. `spellings` has each one's `spelling`."""
+    nested = [each for each in members if len(each.inside.parts) > 1 and not each.patient]
+    in_scans: set[str] = set()
+    for each in sorted(nested, key=lambda each: each.is_mask):
+        folder, *names = each.inside.parts
+        own = path_words.spelling(folder)
+        asked = path_words.spelling(_WILDCARD.sub(" ", " ".join(each.patterns)))
+        for name in names:
+            phrases = path_words.phrases_of(scan_name(name))
+            protocol = {*filter(is_protocol_word, phrases)}
+            is_own = own in phrases.values()
+            for phrase, spelled in phrases.items():
+                is_number = phrase.replace(" ", "").isdecimal()
+                is_sibling = len(phrase) > 2 and not is_number and _are_siblings(spelled, own)
+                if is_number:
+                    # Short numbers count files, and those of scans count series.
+                    is_name = len(phrase) > 2 and each.is_mask and phrase not in in_scans
+                elif phrase in protocol and len(protocol) > 1:
+                    # `p2` is an acceleration in `sag_p2_iso`.
+                    is_name = each.is_mask and phrase not in in_scans
+                else:
+                    is_name = len(phrase) > 1 and not is_content_word(phrase)
+                is_longer = spelled != own and f" {own} " in f" {spelled} "
+                is_other = (spelled in spellings or is_sibling) and (is_longer or not is_own)
+                if is_name and is_other and f" {spelled} " not in f" {asked} ":
+                    cure = ", or if that means no record here, have it in this field's --match"
+                    raise _misplaced(each, phrase, cure)
+            in_scans.update(() if each.is_mask else phrases)
+
+
+def _misplaced(member: Member, name: str, cure: str = "") -> SetupError:
+    return SetupError(
+        f"{member.path} is in the folder of {member.inside.parts[0]!r}, but is named after "
+        f"{name!r}: move it, or correct its name{cure}"
+    )
 
 
 def require_one_visit(members: Sequence[Member]) -> None:
@@ -191,15 +228,16 @@ def _require_no_sibling(mask: Member, scans: Sequence[Member]) -> None:
 def _lone_visit(member: Member, scan: Member) -> tuple[str, str] | None:
     """A path that names no visit goes with a first one, but hardly with a later one."""
     own, other = (
-        [mention for word, mention in _visit(each.inside).items() if word not in _BESIDE_A_VISIT]
+        {word: e for word, e in _visit(each.inside).items() if word not in _BESIDE_A_VISIT}
         for each in (member, scan)
     )
     # Loose files are paired by their names, and a record's own name is that of all its files.
     named = _visit(Path(*member.inside.parts[:1])) or _visit(Path(*scan.inside.parts[:1]))
     if (own and other) or named.keys() - _BESIDE_A_VISIT:
         return None
-    for each in own or other:
-        if not (_FIRST_VISIT.fullmatch(each.label) or _is_asked(each, member)):
+    for word, each in (own or other).items():
+        is_first = each.label == "1" and word in _COUNTED_FROM_ONE
+        if not (is_first or _FIRST_VISIT.fullmatch(each.label) or _is_asked(each, member)):
             return (each.text, "") if own else ("", each.text)
     return None
 
@@ -217,6 +255,8 @@ def _clash(member: Member, scan: Member) -> tuple[str, str] | None:
     if not any(map(_is_file, both)):
         # Exports number the folders of their series.
         own, other = (each._replace(numbers=[], labels=[]) for each in (own, other))
+    elif numbers := path_words.numbered_folders(names[0][:-2], names[1][:-2], *asked):
+        return numbers
     return path_words.clash(own, other, *asked)
 
 

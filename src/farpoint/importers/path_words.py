@@ -41,6 +41,18 @@ def tokens_of(name: str) -> list[str]:
     return re.findall(r"[^\W_]+", name.lower())
 
 
+def spelling(name: str) -> str:
+    """The same for `Case01` and `case_01`."""
+    return " ".join(re.findall(r"[^\W\d_]+|\d+", name.lower()))
+
+
+def phrases_of(name: str) -> dict[str, str]:
+    """Each run of its tokens, with its spelling. `segCase02` and `case02seg` have two tokens."""
+    tokens = tokens_of(re.sub("(?<=[a-z]{2})(?=[A-Z][a-z])|(?<=[0-9])(?=[a-zA-Z]{3})", " ", name))
+    spans = itertools.combinations(range(len(tokens) + 1), 2)
+    return {(text := " ".join(tokens[start:end])): spelling(text) for start, end in spans}
+
+
 def words_of(tokens: Sequence[str]) -> list[str]:
     """A number stands apart from its letters and without its zeros, except as in `t1`."""
     parts = ([e] if is_content_word(e) else re.findall("[0-9]+|[^0-9]+", e) for e in tokens)
@@ -80,12 +92,28 @@ def names_an_agent(names: Names) -> bool:
     return any(map(_AGENT.fullmatch, itertools.chain(*names)))
 
 
+def numbered_folders(
+    own: Names, other: Names, asked: Sequence[str], other_asked: Sequence[str]
+) -> tuple[str, str] | None:
+    """The numbers of two folders that differ in nothing else, as `mri_1` and `mri_2` do."""
+    for one, two in zip(own, other, strict=False):
+        if len(one) != len(two) or "series" in one:
+            continue
+        pairs = [(a, b) for a, b in zip(one, two, strict=True) if words_of([a]) != words_of([b])]
+        if all(a.isdigit() and b.isdigit() for a, b in pairs):
+            for a, b in pairs:
+                if not {*words_of([a, b])} & {*asked, *other_asked}:
+                    return a, b
+    return None
+
+
 def _beside_protocol(name: Sequence[str], asked: Sequence[str], has_agent: bool) -> list[str]:
     def is_kind(token: str) -> bool:
         is_asked = not token.isdigit() and _is_asked(token, asked)
         return is_content_word(token) or is_protocol_word(token) or is_asked
 
-    first = next((at for at, each in enumerate(name) if is_kind(each)), len(name))
+    # `scan_2` describes no series, and may be a second examination.
+    first = next((at for at, e in enumerate(name) if is_kind(e) and e != "scan"), len(name))
     # A converter puts the series' number after its description, or just before.
     start = 0 if asked and first == 1 < len(name) else first
     kept = [

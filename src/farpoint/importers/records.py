@@ -12,6 +12,7 @@ from farpoint.importers import belonging, nnunet
 from farpoint.importers.file_names import MASK, checksum, is_mask_word, names_a_mask, split_name
 from farpoint.importers.folders import Found, find_scans
 from farpoint.importers.options import Sources
+from farpoint.importers.path_words import spelling
 from farpoint.importers.scan import Scan, scan_name
 
 _LISTED_MAX = 8
@@ -69,6 +70,7 @@ def find_records(sources: Sources) -> list[ScanField]:
     first = fields[0]
     fields = [dataclasses.replace(each, records=_partners(first, each)) for each in fields]
     names = set() if sources.each_scan else {each.name for each in first.records}
+    spellings = {*map(spelling, names)}
     for records in zip(*(each.records for each in fields), strict=True):
         members = [
             belonging.Member(
@@ -87,6 +89,7 @@ def find_records(sources: Sources) -> list[ScanField]:
             for found in record.origins
         ]
         belonging.require_one_patient(members, names)
+        belonging.require_no_other_record(members, spellings)
         belonging.require_one_visit(members)
         belonging.require_one_side(members)
         belonging.require_agreeing_names(members)
