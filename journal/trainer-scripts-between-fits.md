@@ -8,7 +8,7 @@ The author listed these as known issues of 0.2.0. The last is from `python -m hi
 |---|---|---|
 | Using the run's tensors between fits raised | Only reports were watched | `Witness.Interval` watches the thread until the next fit. It holds the run weakly, and leaves at a plan, at another Trainer, or after 5,000 other instructions |
 | A loop that keeps its best model raised, once the checkpoint was full | Its answers had no other place | `shelves.py` keeps them beside the checkpoint |
-| A loop that begins at `trainer.step`, and sets a rate or a weight in each epoch, raised | The steps were repeated with the last epoch's values | `edits.py` journals each fit's edits of plain values, repeats them, and then makes the script's own |
+| A loop that begins at `trainer.step`, and sets a rate or a weight in each epoch, raised | The steps were repeated with the last epoch's values | It still raises, and names two cures. See below |
 | The rule `trainer` of the fault run was broken | See below | `inert.py` |
 
 Tests: `tests/training/test_scripts.py`, and those of models without room in `test_resuming.py`.
@@ -25,7 +25,7 @@ optimizer, model or mutable object of the loss, sets no outer variable, draws no
 
 The first run after that change broke two rules:
 
-- A checkpoint was refused, because a newcomer's settings had been journalled as the script's edits. They are now left out.
+- A checkpoint was refused by the journal of edits, which has since been removed.
 - One `model()` differed from the reference. It had been made to go on without a site that was lost between fits, and a model does not show
   its sites. That is the likely cause, though that run's history was not kept. `model()` raises again.
 
@@ -35,8 +35,8 @@ The next run, with the same seed and no change to the test, held all 15 rules.
 
 | Script | Cause | Fix |
 |---|---|---|
-| `trainer-step_decay_resumes_with_the_wrong_rate` | A rate that was lowered from its first value passed if it equalled the checkpoint's, and `beta += x` passed for an assignment | The first is refused. So is any variable that earlier epochs changed, unless each set it to one value |
-| `trainer-resumed_report_loses_its_history` | No visible change in a table or a queue counted as no change | Only known kinds of objects are inert |
+| `trainer-step_decay_resumes_with_the_wrong_rate` | A rate that was lowered from its first value passed if it equalled the checkpoint's, and `beta += x` passed for an assignment | The mechanism is gone |
+| `trainer-resumed_report_loses_its_history` | No visible change in a table or a queue counted as no change | Only known kinds of objects and libraries are inert. The one counter allowed is a private one beside a file |
 | `trainer-metric_with_a_cache_no_longer_resumes` | Recalled looks fill no cache, and `.values` passed for a loop over every dict | Paths that a metric has changed are left out, and only `items` counts |
 
 ## What was rejected
@@ -48,12 +48,15 @@ The next run, with the same seed and no change to the test, held all 15 rules.
 | Catching up when `trainer.step` is read | The report is not known yet |
 | Marking the script's own numbers, as the optimizers' are marked | The marks would reach its configuration files and loggers |
 
-## Still open
+## Loops that begin at their step
 
-A loop that begins at `trainer.step` can make an edit that changes nothing at step 0, such as setting a counter to 0 or clearing Adam's state. If the
-checkpoint is of the end of the first fit, no earlier edit gives it away, and the run goes on without it. A script that only trains for longer looks the same, and
-must not be refused. `tests/known_bugs/test_trainer.py` shows it. The first edit that follows a `fit` is lost in the same way, since the script never makes it.
+The first fix journalled each fit's edits of plain values, repeated them, and then made the script's own. It cannot be sound. A rate may come from
+a variable of the script that the left-out epochs had lowered, and nothing tells that from a rate which is set from the epoch's number. It was removed.
+
+0.2.0 also lost an edit in silence if it changed nothing at step 0, such as resetting a counter, or if it was due after the last fit. `loops.py` now refuses a
+first fit past the end of an earlier one, if it is in a loop that has the means to edit. A script that only trains for longer has no such loop, and resumes.
+A loop that edits by a way which that search does not follow, such as the environment, is still found only if the saved steps differ.
 
 ## Costs
 
-With a checkpoint, up to 5,000 operations after each fit take the client's Python path, and each fit walks the variables of the loss and the models twice. Neither was measured.
+With a checkpoint, up to 5,000 operations after each fit take the client's Python path. That was not measured.

@@ -144,53 +144,68 @@ def lower_weight(_, state, __):
     state.weight *= 0.9
 
 
-@pytest.mark.parametrize("crashes", [(3, 9), (5, 8), (6, 7)], ids=str)
-@pytest.mark.parametrize("schedule", [None, one_machine.cosine], ids=["plain", "scheduled"])
-def test_a_loop_that_begins_at_its_step_sets_what_each_epoch_needs(
-    make_trainer, tmp_path, schedule, crashes
-):
-    script = from_its_step(rate, scheduler=schedule)
-    saved = functools.partial(make_trainer, checkpoint=tmp_path / "run")
-    for step in crashes:
-        with pytest.raises(Crash):
-            outcome(script, saved, step)
-    assert outcome(script, saved) == outcome(script, make_trainer)
+def own_rate(group, state, epoch):
+    state.rate = getattr(state, "rate", 0.01) * (0.5 if epoch else 1)
+    group["lr"] = state.rate
 
 
+EDITS = [rate, own_rate, lower_rate, lower_weight, milestones, raise_weight]
+
+
+@pytest.mark.parametrize("crash_at", [3, 9])
 @pytest.mark.parametrize("when", ["before", "after"])
-@pytest.mark.parametrize("edit", [lower_rate, lower_weight, milestones, raise_weight])
-def test_one_whose_edits_build_on_those_it_leaves_out_is_refused(
-    make_trainer, tmp_path, edit, when
+@pytest.mark.parametrize("edit", EDITS)
+def test_a_loop_that_begins_at_its_step_and_edits_is_refused(
+    make_trainer, tmp_path, edit, when, crash_at
 ):
     script = from_its_step(**{when: edit})
     saved = functools.partial(make_trainer, checkpoint=tmp_path / "run")
     with pytest.raises(Crash):
-        outcome(script, saved, 6 if when == "before" else 9)
-    with pytest.raises(fp.SetupError, match="fits that this script leaves out"):
+        outcome(script, saved, crash_at)
+    with pytest.raises(fp.SetupError, match="an edit could be lost"):
         outcome(script, saved)
 
 
-def test_so_is_a_first_edit_that_could_also_be_the_next(make_trainer, tmp_path):
-    def script(steps):
-        optimizers = []
-        given = {"optimizer": keeping(optimizers), "scheduler": one_machine.cosine}
-        trainer = make_trainer(checkpoint=tmp_path / "run", **given)
-        assert trainer.step < steps
-        for each in optimizers:
-            each.param_groups[0]["lr"] = 0.5
-        trainer.fit(steps)
+@pytest.mark.parametrize("reset", ["counter", "optimizer", None])
+def test_a_reset_is_refused_until_the_script_has_caught_up(make_trainer, tmp_path, reset):
+    def script(epochs, name, catches_up=False):
+        counting, made = one_machine.Counting(), []
+        given = {"optimizer": keeping(made)} if reset == "optimizer" else {}
+        given |= {"loss": counting} if reset else {}
+        trainer = make_trainer(checkpoint=tmp_path / name, **given)
+        if catches_up:
+            trainer.fit(trainer.step)
+        for epoch in range(trainer.step // 2, epochs):
+            counting.calls *= reset != "counter"
+            for each in made:
+                each.state.clear()
+            trainer.fit(2 * epoch + 2)
+        return trainer.losses
 
-    script(2)
-    with pytest.raises(fp.SetupError, match="fits that this script leaves out"):
-        script(4)
+    script(1, "run")
+    if reset:
+        with pytest.raises(fp.SetupError, match="an edit could be lost"):
+            script(2, "run")
+    assert script(2, "run", catches_up=bool(reset)) == script(2, "whole")
+
+
+def test_a_script_that_vouches_sets_each_epoch_s_rate(make_trainer, tmp_path):
+    def vouching(**settings):
+        trainer = make_trainer(checkpoint=tmp_path / "run", check_code=False, **settings)
+        trainer.fit(trainer.step)
+        return trainer
+
+    with pytest.raises(Crash):
+        outcome(script := from_its_step(rate), vouching, 6)
+    assert outcome(script, vouching) == outcome(script, make_trainer)
 
 
 def test_a_script_that_asks_for_its_step_logs_each_step_once(make_trainer, tmp_path):
     def script(steps):
         def report(event):
-            print(next(lines), event.step, trainer.evaluate(), file=log)
+            print("step", event.step, trainer.evaluate(), file=log)
 
-        trainer, lines = make_trainer(checkpoint=tmp_path / "run"), itertools.count()
+        trainer = make_trainer(checkpoint=tmp_path / "run")
         with open(tmp_path / "log", "a") as log:
             trainer.fit(trainer.step + steps, report)
 
@@ -230,25 +245,6 @@ def test_but_a_report_with_state_is_still_called_again(make_trainer, tmp_path, m
 
     script(3, "run")
     assert script(9, "run") == script(9, "whole")
-
-
-@pytest.mark.parametrize("sets_rate", [False, True])
-def test_a_site_that_joins_such_a_script_is_set_as_the_others(make_trainer, tmp_path, sets_rate):
-    def leg(sites):
-        optimizers = []
-        given = {"scheduler": None if sets_rate else one_machine.cosine, "sites": sites}
-        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / "run", **given)
-        step = trainer.step
-        for each in optimizers if sets_rate else ():
-            each.param_groups[0]["lr"] = 0.1 / (1 + step)
-        trainer.fit(step + 2)
-        members = trainer._run.timeline.members.values()
-        return {each.learner.optimizer.param_groups[0]["lr"] for each in members}
-
-    legs = (["site-00", "site-01"], ["site-00"], None, None)
-    rates = [leg(sites) for sites in legs]
-    assert [len(each) for each in rates] == [1] * 4
-    assert not sets_rate or rates[-1] == {0.1 / 7}
 
 
 def test_a_metric_with_a_cache_and_a_configuration_resumes(make_trainer, tmp_path):

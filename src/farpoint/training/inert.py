@@ -1,7 +1,7 @@
 """Tells a report that only writes a log from one that a resumed run has to call again.
 
-An inert report has changed nothing that it reaches. Since a counter in compiled code hides its
-state, it must also have no way to act on one: it shares nothing with training, and cannot stop it.
+An inert report names only known kinds of objects and libraries, and has changed none of them. It
+shares nothing with training, and cannot stop it.
 Whatever is in doubt is called again.
 """
 
@@ -39,8 +39,17 @@ from farpoint.training.untouched import DRAWS, found_from
 _SEEN_THROUGH = (
     *(*PLAIN, list, tuple, dict, set, frozenset, types.SimpleNamespace, argparse.Namespace),
     *(type, types.FunctionType, types.MethodType, types.BuiltinFunctionType, functools.partial),
-    *(staticmethod, classmethod, property, os.PathLike, torch.device, itertools.count),
+    *(staticmethod, classmethod, property, os.PathLike, torch.device),
 )
+_FOR_LOGS = frozenset(
+    name
+    for names in (
+        "builtins io _io os posixpath pathlib sys time datetime json csv logging",
+        "math statistics contextlib types argparse farpoint",
+    )
+    for name in names.split()
+)
+"""Libraries that keep nothing of what a report gives them."""
 _OF_TRAINING = (nn.Module, torch.optim.Optimizer)
 
 
@@ -65,11 +74,12 @@ def may_act(report: Callable[..., Any], timeline: Timeline) -> bool:
     found = reachable({"report": report})
     mentioned = mentioned_by(found)
     named: list[Any] = [each.value for each in found if each.keys <= mentioned]
+    line_numbers = {id(x) for each in named for x in _line_numbers_of(each)}
     groups = [x for each in timeline.members.values() for x in each.learner.optimizer.param_groups]
     of_steps = {id(each.value) for each in found_from(timeline.roots() | {"groups": groups})}
     return any(
         isinstance(each, _OF_TRAINING)
-        or _may_hide_state(each)
+        or (_may_hide_state(each) and id(each) not in line_numbers)
         or (is_own_function(each) and any(_acts_of(each.__code__)))
         or (id(each) in of_steps and _is_mutable(each))
         for each in named
@@ -80,8 +90,18 @@ def _may_hide_state(value: Any) -> bool:
     """A library's object, such as a table or a queue, may change where no search looks."""
     if isinstance(value, io.IOBase):
         return not isinstance(getattr(value, "name", None), str | int | os.PathLike)
+    if isinstance(value, types.ModuleType | types.FunctionType | type) and not is_own(value):
+        name = value.__name__ if isinstance(value, types.ModuleType) else value.__module__
+        return name.partition(".")[0] not in _FOR_LOGS
     is_known = isinstance(value, _SEEN_THROUGH) or is_opaque(value) or is_own(type(value))
     return not is_known
+
+
+def _line_numbers_of(value: Any) -> list[Any]:
+    """The private counters of an object that writes a file."""
+    own = vars(value) if is_own(type(value)) and hasattr(value, "__dict__") else {}
+    files = [x for x in own.values() if isinstance(x, io.IOBase) and not _may_hide_state(x)]
+    return [x for k, x in own.items() if files and k[0] == "_" and type(x) is itertools.count]
 
 
 def _acts_of(code: types.CodeType) -> Iterator[bool]:

@@ -9,8 +9,6 @@ import msgspec
 
 import farpoint as fp
 
-Value = bool | int | float | str | list[float] | None
-
 
 class Cohort(msgspec.Struct, array_like=True):
     """What a step's Python sees of one site's records."""
@@ -70,8 +68,7 @@ class FitBegan(_Entry, tag=4):
     """What follows came after the script's edits."""
 
     steps: int = 0
-    edits: dict[str, Value] | None = None
-    """By path. Format 2 has neither these nor the step that the fit was to reach."""
+    """The step that it was to reach. Format 2 lacks it."""
     before: fp.Witness.Account | None = None
     """Only if the script used the run's tensors since the last fit."""
 

@@ -15,7 +15,6 @@ from torch import Tensor
 
 import farpoint as fp
 from farpoint.training import format_1_state, kept
-from farpoint.training.edits import Leap
 from farpoint.training.events import Event, SiteLost, SiteReturned, StepDone
 from farpoint.training.journal import (
     Adjusted,
@@ -51,7 +50,6 @@ class Resumption:
         self.start, self.title = start, title
         self.has_begun = self.is_known = False
         """Whether the script has asked if it is catching up, and so may leave things out."""
-        self.leap: Leap | None = None
         self._session, self._timeline, self._is_strict = session, timeline, strict
         self._is_verified, self._runs_blind = bool(start.journal), False
         self._position, self._has_passed_over = 0, False
@@ -89,24 +87,16 @@ class Resumption:
     def is_over(self) -> bool:
         return self._position == len(self._entries)
 
-    def has_fits_before(self, steps: int) -> bool:
-        """Whether a first fit to this step stands for several that the run has made."""
-        fits = [each for each in self._entries if isinstance(each, FitBegan)]
-        if steps < self.start.step or (fits and fits[0].edits is None):
-            return False
-        has_edits = any(each.edits for each in fits[bool(self.start.journal) :])
-        return has_edits or (steps > self.start.step and self._is_between_fits)
+    def ends_a_fit_before(self, steps: int) -> bool:
+        """Whether the checkpoint is of the end of an earlier fit. Earlier formats may all be."""
+        last = next((x for x in reversed(self._entries) if isinstance(x, FitBegan)), FitBegan())
+        return last.steps <= self.start.step < steps
 
     def next_interval(self) -> fp.Witness.Account:
         """What the script did after the fit that has ended here."""
         left = (self._entries[at] for at in range(self._position, len(self._entries)))
         following = next(filter(_begins_work, left), None)
         return (isinstance(following, FitBegan) and following.before) or _UNKNOWN
-
-    @property
-    def _is_between_fits(self) -> bool:
-        last = next((x for x in reversed(self._entries) if isinstance(x, FitBegan)), None)
-        return last is None or last.steps <= self.start.step
 
     def events_until(
         self, steps: int, show: Callable[[Event], None]
@@ -209,13 +199,6 @@ class Resumption:
         moment = Moment(len(timeline.journal.entries), -1, 0, has_settings=True)
         return dataclasses.replace(self.start, moment=moment)
 
-    def land(self) -> None:
-        """Once the run has its sites again, a script that left out fits gets its own edits."""
-        leap, self.leap = self.leap, None
-        if leap and (path := leap.land(is_between_fits=self._is_between_fits)):
-            with self._timeline.changing():
-                self._differs(f"{path}, which it edited in fits that this script leaves out")
-
     def _compare(self, digests: dict[str, str]) -> bool:
         timeline = self._timeline
         if differs := kept.differs(timeline.witness, timeline.known_tensors(), digests):
@@ -315,8 +298,6 @@ class Resumption:
                 timeline.federation.gradients(entry.account)
         elif isinstance(entry, Restored):
             self._restore(entry)
-        elif isinstance(entry, FitBegan) and self.leap:
-            self.leap.repeat(entry.edits or {})
         elif isinstance(entry, Adjusted):
             for name in entry.outlines.keys() & timeline.members.keys():
                 timeline.members[name].adjust(Frozen(entry.outlines[name], [], []))

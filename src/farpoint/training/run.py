@@ -122,7 +122,6 @@ class Run:
     def catch_up_to(self, step: int) -> None:
         """For a look, which is no fit of the script's."""
         self._fit(step, None, lambda _: None)
-        self.script.remember_values()
 
     def _fit(self, steps: int, report: Watch | None, show: Watch) -> None:
         self._show, reason = show, None
@@ -188,7 +187,6 @@ class Run:
 
     def _work_until(self, steps: int, *, is_new_fit: bool) -> None:
         if resumption := self.resumption:
-            first = self.step
             with contextlib.closing(resumption.events_until(steps, self._show_again)) as events:
                 for event, entry, serial in events:
                     self.script.tell_again(resumption, event, entry, serial)
@@ -196,10 +194,6 @@ class Run:
                 return
             if self.resumption:
                 self._outliving(self._wake)
-            if self.step != first:
-                # This fit's edits are in the journal already, or are still to be made.
-                self.script.remember_values()
-            resumption.land()
         self._outliving(self._check_whole)
         if self._reporter.report and self.timeline.unreported:
             # Ctrl-C came while the last step was on its way.

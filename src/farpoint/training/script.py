@@ -1,13 +1,12 @@
 """The researcher's Python between two steps: a report, or the script between two fits.
 
-With a checkpoint, the journal keeps what each does with the run's tensors, and the script's edits.
+With a checkpoint, the journal keeps what each does with the run's tensors.
 """
 
 from collections.abc import Callable
 
 import farpoint as fp
-from farpoint.training import inert
-from farpoint.training.edits import Editor, Leap
+from farpoint.training import inert, loops
 from farpoint.training.events import Event
 from farpoint.training.journal import FitBegan, Stepped, Told
 from farpoint.training.reporting import Reporter
@@ -24,7 +23,7 @@ class Script:
         self.reporter = Reporter()
         self.has_asked_step = False
         self._timeline, self._is_saved = timeline, is_saved
-        self._editor, self._has_fitted = Editor(timeline), False
+        self._made_at, self._has_fitted = loops.places() if resumption else {}, False
         self._aside: fp.Witness.Aside | None = None
         """That of the report which is running, or of the interval."""
         self._interval: fp.Witness.Interval | None = None
@@ -35,12 +34,6 @@ class Script:
         self._report_before: Callable[[], bool] = lambda: True
         """Says whether this fit's report is as it was."""
         self._repeats_reports = True
-        self.remember_values()
-
-    def note_asking_step(self, resumption: Resumption | None) -> None:
-        if resumption and not (self.has_asked_step or self._has_fitted):
-            self._editor.mark_settings()
-        self.has_asked_step = True
 
     def begin_fit(
         self, steps: int, report: Callable[[Event], None] | None, resumption: Resumption | None
@@ -51,9 +44,13 @@ class Script:
             return
         may_act = bool(report and inert.may_act(report, self._timeline))
         if resumption and not self._has_fitted:
-            if self.has_asked_step and resumption.has_fits_before(steps):
-                resumption.leap = Leap(self._editor)
-            self._editor.unmark()
+            is_next = self.has_asked_step and resumption.ends_a_fit_before(steps)
+            if is_next and (path := loops.means_to_edit(self._timeline, self._made_at)):
+                raise fp.SetupError(
+                    f"this loop begins at the step of {resumption.title}, and may edit {path}, so "
+                    "an edit could be lost. Begin it at its first epoch, or call "
+                    "`trainer.fit(trainer.step)` before it"
+                )
             self._repeats_reports = not (
                 self.has_asked_step and self._is_inert and steps >= resumption.start.step
             )
@@ -73,17 +70,12 @@ class Script:
 
     def beginning_of(self, steps: int) -> FitBegan:
         account, self._account = self._account, None
-        return FitBegan(steps, self._editor.changes() if self._is_saved else {}, account)
-
-    def remember_values(self) -> None:
-        if self._is_saved:
-            self._editor.remember()
+        return FitBegan(steps, account)
 
     def begin_interval(self, resumption: Resumption | None) -> None:
         """Once a `fit` has ended, unless that had nothing to do."""
         if not self._is_saved or self._interval or self._timeline.is_torn:
             return
-        self.remember_values()
         self._aside = self._timeline.aside(0, resumption.next_interval() if resumption else None)
         refusal = (
             resumption.refusal_of("the script after step", self._timeline.step)

@@ -186,7 +186,7 @@ class Trainer(Generic[M]):
     @property
     def step(self) -> int:
         """How many steps have been taken. Before the first `fit`, that is the checkpoint's step."""
-        self._run.script.note_asking_step(self._run.resumption)
+        self._run.script.has_asked_step = True
         return self._step
 
     @property
