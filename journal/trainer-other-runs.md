@@ -29,6 +29,8 @@ Tests: `tests/training/test_other_runs.py`. `test_checkpoint_contents.py` opens 
 | Accepting the next draw of a seeded process | A loop over an ensemble's members looks like a notebook's cell that runs again, and it has bits of its own |
 
 The first search did not find a bias of two values whose weight had been drawn again. Such a bias is now looked for at its layer's default scale.
+A tester of the Trainer found that small normal tensors were missed (`trainer-unseeded_small_embedding_no_longer_resumes`). They are now found from four values
+on. `trunc_normal_` whose bounds reject draws is still refused.
 
 ## Costs
 

@@ -9,7 +9,7 @@ The author listed these as known issues of 0.2.0. The last is from `python -m hi
 | Using the run's tensors between fits raised | Only reports were watched | `Witness.Interval` watches the thread until the next fit. It holds the run weakly, and leaves at a plan, at another Trainer, or after 5,000 other instructions |
 | A loop that keeps its best model raised, once the checkpoint was full | Its answers had no other place | `shelves.py` keeps them beside the checkpoint |
 | A loop that begins at `trainer.step`, and sets a rate or a weight in each epoch, raised | The steps were repeated with the last epoch's values | It still raises, and names two cures. See below |
-| The rule `trainer` of the fault run was broken | See below | `inert.py` |
+| The rule `trainer` of the fault run was broken | See below | None. That client must ask `is_catching_up` |
 
 Tests: `tests/training/test_scripts.py`, and those of models without room in `test_resuming.py`.
 
@@ -18,25 +18,21 @@ Tests: `tests/training/test_scripts.py`, and those of models without room in `te
 Its client notes `trainer.step` as the start of a leg, and then notes every event that its report gets. A resumed leg began at step 60, say, and
 was then told of steps 1 to 60. The judge never steps its reference back for such an event, so it compared step 1 with step 60.
 
-A report is now given only new events if all of these hold. The script has read `trainer.step` before its first fit. No report of the saved
-run changed anything that it reaches, or used the run's tensors. And the report has no means to act on state that compiled code hides: it names no
-optimizer, model or mutable object of the loss, sets no outer variable, draws nothing and raises nothing. The fault run's report counts its lines with
-`itertools.count`, so showing that a report has no state at all would not have served. A plateau schedule fails the second and third conditions, and is repeated.
+It cannot pass unchanged without a silent wrong result. Its report counts its lines with `itertools.count`, so it has state, and nothing tells that from a
+patience counter or a table of losses, which must be rebuilt. The Trainer did for a while leave out reports that seemed only to log, and the fault run then
+held its 15 rules three times. But a tester showed that such a report lost its history in a table or a queue. With a list of only known objects and libraries,
+the run's report was repeated again, and the judge ended with a `KeyError` for a site that an earlier leg had lost. So every report is repeated, as in 0.2.0.
 
-The first run after that change broke two rules:
-
-- A checkpoint was refused by the journal of edits, which has since been removed.
-- One `model()` differed from the reference. It had been made to go on without a site that was lost between fits, and a model does not show
-  its sites. That is the likely cause, though that run's history was not kept. `model()` raises again.
-
-The next run, with the same seed and no change to the test, held all 15 rules.
+`model()` does not go on without a site that was lost between fits. When it did, one fault run got another model than the reference, probably for that reason.
 
 ## What a tester of the Trainer then found
 
 | Script | Cause | Fix |
 |---|---|---|
 | `trainer-step_decay_resumes_with_the_wrong_rate` | A rate that was lowered from its first value passed if it equalled the checkpoint's, and `beta += x` passed for an assignment | The mechanism is gone |
-| `trainer-resumed_report_loses_its_history` | No visible change in a table or a queue counted as no change | Only known kinds of objects and libraries are inert. The one counter allowed is a private one beside a file |
+| `trainer-resumed_report_loses_its_history` | No visible change in a table or a queue counted as no change | Every report is repeated |
+| `trainer-ablation_without_warm_up_gets_the_first_run`, `trainer-longer_run_with_a_set_rate_is_refused` | The journal of edits | It is gone |
+| `trainer-pruning_sweep_gets_the_first_run` | The script's own operands were no part of an aside's digest, and asking `is_catching_up` turned off the comparison of resets | The work that made them counts, living ones are compared, and resets always are |
 | `trainer-metric_with_a_cache_no_longer_resumes` | Recalled looks fill no cache, and `.values` passed for a loop over every dict | Paths that a metric has changed are left out, and only `items` counts |
 
 ## What was rejected

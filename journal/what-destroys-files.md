@@ -61,5 +61,4 @@ Another model, which had written none of these changes, read them in the same wa
 | `site/folders.py`, `_list_changes` | The last list of a store's changes, for a new one | No data |
 | `_turning.py`, `_order.py` | Their own scratch file, and notes in the run folder | No data |
 | `cli/record_map.py` | As above, with rows for patients | Sound |
-| `training/shelves.py`, `drop_others` | Earlier results beside a checkpoint, when a run writes the first one under that name | It goes by the checkpoint's absence, so the results of one that was moved away alone are lost. Not changed, and not reproduced: the Trainer's guide calls them expendable |
 | `drop_one` | A kept result, to make room for a checkpoint | By design, and no checkpoint or dataset |

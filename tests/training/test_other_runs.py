@@ -26,6 +26,13 @@ def initialised(initialise):
     return model
 
 
+def small_normals():
+    model = nn.Sequential(nn.Linear(12, 2))
+    model[0].tables = nn.ModuleList(nn.Embedding(rows, 1) for rows in (8, 5, 7, 16, 17, 40, 4))
+    nn.init.kaiming_normal_(model[0].weight)
+    return model
+
+
 MODELS = {
     "default": lambda: nn.Linear(12, 2),
     "narrow": lambda: nn.Sequential(nn.Linear(12, 1), nn.Linear(1, 1), nn.Linear(1, 2)),
@@ -33,6 +40,7 @@ MODELS = {
     "weight norm": lambda: parametrizations.weight_norm(nn.Linear(12, 2)),
     "normal": lambda: initialised(nn.init.kaiming_normal_),
     "truncated": lambda: initialised(lambda x: nn.init.trunc_normal_(x, std=0.02)),
+    "small normal": small_normals,
     "given backbone": lambda: nn.Sequential(network(), nn.Linear(2, 2)),
 }
 

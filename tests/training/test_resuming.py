@@ -420,8 +420,6 @@ def test_one_that_is_gone_from_there_is_refused(make_trainer, tmp_path, without_
             trainer.fit(steps)
             trainer.model()
 
-    script(1, 3)
-    (tmp_path / "run").unlink()
     script(2, 4)
     (only,) = (tmp_path / "run.models").iterdir()
     only.write_bytes(only.read_bytes()[:-1])

@@ -200,19 +200,35 @@ def test_a_script_that_vouches_sets_each_epoch_s_rate(make_trainer, tmp_path):
     assert outcome(script, vouching) == outcome(script, make_trainer)
 
 
-def test_a_script_that_asks_for_its_step_logs_each_step_once(make_trainer, tmp_path):
-    def script(steps):
-        def report(event):
-            print("step", event.step, trainer.evaluate(), file=log)
+def test_a_reset_is_compared_also_for_a_script_that_asks_if_it_catches_up(make_trainer, tmp_path):
+    def script(resets):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / "run")
+        trainer.fit(2)
+        assert trainer.is_catching_up != resets
+        for each in optimizers if resets else ():
+            each.state.clear()
+        trainer.fit(4)
 
-        trainer = make_trainer(checkpoint=tmp_path / "run")
-        with open(tmp_path / "log", "a") as log:
-            trainer.fit(trainer.step + steps, report)
+    script(True)
+    with pytest.raises(fp.SetupError, match="optimizer's state"):
+        script(False)
 
-    for steps in (2, 3, 1):
-        script(steps)
-    lines = (tmp_path / "log").read_text().splitlines()
-    assert [int(line.split()[1]) for line in lines] == [1, 2, 3, 4, 5, 6]
+
+@pytest.mark.parametrize("is_early", [False, True])
+def test_a_sweep_over_a_mask_is_refused(session, make_trainer, tmp_path, is_early):
+    def script(share):
+        optimizers, device = [], session.sites["site-02"].device
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / "run")
+        mask = (torch.linspace(0, 1, 12) > share).to(device if is_early else "cpu")
+        trainer.fit(2)
+        weight_of(optimizers[-1]).mul_(mask.to(device).float() if not is_early else mask)
+        trainer.fit(4)
+
+    script(0.1)
+    script(0.1)
+    with pytest.raises(fp.SetupError, match=r"script after step 2|tensor at a site"):
+        script(0.7)
 
 
 def plateau(optimizers, _):
@@ -235,7 +251,9 @@ def hidden_count(optimizers, _):
 
 
 @pytest.mark.parametrize("make_report", [plateau, curve, table, hidden_count])
-def test_but_a_report_with_state_is_still_called_again(make_trainer, tmp_path, make_report):
+def test_a_report_is_called_again_also_if_the_script_asks_for_its_step(
+    make_trainer, tmp_path, make_report
+):
     def script(steps, name):
         optimizers, seen = [], []
         trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)

@@ -35,7 +35,8 @@ class Account(msgspec.Struct, array_like=True, gc=False):
     pauses: int = 0
     """Those that an aside has come back from."""
     folds_seeds: bool = False
-    """Whether a seed counts once, however many sites it goes to. Release 0.2.0 counted each."""
+    """Whether a seed counts once, however many sites it goes to. Release 0.2.0 counted each, and
+    left out of an aside's digest where the script's own operands came from."""
 
 
 class CutShort(BaseException):

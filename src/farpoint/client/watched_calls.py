@@ -191,6 +191,8 @@ class Aside(WatchedCall):
         self.is_dry, self.account.is_whole = past is not None, True
         self.has_record = past is not None and (past.events > 0 or not past.is_whole)
         self._serial = serial
+        self._origins = weakref.WeakKeyDictionary[Storage, bytes]()
+        """For each storage that its own work has made or written, a digest of that work."""
         self._places = functools.cache(
             lambda: {location_of(each)[0]: str(at) for at, each in enumerate(known())}
         )
@@ -206,6 +208,22 @@ class Aside(WatchedCall):
         if self.is_dry and past and not past.is_whole and self.account.pauses >= past.pauses:
             raise CutShort
 
+    def pass_by(self, issued: issue.Issued) -> None:
+        """Work of its own, such as uploading a mask, counts once a result meets the run's."""
+        _, item, note, storages = issued
+        terms: Any
+        if isinstance(item, ins.Call):
+            terms = note.definitions[0].signature, item.offsets, item.scalars
+            written = [item.operands[at] for at in name_and_writes(note.definitions[0])[1]]
+            changed = {*item.results, *written}
+        elif isinstance(item, ins.Upload):
+            terms, changed = (item.layout, item.data), {item.result}
+        else:
+            return
+        origins = [self._origins.get(each, b"") for each in storages]
+        digest = xxhash.xxh3_64_digest(frames.encode([terms, origins]))
+        self._origins.update({each: digest for each in storages if each.id in changed})
+
     def is_watched(self, storage: Storage) -> bool:
         kept = self.witness._kept.get(storage)
         return kept is not None and (kept.is_made or kept.is_written)
@@ -214,9 +232,13 @@ class Aside(WatchedCall):
         _, item, note, storages = issued
         if self.is_dry and (not isinstance(item, _REPEATABLE) or _draws(item, note)):
             raise CutShort
+        for storage in storages if self.account.folds_seeds else ():
+            self.hash.update(self._origins.get(storage, b""))
         sent = super().see(section, issued)
         for storage in storages:
-            if (kept := self.seen[storage.id]).is_made or kept.is_written:
+            # One that is only read is compared at the next checkpoint, if it lives that long.
+            kept = self.seen[storage.id]
+            if kept.is_made or kept.is_written or self.account.folds_seeds:
                 self.witness._kept.setdefault(storage, kept)
         return None if self.is_dry else sent
 
@@ -244,6 +266,8 @@ class AsideSection(_Section):
         if any(self.call.is_watched(storage) for each in issued for storage in each[3]):
             super().take(*issued)
         else:
+            for each in issued:
+                self.call.pass_by(each)
             issue.Relay.take(self, *issued)
 
 

@@ -63,10 +63,7 @@ class OnDisk:
                 file.write(data)
                 file.flush()
                 os.fsync(descriptor)
-            is_first = self._parent is None
             self._replace_by(draft, checksum)
-            if is_first:
-                self.shelf.drop_others()
         finally:
             Path(draft).unlink(missing_ok=True)
 
@@ -149,8 +146,6 @@ class AtSites:
         def prune(site: str) -> None:
             for other in found[site] - {save}:
                 self._sites[site].delete(other)
-            if lineage.is_blank(snapshot.step, snapshot.notes):
-                self.shelf.drop_others(self._sites[site])
 
         at_each(snapshot.parts, self._replaceable)
         at_each(snapshot.parts, store)

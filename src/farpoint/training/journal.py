@@ -122,6 +122,9 @@ class Journal(msgspec.Struct, array_like=True):
     entries: list[Entry] = []
     looks: list[Look] = []
 
+    def has_reports(self) -> bool:
+        return any(isinstance(x, Stepped | Told) and x.is_reported for x in self.entries)
+
     def encoded(self) -> bytes:
         return msgspec.msgpack.encode(self)
 

@@ -316,7 +316,7 @@ class Resumption:
         if entry.account and entry.outer_settings not in (None, outer_settings):
             self._differs(f"the outer optimizer's settings in step {step}")
         self._has_passed_over |= not entry.account
-        if entry.moments is not None and not (self._has_passed_over or self.is_known):
+        if entry.moments is not None and not self._has_passed_over:
             moments, entry.moments = entry.moments, federation.moments_digest()
             if moments != entry.moments:
                 self._differs(f"the optimizer's state, such as its counts, in step {step}")

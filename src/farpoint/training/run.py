@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
 import farpoint as fp
-from farpoint.training import inert, kept, not_finite
+from farpoint.training import kept, not_finite
 from farpoint.training.checkpoints import AtSites
 from farpoint.training.events import Event, SiteLost, StepDone
 from farpoint.training.federation import Federation
@@ -23,13 +23,14 @@ from farpoint.training.journal import Compared, Told
 from farpoint.training.learner import Recipe
 from farpoint.training.privacy import Spending
 from farpoint.training.private_steps import check_budgets, take_turn
+from farpoint.training.python_state import python_of
 from farpoint.training.records import Records
 from farpoint.training.recovery import Recovery
 from farpoint.training.reporting import Stopped
 from farpoint.training.resuming import Resumption
 from farpoint.training.roster import LOSSES, Roster, log
 from farpoint.training.saving import Saving
-from farpoint.training.script import REPORTS_ARE_INERT, Script
+from farpoint.training.script import Script
 from farpoint.training.snapshots import RestorePoint, Unconfirmed
 from farpoint.training.state import Snapshot, refuse_to_save
 from farpoint.training.timeline import Timeline
@@ -66,7 +67,7 @@ class Run:
         self._outlives_sites = outlives_sites
         model_bytes = sum(each.nbytes for each in recipe.model.parameters())
         self._keeps_one_copy = outlives_sites and model_bytes >= ONE_COPY_BYTES_MIN
-        self._given_python = inert.python_of(recipe.model) if saving else []
+        self._given_python = python_of(recipe.model) if saving else []
         self._pace = Pace()
         self._show: Watch = lambda _: None
         self._is_fitting, self._turn = False, object()
@@ -233,7 +234,6 @@ class Run:
             raise
         finally:
             self._is_fitting = False
-            self.script.end_fit()
             if self._saving:
                 self._saving.give_up()
             self.federation.generators.put_away()
@@ -405,8 +405,7 @@ class Run:
         notes: dict[str, Any] = {
             "terms": self._saving.terms(),
             "spending": spending and dataclasses.asdict(spending),
-            REPORTS_ARE_INERT: self.script.are_reports_inert(),
-            MODEL_CHANGED: inert.python_of(members[0].learner.model) != self._given_python,
+            MODEL_CHANGED: python_of(members[0].learner.model) != self._given_python,
         }
         parts = {site: own | more[site] for site, own in snapshot.parts.items()}
         saved = Snapshot(snapshot.step, parts, notes, timeline.journal.encoded())

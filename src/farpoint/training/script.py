@@ -6,16 +6,13 @@ With a checkpoint, the journal keeps what each does with the run's tensors.
 from collections.abc import Callable
 
 import farpoint as fp
-from farpoint.training import inert, loops
+from farpoint.training import loops
 from farpoint.training.events import Event
 from farpoint.training.journal import FitBegan, Stepped, Told
 from farpoint.training.reporting import Reporter
 from farpoint.training.resuming import Resumption
 from farpoint.training.roster import LOSSES
 from farpoint.training.timeline import Timeline
-
-REPORTS_ARE_INERT = "reports only log"
-"""The name of a checkpoint's note."""
 
 
 class Script:
@@ -29,20 +26,11 @@ class Script:
         self._interval: fp.Witness.Interval | None = None
         self._account: fp.Witness.Account | None = None
         """Of the last interval, until the next fit is in the journal."""
-        start = resumption and resumption.start
-        self._is_inert = not start or start.notes.get(REPORTS_ARE_INERT, not start.journal)
-        self._report_before: Callable[[], bool] = lambda: True
-        """Says whether this fit's report is as it was."""
-        self._repeats_reports = True
 
     def begin_fit(
         self, steps: int, report: Callable[[Event], None] | None, resumption: Resumption | None
     ) -> None:
-        """A script that has asked for the step before its first fit knows that it resumes."""
         self.reporter.report = report
-        if not self._is_saved:
-            return
-        may_act = bool(report and inert.may_act(report, self._timeline))
         if resumption and not self._has_fitted:
             is_next = self.has_asked_step and resumption.ends_a_fit_before(steps)
             if is_next and (path := loops.means_to_edit(self._timeline, self._made_at)):
@@ -51,22 +39,7 @@ class Script:
                     "an edit could be lost. Begin it at its first epoch, or call "
                     "`trainer.fit(trainer.step)` before it"
                 )
-            self._repeats_reports = not (
-                self.has_asked_step and self._is_inert and steps >= resumption.start.step
-            )
         self._has_fitted = True
-        self._repeats_reports |= may_act
-        self._is_inert = self._is_inert and not may_act
-        if report and self._is_inert:
-            before = inert.state_of(report)
-            self._report_before = lambda: inert.state_of(report) == before
-
-    def end_fit(self) -> None:
-        self._is_inert, self._report_before = self.are_reports_inert(), lambda: True
-
-    def are_reports_inert(self) -> bool:
-        self._is_inert = self._is_inert and self._report_before()
-        return bool(self._is_inert)
 
     def beginning_of(self, steps: int) -> FitBegan:
         account, self._account = self._account, None
@@ -108,9 +81,9 @@ class Script:
     def tell_again(
         self, resumption: Resumption, event: Event, entry: Stepped | Told, serial: int
     ) -> None:
-        if self.reporter.report and self._repeats_reports:
+        if self.reporter.report:
             aside = self._timeline.aside(
-                serial, entry.of_report or fp.Witness.Account(is_whole=True)
+                serial, entry.of_report or fp.Witness.Account(is_whole=True, folds_seeds=True)
             )
             with resumption.repeating(aside, event.step):
                 self._tell_aside(event, entry, aside)
@@ -126,6 +99,5 @@ class Script:
             raise
         finally:
             self._aside = outer
-            self._is_inert = self._is_inert and not aside.account.events
             if not aside.is_dry and (aside.account.events or not aside.account.is_whole):
                 entry.of_report = aside.account

@@ -30,12 +30,10 @@ def _name_of(data: bytes) -> str:
 class Folder:
     def __init__(self, checkpoint: Path) -> None:
         self._path = checkpoint.with_name(f"{checkpoint.name}.models")
-        self._own: set[str] = set()
 
     def put(self, data: bytes) -> str | None:
         """Gives its name, or None if there is no room."""
-        self._own.add(name := _name_of(data))
-        if self.take(name):
+        if self.take(name := _name_of(data)):
             return name
         try:
             total, _, free = shutil.disk_usage(self._path.parent)
@@ -55,22 +53,15 @@ class Folder:
             return data if _name_of(data := (self._path / name).read_bytes()) == name else None
         return None
 
-    def drop_others(self) -> None:
-        """Those of a run whose checkpoint was deleted."""
-        for each in self._path.glob("*"):
-            if re.fullmatch(_DIGEST, each.name) and each.name not in self._own:
-                each.unlink(missing_ok=True)
-
 
 class Saves:
     """Each is a saved dataset at the first site that has room."""
 
     def __init__(self, checkpoint: str, sites: "Mapping[str, fp.Site]") -> None:
         self._prefix, self._sites = f"{checkpoint}@model-", sites
-        self._own: set[str] = set()
 
     def put(self, data: bytes) -> str | None:
-        self._own.add(name := _name_of(data))
+        name = _name_of(data)
         pieces = torch.frombuffer(bytearray(data), dtype=torch.uint8).split(_FIELD_BYTES)
         fields = {str(at): each for at, each in enumerate(pieces)}
         for site in self._sites.values():
@@ -87,10 +78,6 @@ class Saves:
                     pieces = [fields[str(at)].cpu().numpy() for at in range(len(fields))]
                     return b"".join(each.tobytes() for each in pieces)
         return None
-
-    def drop_others(self, site: "fp.Site") -> None:
-        for name in self._names_at(site) - self._own:
-            site.delete(self._prefix + name)
 
     def drop_one(self, site: "fp.Site") -> bool:
         """False if the site has none."""

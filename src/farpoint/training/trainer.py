@@ -251,7 +251,7 @@ class Trainer(Generic[M]):
                 f"a look at the model took this Trainer to step {self._skipped_to}, that of its "
                 f"checkpoint, so it cannot repeat the fit to step {steps}: look after the fits"
             )
-        if self._skipped_to and report and not self._run.script.are_reports_inert():
+        if self._skipped_to and report and self._run.timeline.journal.has_reports():
             raise fp.SetupError(
                 f"a look at the model took this Trainer to step {self._skipped_to}, that of its "
                 "checkpoint, so its report cannot rebuild its state: look after the fits"

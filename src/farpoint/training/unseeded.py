@@ -89,11 +89,15 @@ class _Search:
             for hit in np.flatnonzero(is_wanted[keys >> 8]).tolist():
                 for name, at in windows.get(int(keys[hit]), ()):
                     self._try(name, start + hit - at)
+            normals = _normals_at(draws) if any(name in self._left for name in small) else ()
             for name in small:
                 if name in self._left:
                     hits, law = _places_of_small(self._left[name], self._bounds.get(name), draws)
                     for hit in hits:
                         self._try(name, start + hit, law)
+                if name in self._left:
+                    for hit in _places_of_normal(self._left[name], *normals):
+                        self._try(name, start + hit)
             self._try_neighbours(small)
             if not self._left:
                 break
@@ -137,7 +141,7 @@ class _Search:
         values = tensor.flatten()
         # A short look first, since most hits are by chance.
         part = values[:_SAMPLE] if count > 2 * _SAMPLE and values[_SAMPLE - 1] else values
-        law = _fitted(part, self._draws(start, len(part) + _BLOCK), likely)
+        law = _fitted(part, self._draws(start, len(part) + 2 * _BLOCK), likely)
         if not law or not (
             part is values or _fits(values, self._draws(start, count + _BLOCK), law)
         ):
@@ -177,18 +181,52 @@ def _places_of_small(
     """Too few values to fit a law to must have that of a layer's defaults."""
     values = tensor.flatten().float().numpy()
     if len(values) >= _FITTED_MIN:
-        first, second = values[1:3] - values[0]
-        misfit = (draws[1:-1] - draws[:-2]) * second - (draws[2:] - draws[:-2]) * first
-        return np.flatnonzero(abs(misfit) < 1e-5 * np.ptp(values)).tolist(), None
+        return _in_proportion(values, draws[:-2], draws[1:-1], draws[2:]), None
     if bound is None:
         return [], None
     hits = np.flatnonzero(abs((2 * draws - 1) * bound - values[0]) < 3e-7 * bound)
     return hits.tolist(), Law("uniform", 2 * bound, -bound)
 
 
+def _in_proportion(values: Values, *drawn: Values) -> list[int]:
+    """The places at which three draws lie as the first three values do."""
+    first, second = values[1:3] - values[0]
+    misfit = (drawn[1] - drawn[0]) * second - (drawn[2] - drawn[0]) * first
+    return np.flatnonzero(abs(misfit) < 3e-5 * np.ptp(values)).tolist()
+
+
+def _normals_at(draws: Values) -> tuple[Values, Values, Values]:
+    """For each place, the first value of a block, and the two of a pair, that begins there."""
+    block = np.sqrt(-2 * np.log(1 - draws[:-8])) * np.cos(math.tau * draws[8:])
+    # Fewer values than a block come in pairs, each from two draws of two words.
+    fine = draws * 8 % 1 + 2**-22
+    radius, angle = np.sqrt(-2 * np.log(1 - fine[2:])), math.tau * fine[:-2]
+    return block, radius * np.cos(angle), radius * np.sin(angle)
+
+
+def _places_of_normal(tensor: Tensor, *normals: Values) -> list[int]:
+    (block, cosines, sines), values = normals, tensor.flatten().float().numpy()
+    if (count := len(values)) >= _BLOCK:
+        at, skipped = (count - _BLOCK, count) if count % _BLOCK else (0, 0)
+        return [
+            x - skipped for x in _in_proportion(values[at:], block[:-2], block[1:-1], block[2:])
+        ]
+    # The first may be left over from an earlier pair.
+    rests = [each for each in (values, values[1:]) if len(each) >= _FITTED_MIN]
+    return [
+        x for each in rests for x in _in_proportion(each, cosines[:-4], sines[:-4], cosines[4:])
+    ]
+
+
 def _fitted(tensor: Tensor, draws: Values, likely: Law | None) -> Law | None:
     values = tensor.double().numpy()
     is_drawn = values != 0
+    if len(values) < _BLOCK:
+        pairs = np.stack(_normals_at(draws)[1:], 1)[::4].flatten().astype(np.float64)
+        for y in (each for each in (values, values[1:]) if len(each) >= _FITTED_MIN):
+            slope, offset = np.polyfit(x := pairs[: len(y)], y, 1)
+            if abs(slope * x + offset - y).max() < 3e-5 * np.ptp(y):
+                return Law("normal", float(slope), float(offset))
     for kind in ("uniform", "normal", "inverted") if len(values) >= _BLOCK else ("uniform",):
         x, y = _formed(kind, draws, len(values))[is_drawn].astype(np.float64), values[is_drawn]
         law = likely
@@ -217,7 +255,7 @@ def _formed(kind: str, draws: Values, count: int) -> Values:
     normal, whole = np.empty(count, np.float32), count - count % _BLOCK
     normal[:whole] = _normal(draws[:whole])
     if whole < count:
-        normal[-_BLOCK:] = _normal(draws[count:])
+        normal[-_BLOCK:] = _normal(draws[count : count + _BLOCK])
     return normal
 
 
