@@ -38,7 +38,7 @@ from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.reachable import Found
 from farpoint.training.records import Pin, Records, Selection
-from farpoint.training.replication import copy_on, part_as_in
+from farpoint.training.replication import first_copy_on, part_as_in
 from farpoint.training.reporting import Stopped
 from farpoint.training.run import MODEL_CHANGED, Run
 from farpoint.training.saving import Saving
@@ -138,7 +138,7 @@ class Trainer(Generic[M]):
         self._sites = arguments.chosen_sites(session, dataset, sites)
         self._may_differ = [may_differ] if isinstance(may_differ, str) else list(may_differ)
         selections = arguments.selections(self._sites, dataset, rows, where)
-        template = copy_on(model, _CPU)
+        template = first_copy_on(model, _CPU)
         template = template if template.training else template.train()
         self._recipe = Recipe(template, loss, optimizer, scheduler, settings)
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
