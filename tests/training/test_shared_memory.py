@@ -223,6 +223,8 @@ def test_using_a_kept_view_of_a_parameter_raises(two_sites, use):
     (replica,) = fp.replicate(Gained(use), [site])
     with pytest.raises((ValueError, AttributeError), match="keeps a view of a parameter"):
         replica(torch.ones(6, device=site.device))
+    with pytest.raises((ValueError, AttributeError), match="keeps a view of a parameter"):
+        trainer_of(two_sites, Gained(use)).fit(2)
 
 
 @pytest.mark.filterwarnings("ignore:.*weight_norm:FutureWarning")
