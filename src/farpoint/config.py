@@ -159,9 +159,15 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sessions_per_executor: _Positive = 1
     """It has no effect, since every session has its own. Existing settings files name it."""
     threads_max: _Positive = msgspec.field(default_factory=lambda: max(usable_cores(), 8))
+    # Off, since it opens one more port, with no authentication. It lets Prometheus read the site's
+    # figures: set it where somebody monitors the site. The gain was not measured. No journal entry
+    # covers it.
     metrics_port: Annotated[int, msgspec.Meta(gt=0, le=PORT_MAX)] | None = None
     metrics_host: Annotated[str, msgspec.Meta(min_length=1)] = "127.0.0.1"
     """The metrics have no authentication, so only this machine may ask unless this is changed."""
+    # Off, since the kept keys undo all privacy. With them a test can repeat a private sum bit for
+    # bit, so turn it on only for made-up records. There is no gain to measure. See
+    # journal/fault-runs.md, whose checker uses it.
     keep_noise_keys: bool = False
     """For tests: whoever reads the kept keys can take the noise off every private sum."""
     device: str = "cpu"

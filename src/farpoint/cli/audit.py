@@ -17,15 +17,22 @@ commands = shared.group()
 
 @commands.command()
 def audit(
+    # Prints only the verdict; the time saved was not measured. Off, since most readers want the
+    # entries. Turn it on for a regular check. See journal/audit.md.
     verify: Annotated[bool, typer.Option("--verify", help="Only verify; list nothing.")] = False,
     head: Annotated[
         str | None, typer.Option(help="A head hash noted earlier, which the log must still hold.")
     ] = None,
     researcher: Annotated[str | None, typer.Option(help="List only this researcher's.")] = None,
     dataset: Annotated[str | None, typer.Option(help="List only this dataset's.")] = None,
+    # Gives programs something to parse; there is no gain to measure. Off, since people read lines
+    # more easily. Turn it on in scripts. No journal entry covers it.
     as_json: Annotated[
         bool, typer.Option("--json", help="One JSON entry a line, or the verdict with --verify.")
     ] = False,
+    # Lets a log that lost entries verify again; there is no gain to measure. Off, since a loss may
+    # hide what left. Turn it on once you have explained the loss. See journal/audit.md and
+    # journal/accepted-loss-covered-more.md.
     accept_loss: Annotated[
         bool,
         typer.Option("--accept-loss", help="Let a log that came back old or empty verify again."),

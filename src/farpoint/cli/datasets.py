@@ -40,13 +40,22 @@ def import_dataset(
     match: Annotated[
         _Texts, _option(_RECORDS, "FIELD=PATTERN", "Pick a file or series; repeat for channels.")
     ] = None,
+    # Gives a record for each scan in place of each patient; there is no gain to measure. Off, since
+    # a patient then counts as several records, which weakens their privacy. Turn it on if the scan
+    # is what you study. See journal/import-records.md.
     each_scan: Annotated[
         bool, _option(_RECORDS, None, "Every file or series is a record.", "--each-scan")
     ] = False,
     mask: Annotated[_Texts, _option(_RECORDS, "FIELD", "Its voxels are classes.")] = None,
+    # Takes a field that does not line up with the others; there is no gain to measure. Off, since
+    # such a field is usually another visit's or has a wrong header. Give it for studies that are
+    # not registered. See journal/import-lost-and-mixed-records.md.
     own_grid: Annotated[
         _Texts, _option(_RECORDS, "FIELD", "It need not line up with the other fields.")
     ] = None,
+    # Pairs files whose paths differ in a word; there is no gain to measure. Off, since such files
+    # are often of different visits. Give it once you know that they are of one. See
+    # journal/import-visits-in-place.md.
     same_visit: Annotated[
         _Texts, _option(_RECORDS, "FIELD", "The words in its paths name no other visit.")
     ] = None,
@@ -73,12 +82,20 @@ def import_dataset(
     sheet: Annotated[str | None, _option(_TABLE, None, "The workbook's sheet.")] = None,
     decimal_mark: Annotated[str | None, _option(_TABLE, None, "Its '.' or ','.")] = None,
     encoding: Annotated[str, _option(_TABLE, None, "The CSV file's encoding.")] = "utf-8",
+    # Replaces the dataset and keeps its grants; there is no gain to measure. Off, since it erases
+    # the old records and closes what was saved from them. Turn it on to mend a wrong import. See
+    # journal/gate-review.md.
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Replace it. Grants stay; saves made from it close.")
     ] = False,
+    # Adds records without copying the old ones or closing saves; the gain was not measured. Off, so
+    # that a name which is taken is refused. Turn it on for new patients. See journal/withdrawal.md.
     append: Annotated[
         bool, typer.Option("--append", help="Add records, fitted as the dataset's were.")
     ] = False,
+    # Passes two checks that can be wrong; there is no gain to measure. Off, since they stop lost
+    # and doubled records. Turn it on once you have read their message and know better. See
+    # journal/import-second-reading.md.
     yes: Annotated[
         bool,
         typer.Option(
@@ -311,6 +328,8 @@ def datasets(as_json: AsJson = False, config: ConfigPath = SITE_FILE) -> None:
 @commands.command()
 def delete(
     name: str,
+    # Skips the question; there is no gain to measure. Off, since a deletion cannot be undone. Turn
+    # it on in scripts. See journal/withdrawal.md for what is erased.
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask first.")] = False,
     config: ConfigPath = SITE_FILE,
 ) -> None:

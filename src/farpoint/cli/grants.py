@@ -40,6 +40,9 @@ def grant(
         float | None,
         typer.Option(help="The privacy budget, for all time.", show_default=f"{EPSILON:g}"),
     ] = None,
+    # "aggregates" lets exact losses and weights leave, with no noise or budget. Private digits
+    # reach 95.9%, and the gain over that was not measured. Off, since its holder can recover scans.
+    # Choose it only for someone trusted with them. See journal/labels-for-accidents.md.
     release: Annotated[
         Literal["private", "aggregates"] | None,
         typer.Option(

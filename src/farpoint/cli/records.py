@@ -11,6 +11,9 @@ from farpoint.errors import SetupError
 
 commands = shared.group()
 
+# Lets a command go on with a map that lacks records; there is no gain to measure. Off, since a
+# patient could then be appended twice, or outlive their withdrawal. Turn it on if those records
+# never had names. See journal/patient-appended-twice.md.
 PartialMap = Annotated[
     bool, typer.Option("--partial-map", help="Go on although the map lacks some of the records.")
 ]
@@ -29,6 +32,8 @@ def withdraw(
     ids: Annotated[
         list[int] | None, typer.Option("--id", help="A record's id: its row when it was imported.")
     ] = None,
+    # Skips the question; there is no gain to measure. Off, since a withdrawal cannot be undone.
+    # Turn it on in scripts. See journal/withdrawal.md for what is erased.
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask first.")] = False,
     config: ConfigPath = SITE_FILE,
 ) -> None:

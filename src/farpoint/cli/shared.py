@@ -25,6 +25,8 @@ _FIELDS_SHOWN_MAX = 6
 ConfigPath = Annotated[
     Path, typer.Option("--config", "-c", envvar="FARPOINT_CONFIG", help="The site's TOML file.")
 ]
+# Gives programs something to parse; there is no gain to measure. Off, since people read tables more
+# easily. Turn it on in scripts. No journal entry covers it.
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 

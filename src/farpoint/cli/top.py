@@ -27,6 +27,8 @@ _Sample = tuple["SiteReport", list[float], dict[str, Activity]]
 
 @commands.command()
 def top(
+    # Prints one table and ends; there is no gain to measure. Off, since a steward at a terminal
+    # wants to watch. Turn it on in scripts. No journal entry covers it.
     once: Annotated[bool, typer.Option("--once", help="Print once, as in a pipe.")] = False,
     interval: Annotated[
         float, typer.Option(min=0.1, max=3600, help="Seconds over which rates are taken.")

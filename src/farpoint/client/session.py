@@ -157,6 +157,9 @@ class Session:
             self._courier.wait(waiter)
 
 
+# More than one thread speeds large kernels: 17 steps/s on eight against 3.4 on one, with tensors of
+# 4 MB. It is off, since the bits depend on the count and the threads share the site's cores with
+# others. Raise it for large tensors at a quiet site. See journal/consortium.md.
 def connect(profile: str | os.PathLike[str], threads: int = 1) -> Session:
     """A session for the researcher of a profile. `threads` is for each of its kernels."""
     if type(threads) is not int or not 1 <= threads <= _THREADS_MAX:

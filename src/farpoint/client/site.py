@@ -98,6 +98,9 @@ class Site:
         """The datasets that this researcher may open, by name, with their shapes and types."""
         return {info.name: info for info in self._ask(ins.Catalogue).datasets}
 
+    # `overwrite` replaces a save of that name, and has no gain to measure. It is off, so that a
+    # slip destroys nothing. Turn it on to save under one name again and again. See
+    # journal/write-order.md.
     def save(self, name: str, fields: Mapping[str, torch.Tensor], overwrite: bool = False) -> None:
         """Store tensors as a dataset of this researcher's. Returns once they are on disk."""
         name, start = checked_name(name), self._start()

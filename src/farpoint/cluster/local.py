@@ -59,6 +59,9 @@ class LocalCluster:
         self,
         sites: int = 4,
         rtt_ms: float | Sequence[float] = 40,
+        # Caps the links, to show how a program fares on thin ones; it gains no speed. Off, since a
+        # cap slows every trial. Give it to try your consortium's rates. See
+        # journal/link-emulator.md.
         mbit_s: float | Sequence[float | None] | None = None,
         root: str | os.PathLike[str] | None = None,
         **settings: Any,

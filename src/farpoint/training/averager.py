@@ -33,12 +33,26 @@ class Averager:
     def __init__(
         self,
         models: Iterable[Copy] | Mapping[Any, Copy],
+        # Rounds of local steps: in the Trainer, every 50 gave 742 steps/s against 40.9. Off, since
+        # they cost accuracy. Raise it if links or delay bound the loop. See
+        # journal/trainer-failures.md and journal/coded-means.md.
         every: int = 1,
         *,
         weights: Sequence[float] | Mapping[Any, float] | None = None,
+        # Sends 4, 7.9 or 31 times fewer bytes at 8, 4 or 1 bit. Off, since the means are then
+        # inexact. Give 4 if a link bounds the loop. See journal/coded-means.md.
         bits: int | None = None,
+        # Codes gradients in place of weights, which kept 3.6 points more on texts at 4 bits. Off,
+        # since `step` must then come before the optimizers' steps. Turn it on to average at every
+        # step with `bits`. See journal/coded-means.md.
         gradients: bool = False,
+        # At best halves a round's time. Off, since the late mean cost up to 2.2 points. Turn it on
+        # only if a round's compute and its mean take about equally long. See
+        # journal/coded-means.md.
         overlap: bool = False,
+        # With Nesterov momentum and rounds of 50 steps in 4 bits, runs reached their accuracy 3.0
+        # to 7.6 times sooner. Off, since momentum multiplies the learning rate, and diverged with 1
+        # bit. Give it for such rounds. See journal/coded-means.md.
         outer_optimizer: OuterOptimizer | None = None,
     ) -> None:
         check_count("every", every, least=1)

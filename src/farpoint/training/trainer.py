@@ -97,23 +97,64 @@ class Trainer(Generic[M]):
         sites: "Iterable[fp.Site | str] | None" = None,
         rows: Rows | Mapping[str, Rows] | None = None,
         where: Callable[[Batch], Tensor] | None = None,
+        # Lets the named fields differ between sites in units, classes and the like. Empty, since
+        # such a difference usually trains a wrong model. Name a field once you know that its
+        # difference is harmless. The gain was not measured. No journal entry covers it.
         may_differ: Collection[str] = (),
+        # Lets a run train under the private grant: digits reach 95.9% at one site, at epsilon 8.
+        # Off, since it spends a budget that never comes back, and no clip suits every model. Give
+        # it unless every site has granted aggregates. See journal/trainer-privacy.md.
         privacy: Privacy | None = None,
         batch_size: int | None = None,
+        # Saves a site's memory, by an amount that was not measured. Off, since the passes add
+        # operations and change what BatchNorm sees. Give it if a batch passes the quota. No journal
+        # entry covers it.
         micro_batch_size: int | None = None,
+        # Rounds of local steps: every 50 gave 742 steps/s against 40.9, at four sites and 40 ms.
+        # Off, since they cost up to 5 points of accuracy at 50 steps. Raise it if links or delay
+        # bound the run. See journal/trainer-failures.md and journal/coded-means.md.
         average_every: int = 1,
+        # Sends 4, 7.9 or 31 times fewer bytes at 8, 4 or 1 bit. Off, since it changes what training
+        # computes, and 1 bit lost up to 6.3 points. Give 4 when the Trainer says that a link bounds
+        # the run. See journal/coded-means.md.
         average_bits: int | None = None,
+        # At best halves a round's time. Off, since the mean is a round late, which cost up to 2.2
+        # points. Turn it on only if a round's compute and its mean take about equally long. See
+        # journal/coded-means.md.
         overlap_rounds: bool = False,
+        # With Nesterov momentum and rounds of 50 steps in 4 bits, runs reached their accuracy 3.0
+        # to 7.6 times sooner than with exact means. Off, since momentum multiplies the learning
+        # rate, and diverged with 1 bit. Give it for such rounds. See journal/coded-means.md.
         outer_optimizer: OuterOptimizer | None = None,
+        # Gives each site its own layers: FedBN reached 82.7% against 80.1% on one task
+        # (docs/thin-links.md). Off, since there is then no one model. Use it if the sites' scans
+        # differ in kind. See journal/coded-means.md for the task; no entry covers this setting
+        # itself.
         keep_local: Choice | Collection[Choice] = (),
+        # Hides the link: 148 steps/s at 6 against 22.5, at 80 ms. Off, since stale gradients raise
+        # the loss, most of all AdamW's. Use the least that hides the round trip, for a small model.
+        # See journal/averaging.md.
         delay: int = 0,
         weighting: Literal["records", "equal"] = "records",
+        # Keeps a large gradient from spoiling a run; the gain was not measured. Off, since it
+        # changes what training computes, and gradients cannot leave during the backward pass. Give
+        # it if you would clip on one machine. See journal/overlap.md for what early gradients gain.
         max_grad_norm: float | None = None,
         seed: int = 0,
+        # Lets a run go on after a crash. Off, since only you can name a place, and each one cost
+        # ResNet-18 0.73 of a step at 100 Mbit/s. Give it for any run that you would not repeat. See
+        # journal/background-checkpoints.md.
         checkpoint: str | os.PathLike[str] | None = None,
+        # With "sites" no weights travel; the gain was not measured. Off, since resuming then needs
+        # those sites' disks and your grants. Choose it for a large model on thin links. See
+        # journal/background-checkpoints.md.
         checkpoint_at: Literal["researcher", "sites"] = "researcher",
         checkpoint_every: int = 1000,
         check_code: bool = True,
+        # With "continue" training went on 0.9 to 1.1 s after a site died. Off, since the run then
+        # uses fewer records, and its copies took 1.22 to 1.55 times a plain loop's memory and
+        # lowered 40.9 steps/s to 37.0. Choose it for long runs at many sites. See
+        # journal/trainer-failures.md.
         on_site_loss: Literal["raise", "continue"] = "raise",
     ) -> None:
         arguments.check_makers(model, loss=loss, optimizer=optimizer, scheduler=scheduler or loss)
@@ -282,6 +323,9 @@ class Trainer(Generic[M]):
         self,
         metric: Metric | None = None,
         dataset: str | Mapping[str, str] | None = None,
+        # Measures each site with its own buffers; the gain was not measured. Off, since that is not
+        # the model that `model()` gives. Turn it on if each site will use its own statistics. See
+        # journal/trainer-evaluated-model.md.
         local_statistics: bool = False,
         *,
         rows: Rows | Mapping[str, Rows] | None = None,
