@@ -51,13 +51,9 @@ def replicate(module: nn.Module, sites: Any) -> Any:
 
 def first_copy_on(module: M, device: torch.device) -> M:
     """Of the user's own module, whose views with graphs would stop following their parameters."""
-    return copy_on(module, device, _untied(module, loose_tensors(module)))
-
-
-def _untied(module: nn.Module, loose: list[Tensor]) -> dict[int, Any]:
-    with_graphs = [each for each in loose if each.grad_fn]
+    with_graphs = [each for each in loose_tensors(module) if each.grad_fn]
     sharing = overlapping_with(list(module.parameters()), with_graphs)
-    return {id(each): UntiedView() for each in with_graphs if id(each) in sharing}
+    return copy_on(module, device, {id(x): UntiedView() for x in with_graphs if id(x) in sharing})
 
 
 def copy_on(module: M, device: torch.device, given: Mapping[int, Any] | None = None) -> M:
@@ -69,7 +65,6 @@ def copy_on(module: M, device: torch.device, given: Mapping[int, Any] | None = N
     loose = loose_tensors(module)
     copies = {id(each): each.detach() for each in loose if each.grad_fn}
     copies |= {id(each): each for each in loose if _is_missing(each)}
-    copies |= _untied(module, [each for each in loose if each.is_cpu])
     given = given or {}
     named = {name: tensor for name, tensor in named_tensors(module) if id(tensor) not in given}
     copied = list(named.values())
