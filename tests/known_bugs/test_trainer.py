@@ -1,14 +1,18 @@
-"""Where the Trainer still refuses an ordinary script."""
+"""Where the Trainer refuses an ordinary script, or gives it the results of another."""
 
+import contextlib
 import functools
+import os
 
 import pytest
+import torch
 
 import farpoint as fp
 from tests.training import one_machine
 from tests.training.conftest import make_trainer
+from tests.training.test_going_back import keeping
 from tests.training.test_resuming import Crash, outcome
-from tests.training.test_scripts import from_its_step, rate
+from tests.training.test_scripts import from_its_step, rate, weight_of
 
 __all__ = ["make_trainer"]
 pytestmark = pytest.mark.timeout(120)
@@ -26,3 +30,81 @@ def test_a_loop_that_begins_at_its_step_sets_each_epoch_s_rate(make_trainer, tmp
     with pytest.raises(Crash):
         outcome(script, saved, 6)
     assert outcome(script, saved) == outcome(script, make_trainer)
+
+
+def silent(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+
+
+def assert_own_or_refused(script, *given):
+    """The script's second argument names its checkpoint."""
+    with contextlib.suppress(fp.SetupError):
+        resumed = script(*given, "run")
+        assert resumed == script(*given, "whole")
+
+
+@silent("a large seed passes for one that PyTorch drew")
+def test_a_sweep_over_large_seeds_gets_each_seed_s_run(make_trainer, tmp_path):
+    def script(seed, name):
+        torch.manual_seed(seed)
+        (trainer := make_trainer(torch.nn.Linear(12, 2), checkpoint=tmp_path / name)).fit(2)
+        return trainer.losses
+
+    script(1 << 32, "run")
+    assert_own_or_refused(script, (1 << 32) + 1)
+
+
+@silent("asking lets any report leave out its writes")
+def test_an_ablation_that_asks_if_it_catches_up_gets_its_own_run(make_trainer, tmp_path):
+    def script(clamps, name):
+        def report(event):
+            if not trainer.is_catching_up:
+                log.append(event.step)
+            if clamps:
+                weight_of(optimizers[-1]).clamp_(-0.1, 0.1)
+
+        optimizers, log = [], []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        trainer.fit(3, report)
+        return trainer.losses
+
+    script(True, "run")
+    assert_own_or_refused(script, False)
+
+
+@silent("only the tensors that exist when the Trainer is made are summed")
+def test_a_sweep_over_a_late_protected_tensor_gets_its_own_run(
+    session, wards, make_trainer, tmp_path
+):
+    def script(scale, name):
+        held = {}
+        trainer = make_trainer(
+            loss=lambda model, batch: one_machine.loss(model, batch) * held[0].square().mean(),
+            sites=["site-00"],
+            checkpoint=tmp_path / name,
+        )
+        held[0] = session.sites["site-00"].dataset(wards)["scans"] * scale
+        trainer.fit(2)
+        return trainer.losses
+
+    script(2.0, "run")
+    assert_own_or_refused(script, 3.0)
+
+
+@silent("the search for means to edit does not follow the environment")
+def test_a_loop_that_begins_at_its_step_keeps_an_edit_of_the_environment(
+    make_trainer, tmp_path, monkeypatch
+):
+    def weighted(model, batch):
+        return one_machine.loss(model, batch) * float(os.environ["LOSS_WEIGHT"])
+
+    def script(epochs, name):
+        monkeypatch.setenv("LOSS_WEIGHT", "1")
+        trainer = make_trainer(loss=weighted, checkpoint=tmp_path / name)
+        for epoch in range(trainer.step // 2, epochs):
+            trainer.fit(2 * epoch + 2)
+            os.environ["LOSS_WEIGHT"] = str(0.5 ** (epoch + 1))
+        return trainer.losses
+
+    script(1, "run")
+    assert_own_or_refused(script, 2)

@@ -427,6 +427,24 @@ def test_one_that_is_gone_from_there_is_refused(make_trainer, tmp_path, without_
         script(2, 4)
 
 
+def test_a_fresh_run_leaves_the_models_of_a_checkpoint_that_was_moved(
+    make_trainer, tmp_path, without_room
+):
+    def script(seed):
+        trainer, models = make_trainer(seed=seed, checkpoint=tmp_path / "run"), []
+        for steps in (2, 4, 6):
+            trainer.fit(steps)
+            models.append(plain(trainer.model()))
+        return models
+
+    first = script(0)
+    assert any((tmp_path / "run.models").iterdir())
+    (tmp_path / "run").rename(tmp_path / "moved")
+    assert script(1) != first
+    (tmp_path / "moved").replace(tmp_path / "run")
+    assert script(0) == first
+
+
 def test_they_leave_a_full_disk_to_the_checkpoint(
     make_trainer, tmp_path, without_room, monkeypatch, caplog
 ):

@@ -1,0 +1,13 @@
+# Scripts that resume with another run's results
+
+The author found these while reading. Each was then reproduced by a test in `tests/known_bugs/test_trainer.py`, and each is as wrong in 0.2.0.
+
+| Showed as | Cause | Why it is open |
+|---|---|---|
+| A sweep over seeds of 2³² or more gets the first run | `unseeded.py` tells a chosen seed from a drawn one by its size | PyTorch keeps no note of having been seeded. Refusing large seeds would refuse every unseeded script |
+| An ablation of a report's writes gets the first run, if the script asks `is_catching_up` | Asking lets every report leave out its writes | A write that is gone looks like one under that condition, which the manual asks for |
+| A sweep over a protected tensor that `loss` first names after the Trainer is made gets the first run | Sums are taken when the Trainer is made, and checkpoints digest only what may leave | It needs sums at each checkpoint |
+| A loop that begins at `trainer.step` loses an edit that was due after the last fit | `loops.py` does not follow every route, such as the environment | The saved steps are the same, so only refusing every such loop would end it |
+
+A fifth suspicion was that a fresh run deletes `PATH.models` when only the checkpoint was moved away. 19d5153 had removed that deletion, and 0.2.0 has no such folder.
+`test_a_fresh_run_leaves_the_models_of_a_checkpoint_that_was_moved`, in `tests/training/test_resuming.py`, now covers it.
