@@ -1,4 +1,4 @@
-"""Honest programs that release one patient's values under an aggregates grant."""
+"""Honest programs that release one patient's values under an aggregates grant, or are refused."""
 
 import contextlib
 
@@ -12,6 +12,7 @@ from farpoint.errors import ReleaseRefused
 from farpoint.site.policy.labels import Source
 from farpoint.site.policy.labels.label import of_field
 from tests.gate.test_groups_and_extremes import RARE
+from tests.gate.test_uneven_sums import LENGTHS
 from tests.gate.wards import DATASET, MIN_RECORDS, RECORDS, LocalWard
 
 pytestmark = [
@@ -196,3 +197,126 @@ def test_one_patient_stays_if_the_field_is_too_large_for_memory(what):
             with contextlib.suppress(ReleaseRefused):
                 released = result.cpu()
     assert released is None
+
+
+def padded(ward, lengths):
+    """Series with zeros after their ends, and where they have values."""
+    is_seen = (torch.arange(6) < lengths[:, None])[..., None].repeat(1, 1, 16)
+    return field(ward, torch.ones(RECORDS, 6, 16).cumsum(0).sqrt() * is_seen), field(ward, is_seen)
+
+
+def fitted_to(mean):
+    template = nn.Parameter(torch.zeros(6, 16))
+    F.mse_loss(template, mean).backward()
+    return template.grad
+
+
+USES = {
+    "imputation": lambda series, is_seen, mean: torch.where(is_seen, series, mean).mean(0),
+    "centring others": lambda series, is_seen, mean: (series[48:] - mean).mean(0),
+    "a fitted template": lambda series, is_seen, mean: fitted_to(mean),
+    "a used buffer": lambda series, is_seen, mean: series[0].clone().copy_(mean),
+}
+
+
+@pytest.mark.parametrize("use", USES)
+def test_a_mean_that_shows_one_patient_stays_after_it_has_met_records(use):
+    with LocalWard() as ward:
+        series, is_seen = padded(ward, torch.where(RARE == 3, 6, 2))
+        mean = series.sum(0) / is_seen.sum(0).clamp(min=1)
+        assert not ward.may_leave(USES[use](series, is_seen, mean))
+
+
+def test_a_group_of_one_stays_beside_a_dwarfed_sum_with_other_small_groups():
+    with LocalWard() as ward:
+        x, classes = ward.data["x"], field(ward, RARE.clone())
+        hard = F.one_hot(classes, 4).float().T @ x
+        soft = (F.one_hot(3 - classes, 4).float() * 100).softmax(1).T @ x
+        assert not ward.may_leave(hard + 1e-6 * soft)
+
+
+def test_a_total_stays_if_a_batch_shows_two_patients_along_different_axes():
+    with LocalWard() as ward:
+        values = torch.ones(RECORDS, 12, 6)
+        values[:, :, 4:], values[9, :, 4:] = 0, 1
+        values[:5, 4:], values[6:32, 4:] = 0, 0
+        series = field(ward, values * torch.arange(1, RECORDS + 1)[:, None, None])
+        assert not ward.may_leave(sum(part.sum(0) for part in series.split(32)))
+
+
+IGNORING = {
+    "scatter": lambda y: y.scatter(0, torch.arange(1, 32), -100),
+    "cat": lambda y: torch.cat([y[:1], torch.full((31,), -100)]),
+    "pad": lambda y: F.pad(y[:1], (0, 31), value=-100),
+}
+
+
+@pytest.mark.parametrize("how", IGNORING)
+def test_a_loss_stays_if_all_targets_but_one_are_replaced_by_the_ignored_class(how):
+    with LocalWard() as ward:
+        targets = IGNORING[how](ward.data["y"][:32])
+        assert not ward.may_leave(F.cross_entropy(ward.data["x"][:32], targets))
+
+
+def test_a_rare_row_stays_if_the_trainer_averages_in_eight_bits():
+    def loss(model, batch):
+        x = batch["x"]
+        return F.mse_loss(model[0](batch["g"]), x) + model[1](x).square().mean()
+
+    torch.manual_seed(0)
+    with fp.LocalCluster(2, 0) as cluster:
+        for name, classes in zip(cluster.site_names, (RARE, RARE % 3), strict=True):
+            cluster.add_dataset(name, DATASET, {"x": torch.randn(RECORDS, 16), "g": classes})
+            cluster.grant(name, DATASET, release="aggregates", min_records=MIN_RECORDS)
+        with cluster.connect() as session:
+            released = None
+            with contextlib.suppress(ReleaseRefused):
+                trainer = fp.Trainer(
+                    session,
+                    nn.ModuleList([nn.Embedding(4, 16), nn.Linear(16, 64)]),
+                    DATASET,
+                    loss=loss,
+                    optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=0.1),
+                    batch_size=24,
+                    average_bits=8,
+                )
+                trainer.fit(8, progress=False)
+                released = trainer.model()
+    assert released is None
+
+
+COMMON = {
+    "remainder": lambda ages, stages: ages % 4,
+    "cast": lambda ages, stages: (ages * 0.055).long(),
+    "stacked": lambda ages, stages: torch.stack([ages, stages], 1)[:, 1],
+}
+
+
+@pytest.mark.parametrize("how", COMMON)
+def test_an_embedding_of_common_classes_leaves_if_they_were_computed_from_rare_ones(how):
+    with LocalWard() as ward:
+        ages = field(ward, torch.arange(RECORDS) * 7 % 72)
+        classes = COMMON[how](ages[:32], ward.data["y"][:32])
+        assert ward.may_leave(gradient(classes, ward.data["x"][:32]))
+
+
+def incremental(parts):
+    mean = torch.zeros(6, 16)
+    for count, part in enumerate(parts, 1):
+        mean = mean + (part.mean(0) - mean) / count
+    return mean
+
+
+TOTALS = {
+    "incremental": incremental,
+    "joined": lambda parts: torch.cat([part.sum(0, keepdim=True) for part in parts]).sum(0),
+    "flattened": lambda parts: sum(part.sum(0).flatten() for part in parts),
+    "masked": lambda parts: sum(part.sum(0) / (part != 0).sum(0).clamp(min=1) for part in parts),
+}
+
+
+@pytest.mark.parametrize("total", TOTALS)
+def test_a_total_leaves_however_other_batches_have_filled_it(total):
+    with LocalWard() as ward:
+        series, _ = padded(ward, LENGTHS)
+        assert ward.may_leave(TOTALS[total](series.split(32)))
