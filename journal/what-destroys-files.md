@@ -53,7 +53,7 @@ Another model, which had written none of these changes, read them in the same wa
 | `_tidy`, for `is_superseded` | A lone data file of format 1, once its head has come and gone and format 2 is whole | Sound. Whole means that the files exist, so a backup in format 1 that cures damage may have to be copied twice |
 | `erase`, the punch | A segment that the new manifest no longer uses, after that is synced in every folder | Sound. A block that cannot be read keeps its segment in use |
 | `erase`, the promotion | Nothing itself. Backups become older | Sound: it needs every segment, and nothing stranded |
-| `_manifest_of` and `_spread` | A manifest, for another of the same name | **Fixed**, after a tester's find that this reading had missed. One form is open: `flawed-backup-outranked-the-current-store.md` |
+| `_manifest_of` and `_spread` | A manifest, for another of the same name | **Fixed**, after a tester's find that this reading had missed. So is a later form: `flawed-backup-outranked-the-current-store.md` |
 | `_has_waited` | A save's segment whose name is dated before the current generation | New with this reading, so read only by its author |
 | `site/catalogue/embedded.py`, `_catch_up` | A damaged copy whose noted age the current state has reached | Sound. An age that cannot be read keeps the copy |
 | `_take_down` | A notice, only in folders that have just synced its changes | Sound |

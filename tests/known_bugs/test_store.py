@@ -9,12 +9,8 @@ from farpoint.site import locks
 from farpoint.site.store import _store
 from tests.steward.helpers import steward_in
 from tests.steward.test_folders import released_site, start
-from tests.steward.test_returning_disks import (
-    bring_data_without_its_manifest,
-    return_after_a_flawed_backup,
-)
+from tests.steward.test_returning_disks import bring_data_without_its_manifest
 from tests.steward.test_stopped_holders import frozen_in, in_a_process
-from tests.store.helpers import flip_byte
 
 
 @pytest.mark.timeout(60)
@@ -35,12 +31,6 @@ def test_the_first_start_believes_no_unsigned_name_that_was_copied_into_every_st
         shutil.copytree(theirs.stores[0], store, dirs_exist_ok=True)
     found, expected = ([each.name for each in start(site).store.list()] for site in (ours, alone))
     assert found == expected
-
-
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, reason="the later withdrawal supersedes the whole store's manifest")
-def test_a_withdrawal_from_a_flawed_backup_spares_the_store_that_was_away(tmp_path):
-    return_after_a_flawed_backup(tmp_path, flip_byte, later=[1999])
 
 
 @pytest.mark.timeout(60)

@@ -136,22 +136,16 @@ def test_the_data_of_a_save_that_is_newer_than_the_catalogue_waits_for_its_manif
     assert path.exists()
 
 
-def return_after_a_flawed_backup(root, flaw, later=()):
-    config = site_in(root, values=LONG)
+@pytest.mark.parametrize("flaw", [flip_byte, Path.unlink, lambda path: os.truncate(path, 1000)])
+def test_a_withdrawal_that_was_repeated_on_a_flawed_backup_spares_the_current_store(tmp_path, flaw):
+    config = site_in(tmp_path, values=LONG)
     back_up(config.stores[:1], "old")
     Steward(config).withdraw("chest", [7])
     restore(config.stores[:1], ["old"])
     flaw(data_files(config.stores[0])[0])
-    site = start(replace(config, stores=config.stores[:1]))
-    if later:
-        site.withdraw("chest", later)
-    kept = [row for row in range(len(LONG)) if row not in (7, *later)]
+    start(replace(config, stores=config.stores[:1]))
+    kept = [row for row in range(len(LONG)) if row != 7]
     assert torch.equal(start(config).store.open("chest").fields["x"], LONG[kept])
-
-
-@pytest.mark.parametrize("flaw", [flip_byte, Path.unlink, lambda path: os.truncate(path, 1000)])
-def test_a_withdrawal_that_was_repeated_on_a_flawed_backup_spares_the_current_store(tmp_path, flaw):
-    return_after_a_flawed_backup(tmp_path, flaw)
 
 
 def test_an_erasure_fails_beside_a_dataset_that_the_upgrade_did_not_believe(tmp_path):

@@ -56,6 +56,7 @@ from farpoint.site.store._entries import (
     write_entry,
 )
 from farpoint.site.store._erasure import (
+    Cut,
     Spans,
     can_rescue,
     cut,
@@ -77,6 +78,7 @@ from farpoint.site.store._folder import (
 )
 from farpoint.site.store._manifest import BESIDE, Description, Manifest, encode
 from farpoint.site.store._records import Records
+from farpoint.site.store._rivals import Rivals
 from farpoint.site.store._unsigned import LoggedWrite, is_attested
 from farpoint.site.store._writer import SegmentWriter
 
@@ -281,7 +283,7 @@ class Copies(Files):
     def erase(self, old: Manifest, spans: Mapping[str, Spans], new: Description) -> Manifest:
         """Take these bytes out of the fields, and off the disks. Needs the manifest lock."""
         segment = secrets.token_hex(16)
-        result = cut(old, spans, segment, lambda extent: self._read(old, extent))
+        result = self._cut(old, spans, new.records, segment)
         entry, generation = self.entry(), old.generation
         # An old copy that now lacks nothing must outrank the backups that it has caught up with.
         is_level = entry and entry.records == new.records and (spans or new.owner is None)
@@ -304,6 +306,28 @@ class Copies(Files):
                 for path in self.paths_of(dropped):
                     punch_holes(path, [(0, old.segments[dropped])])
         self._tidy(manifest, sweeps=False, is_synced=True)
+        return manifest
+
+    def _cut(
+        self, old: Manifest, spans: Mapping[str, Spans], records: Records, segment: str
+    ) -> Cut:
+        read = functools.partial(self._read, old)
+        rivals = Rivals(old, records, self._losers_to(old), read, self.paths_of)
+        return cut(old, spans, segment, read, rivals.borrow)
+
+    def _merged(self, manifest: Manifest, records: Records) -> Manifest:
+        """Take in the records that only a losing manifest can give, before its segments go."""
+        found = manifest.description
+        if not (manifest.stranded or found.records != records) or not self._losers_to(manifest):
+            return manifest
+        try:
+            if len(records.withdrawals) > len(found.records.withdrawals):
+                return self._withdraw(manifest, records)
+            if self._cut(manifest, {}, found.records, found.version).runs:
+                return self.erase(manifest, {}, found)
+        except (ObjectLost, OSError):
+            self.punch_holes(manifest)
+            raise
         return manifest
 
     def _is_ahead(self, generation: int) -> bool:
@@ -380,6 +404,8 @@ class Copies(Files):
             else:
                 self._remove_uncommitted()
             return None
+        known = entry if entry and _is_of(entry, manifest) else manifest.description
+        manifest = self._merged(manifest, known.records)
         try:
             self._spread(manifest)
             self._tidy(manifest, sweeps)

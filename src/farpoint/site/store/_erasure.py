@@ -5,6 +5,7 @@ Blocks that hold any of them become holes. Whatever else those blocks held moves
 A block that cannot be read stays, with the withdrawn bytes *stranded* in it. Those are zeroed only
 in a copy that is read and fails its checksum, where nothing more is lost by it. As soon as any copy
 is sound, because a read error has passed or a backup is restored, the rest moves out after all.
+So it does if a store comes back that had moved the rest elsewhere, which `_rivals` finds.
 """
 
 import contextlib
@@ -27,6 +28,8 @@ Spans = Sequence[tuple[int, int]]
 """The start and end of stretches of bytes, in order."""
 PathsOf = Callable[[str], Sequence[Path]]
 """Gives a segment's copies."""
+Borrow = Callable[[str, int, Extent], bytes | None]
+"""Looks elsewhere for a piece that cannot be read, by its field and its place in what is left."""
 _Block = tuple[Run, int]
 
 
@@ -40,14 +43,17 @@ class Cut:
 
 
 def cut(
-    old: Manifest, spans: Mapping[str, Spans], segment: str, read: Callable[[Extent], bytes]
+    old: Manifest,
+    spans: Mapping[str, Spans],
+    segment: str,
+    read: Callable[[Extent], bytes],
+    borrow: Borrow,
 ) -> Cut:
     """`spans` are the bytes to take from each field. Stranded ones are taken too."""
-    parts = {name: _split(extents, spans.get(name, ())) for name, extents in old.extents.items()}
+    parts = {name: split(extents, spans.get(name, ())) for name, extents in old.extents.items()}
     taken = [*old.stranded, *(each for _, found in parts.values() for each in found)]
     edges = {(each.run, block) for each in taken for block in (each.blocks[0], each.blocks[-1])}
-    shared: dict[_Block, bytes | None] = {}
-    """Each is read once, so that all of its other bytes move or none does."""
+    shared = _shared({name: kept for name, (kept, _) in parts.items()}, edges, read, borrow)
     pieces: dict[str, list[Extent | int]] = {}
     """A number stands for that one of the moved contents."""
     contents: list[bytes] = []
@@ -55,13 +61,7 @@ def cut(
     for name, (kept, _) in parts.items():
         pieces[name] = []
         for piece, must_move in _around(kept, edges):
-            block = piece.run, piece.blocks[0]
-            if must_move and block not in shared:
-                try:
-                    shared[block] = read(_whole(*block))
-                except ObjectLost:
-                    shared[block] = None
-            content = shared[block] if must_move else None
+            content = shared[piece.run, piece.blocks[0]] if must_move else None
             pieces[name].append(piece if content is None else len(contents))
             if content is not None:
                 first = piece.start % piece.run.block_bytes
@@ -87,16 +87,49 @@ def cut(
     return Cut(new, runs, contents)
 
 
+def _shared(
+    kept: Mapping[str, Sequence[Extent]],
+    edges: set[_Block],
+    read: Callable[[Extent], bytes],
+    borrow: Borrow,
+) -> dict[_Block, bytes | None]:
+    """The blocks to move bytes out of. Each is read once, so that all of those move or none."""
+    places: dict[_Block, list[tuple[str, int, Extent]]] = {}
+    for name, extents in kept.items():
+        position = 0
+        for piece, must_move in _around(extents, edges):
+            if must_move:
+                places.setdefault((piece.run, piece.blocks[0]), []).append((name, position, piece))
+            position += piece.end - piece.start
+    shared: dict[_Block, bytes | None] = {}
+    for block, pieces in places.items():
+        try:
+            shared[block] = read(_whole(*block))
+        except ObjectLost:
+            shared[block] = _borrowed(pieces, borrow)
+    return shared
+
+
+def _borrowed(pieces: Sequence[tuple[str, int, Extent]], borrow: Borrow) -> bytes | None:
+    """Their block, with zeros for what was withdrawn."""
+    block = b""
+    for name, position, piece in pieces:
+        if (content := borrow(name, position, piece)) is None:
+            return None
+        block = block.ljust(piece.start % piece.run.block_bytes, b"\0") + content
+    return block
+
+
 def can_rescue(manifest: Manifest, paths_of: PathsOf) -> bool:
     """Whether a copy of a block with stranded bytes is sound, so that a new cut would free it."""
-    return any(_is_sound(path, each) for path, each in _stranded_copies(manifest, paths_of))
+    return any(is_sound(path, each) for path, each in _stranded_copies(manifest, paths_of))
 
 
 def zero_stranded(manifest: Manifest, paths_of: PathsOf) -> bool:
     """Says whether no copy has stranded bytes left."""
     is_clean = True
     for path, each in _stranded_copies(manifest, paths_of):
-        if _is_sound(path, each) is False:
+        if is_sound(path, each) is False:
             punch_holes(path, [(each.run.offset + each.start, each.end - each.start)])
         else:
             is_clean = False
@@ -123,10 +156,10 @@ def _stranded_copies(manifest: Manifest, paths_of: PathsOf) -> Iterator[tuple[Pa
                 yield path, each
 
 
-def _is_sound(path: Path, stranded: Extent) -> bool | None:
+def is_sound(path: Path, extent: Extent) -> bool | None:
     """Whether this copy of its block matches its checksum. None if the disk does not say, or if
     the file is short: it may be half restored."""
-    regions = stranded.run.regions_of(stranded.blocks)
+    regions = extent.run.regions_of(extent.blocks)
     content, checksum = (bytearray(size_bytes) for _, size_bytes in regions)
     try:
         with opened(path) as descriptor:
@@ -135,7 +168,7 @@ def _is_sound(path: Path, stranded: Extent) -> bool | None:
                     return None
     except OSError:
         return None
-    return not bad_blocks(stranded.run, stranded.blocks, memoryview(content), checksum)
+    return not bad_blocks(extent.run, extent.blocks, memoryview(content), checksum)
 
 
 def _whole(run: Run, block: int) -> Extent:
@@ -152,7 +185,7 @@ def spans_of(rows: Iterable[int], record_bytes: int) -> Spans:
     return spans
 
 
-def _split(extents: Sequence[Extent], spans: Spans) -> tuple[list[Extent], list[Extent]]:
+def split(extents: Sequence[Extent], spans: Spans) -> tuple[list[Extent], list[Extent]]:
     """The parts outside the spans, and those inside."""
     kept: list[Extent] = []
     taken: list[Extent] = []

@@ -159,6 +159,18 @@ class Files:
             if is_older and (old := read_manifest(path)):
                 yield path, old
 
+    def _losers_to(self, manifest: Manifest) -> list[Manifest]:
+        """The same import's other manifests that name a segment which this one does not."""
+        if manifest.description.owner is not None:
+            return []
+        paths = (path for path in self._all_but(set()) if path.suffix == ".manifest")
+        return [
+            each
+            for each in filter(None, map(read_manifest, paths))
+            if each.description.version == manifest.description.version
+            and each.segments.keys() - manifest.segments.keys()
+        ]
+
     def _is_half_made_deletion(self, mark: str, was_passed_over: bool) -> bool:
         """Older manifests go last, so nothing was answered from it while its folders have one."""
         marked = {each for each in self._directories if (each / mark).exists()}
