@@ -16,7 +16,7 @@ from farpoint.errors import ObjectLost
 from farpoint.site.catalogue import Embedded
 from farpoint.site.policy.steward import Steward
 from farpoint.site.store import _arrivals
-from farpoint.site.store._copies import key_of
+from farpoint.site.store._copies import Copies, key_of
 from farpoint.site.store._folder import deletion_name
 from tests.steward.helpers import back_up, restore
 from tests.steward.test_folders import OURS, is_whole, released_site, site_in, start
@@ -78,6 +78,31 @@ def test_a_half_made_deletion_is_dropped_though_its_disk(tmp_path, fault):
         flip_byte(next(directory.glob("*.manifest")))
     start(replace(config, stores=config.stores[1:]))
     assert is_whole(config)
+
+
+@pytest.mark.parametrize("change", ["erase", "withdraw", "delete"])
+def test_an_erasure_is_no_failed_write_though_the_catalogue_has_yet_to_hear(
+    tmp_path, monkeypatch, change
+):
+    store = start(config := site_in(tmp_path)).store
+    save = store.save("work", {"x": -OURS, "w": OURS + 0.5}, owner="ada")
+    if change == "erase":
+        store.erase(save, ["x"])
+    elif change == "withdraw":
+        store.withdraw("chest", store.describe("chest").version, [15])
+    else:
+        with monkeypatch.context() as patch:
+            patch.setattr(Copies, "_confirm", lambda *_: None)
+            store.delete("work", owner="ada")
+    config.stores[1].rename(away := tmp_path / "away")
+    Steward(config, for_switches=True).block("eve")
+    away.rename(config.stores[1])
+    store = start(config).store
+    assert torch.equal(store.open("chest").fields["x"], OURS[: 15 if change == "withdraw" else 16])
+    if change == "delete":
+        assert [each.name for each in store.list()] == ["chest"]
+    else:
+        assert torch.equal(store.open("work").fields["w"], OURS + 0.5)
 
 
 @pytest.mark.parametrize("is_listed_first", [False, True])

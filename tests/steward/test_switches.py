@@ -15,7 +15,8 @@ from farpoint.config import write_site_config
 from farpoint.errors import OperationFailed, SetupError
 from farpoint.site.policy import audit_chain
 from farpoint.site.policy.steward import Steward
-from tests.steward.helpers import config_in
+from farpoint.site.store import Scrubber
+from tests.steward.helpers import back_up, config_in, restore
 from tests.steward.test_folders import contents, is_whole, site_in, start
 from tests.steward.test_stopped_holders import in_a_process
 
@@ -154,3 +155,32 @@ def test_two_slow_moments_never_part_the_catalogue(tmp_path, order, second):
     Steward(config, for_switches=True).stop_releases(True)
     assert are_all_set(config) and is_whole(config)
     assert Steward(config).audit.verify().problem is None
+
+
+def revoke_past_a_slow_store(config):
+    start(config).grant("chest", "ada")
+    back_up([config.state], "old")
+    with failing(config.stores[0], "hangs"):
+        Steward(config, for_switches=True).revoke("chest", "ada")
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("is_finished_first", [False, True])
+def test_the_entry_of_one_that_passed_a_slow_store_is_not_lost_unseen(tmp_path, is_finished_first):
+    in_a_process(lambda: revoke_past_a_slow_store(site_in(tmp_path)))
+    config = config_in(tmp_path)
+    if is_finished_first:
+        in_a_process(lambda: Steward(config).acts.finish())
+    restore([config.state], ["old"])
+    (site := start(config)).acts.finish()
+    events = [entry.event for entry in site.audit.entries()]
+    assert events[-1] == ("loss" if is_finished_first else "revoke")
+
+
+@pytest.mark.timeout(60)
+def test_a_running_site_gives_a_slow_store_the_switch_that_passed_it(tmp_path):
+    (config := site_in(tmp_path)).stores.pop()
+    revoke_past_a_slow_store(config)
+    Scrubber(Steward(config).store, config.run_dir).rest(0.5)
+    restore([config.state], ["old"])
+    assert not Steward(config).grants.list()

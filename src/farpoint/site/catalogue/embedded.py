@@ -73,6 +73,8 @@ class Embedded:
         if for_switches:
             # Even resolving a path can hang.
             silent = stalls.silent([config.state.resolve(), *config.stores], _read_through)
+            for folder in silent:
+                _log.warning("%s does not answer, so its catalogue will be behind", folder)
             site = Folders(config, silent | Folders(config, silent).strangers_stores())
         else:
             site = Folders(config)
@@ -221,6 +223,13 @@ class Embedded:
             for folder in self._site.paths:
                 with contextlib.suppress(OSError):
                     self._site.stamp(folder)
+
+    def spread(self) -> None:
+        if notices := self._notices():
+            with self._current():
+                is_due = bool(self._laid_over(notices).changes)
+            if is_due:
+                self.update(lambda _: None)
 
     def _notices(self) -> list[Notice]:
         """Before the mirrors are read, since a notice goes only once they have its changes."""

@@ -95,6 +95,9 @@ class Catalogue(View, Protocol):
         It refuses if a copy cannot tell its age, since that one may be the newest.
         """
 
+    def spread(self) -> None:
+        """Give every copy the changes that overtook some. While there are none, it only reads."""
+
     def stopping(self) -> AbstractContextManager[None]:
         """Makes `is_stopping` true in every process, until the block or its own process ends.
 

@@ -137,8 +137,12 @@ class Acts:
         return True
 
     def _conclude(self, act: Act, is_logged: bool) -> None:
-        _try_all([*self._sequel(act), *([] if is_logged else [lambda: self._record(act)])])
-        self._intents.end(act)
+        # The intent stays until the catalogue counts the entry, whose loss nothing else would show.
+        with contextlib.suppress(Unread):
+            _try_all([*self._sequel(act), *([] if is_logged else [lambda: self._record(act)])])
+            if is_logged and act.event in _SWITCHES:
+                self._audit.anchor()
+            self._intents.end(act)
 
     def _sequel(self, act: Act) -> list[_Step]:
         name = act.dataset
@@ -210,7 +214,7 @@ class Acts:
                 size_bytes=act.size_bytes,
             )
         except Unread:
-            pass  # The entry is on disk, and the catalogue counts it with the next.
+            raise
         except OperationFailed as error:
             raise OperationFailed(f"it has taken effect, but is not logged: {error}") from error
 

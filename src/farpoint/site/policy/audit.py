@@ -131,6 +131,11 @@ class Audit:
         with self._chain.appending([kind.entry(size_bytes, count)]):
             pass
 
+    def anchor(self) -> None:
+        """Have the catalogue count every entry that the log has."""
+        with self._chain.appending([]):
+            pass
+
     def record_done(
         self, event: str, researcher: str, datasets: Sequence[str], size_bytes: int
     ) -> None:

@@ -341,6 +341,10 @@ class Copies(Files):
         entry = self.entry()
         if not (entry and entry.version) or any(each.generation == generation for each in attempts):
             return False
+        # An erasure or a deletion removes what it replaces before the entry hears of it.
+        found = (read_manifest(each / manifest_name(generation)) for each in self._directories)
+        if any(_only_erases(entry, each) for each in filter(None, found)) or not self.has_data():
+            return False
         return self._catalogue.went_on_without(change_name(self.key, generation))
 
     def _is_attested(self, generation: int) -> bool:
@@ -600,6 +604,11 @@ def _has_waited(path: Path, generation: int = 0) -> bool:
 
 def _is_of(entry: Entry, manifest: Manifest | None) -> bool:
     return manifest is not None and manifest.description.version == entry.version
+
+
+def _only_erases(entry: Entry, manifest: Manifest) -> bool:
+    records = manifest.description.records
+    return _is_of(entry, manifest) and records == entry.records.after(len(records.withdrawals))
 
 
 def _old_disks(entry: Entry) -> ObjectLost:

@@ -60,6 +60,8 @@ class Scrubber:
             # A disk that fails is reported to those who need it.
             with contextlib.suppress(OSError, FarpointError):
                 self._arrivals.look()
+            with contextlib.suppress(OSError, FarpointError):
+                self._store.spread_catalogue()
             time.sleep(min(left_s, _SWEEP_S))
 
     def steps(self) -> Iterator[float]:

@@ -350,6 +350,10 @@ class Store:
                 if folder.has_incoming():
                     folder.sweep_incoming()
 
+    def spread_catalogue(self) -> None:
+        """Give a folder the switches that passed it while it did not answer."""
+        self._disks.catalogue.spread()
+
     def fingerprints(self) -> dict[str, int]:
         """By each dataset's key, a number that changes with its files."""
         return {
