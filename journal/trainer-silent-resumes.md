@@ -11,3 +11,18 @@ The author found these while reading. Each was then reproduced by a test in `tes
 
 A fifth suspicion was that a fresh run deletes `PATH.models` when only the checkpoint was moved away. 19d5153 had removed that deletion, and 0.2.0 has no such folder.
 `test_a_fresh_run_leaves_the_models_of_a_checkpoint_that_was_moved`, in `tests/training/test_resuming.py`, now covers it.
+
+Six routes of editing, before or after the fit and after one or two epochs, gave the same outcome here as in 0.2.0 in all 24 cases. The edit was lost only if it followed the
+first epoch's fit. Otherwise the saved steps differed, and resuming raised.
+
+## What a tester of the Trainer then found
+
+The tests of the fixes are in `tests/training/test_scripts.py`. What is open has an expected failure.
+
+| Script | Cause | Outcome |
+|---|---|---|
+| `trainer2-wrapped_optimizer_now_raises` | `Timeline.roots` read tables of hooks that only `Optimizer.__init__` makes | Fixed. They may be absent |
+| `trainer2-changed_metric_gets_the_old_answer` | `values` had stopped counting as a loop over a dict, because of `topk(...).values` | Fixed. A call of it counts. A loop over the keys, in a metric that also spells one, stays open |
+| `trainer2-edit_after_fit_still_lost` | The loop and `loss` had two names for one dict. A script of stages has no loop | Containers are now matched by identity, so a loop that only reads one is refused too. Stages stay open |
+| `trainer2-loop_that_edits_nothing_is_refused` | Naming a variable counts as editing it | Open, and 0.2.0 resumed it. Counting only stores would miss edits that calls make |
+| `trainer2-reset_left_out_while_catching_up_now_raises` | Resets are always compared | Open, and 0.2.0 resumed it. Excusing it would give an ablation the first run. The manual says so |

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import types
 
 import pytest
 import torch
@@ -108,3 +109,71 @@ def test_a_loop_that_begins_at_its_step_keeps_an_edit_of_the_environment(
 
     script(1, "run")
     assert_own_or_refused(script, 2)
+
+
+@silent("means to edit are sought only in loops")
+def test_a_script_that_skips_a_stage_keeps_the_edit_after_it(make_trainer, tmp_path):
+    def script(steps, name):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        if trainer.step < 2:
+            trainer.fit(2)
+            for each in optimizers:
+                each.param_groups[0]["lr"] = 0.001
+        trainer.fit(steps)
+        return trainer.losses
+
+    script(2, "run")
+    assert_own_or_refused(script, 4)
+
+
+@silent("only the entries whose keys it spells are compared")
+def test_a_metric_that_loops_over_keys_gets_its_own_answer(make_trainer, tmp_path):
+    def script(table, name):
+        def metric(model, batch):
+            return one_machine.loss(model, batch) * table["a"] / sum(table[x] for x in table)
+
+        trainer = make_trainer(checkpoint=tmp_path / name)
+        return [trainer.fit(steps) or trainer.evaluate(metric) for steps in (2, 4)]
+
+    script({"a": 1, "b": 1}, "run")
+    assert_own_or_refused(script, {"a": 1, "b": 3})
+
+
+@pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="naming a variable counts as an edit")
+@pytest.mark.parametrize("use", ["reads", "evaluates"])
+def test_a_loop_that_begins_at_its_step_and_only_reads_resumes(make_trainer, tmp_path, use):
+    def weighted(model, batch):
+        return one_machine.loss(model, batch) * config.weight
+
+    def reads(trainer):
+        return config.weight
+
+    def evaluates(trainer):
+        return trainer.evaluate(weighted)
+
+    def script(epochs, name):
+        trainer = make_trainer(loss=weighted, checkpoint=tmp_path / name)
+        for epoch in range(trainer.step // 2, epochs):
+            trainer.fit(2 * epoch + 2)
+            look(trainer)
+        return trainer.losses
+
+    config, look = types.SimpleNamespace(weight=0.5), reads if use == "reads" else evaluates
+    script(1, "run")
+    assert script(2, "run") == script(2, "whole")
+
+
+@pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="it looks like an ablation")
+def test_a_reset_may_be_left_out_while_catching_up(make_trainer, tmp_path):
+    def script(steps, name):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        trainer.fit(2)
+        for each in () if trainer.is_catching_up else optimizers:
+            each.state.clear()
+        trainer.fit(steps)
+        return trainer.losses
+
+    script(4, "run")
+    assert script(6, "run") == script(6, "whole")

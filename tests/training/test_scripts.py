@@ -276,3 +276,56 @@ def test_a_metric_with_a_cache_and_a_configuration_resumes(make_trainer, tmp_pat
         return [trainer.fit(steps) or trainer.evaluate(metric) for steps in (1, 2, 3)]
 
     assert script({"top": 1, "id": 1}) == script({"top": 1, "id": 2})
+
+
+@pytest.mark.parametrize("make", [lambda: {0: 1.0}, lambda: [1.0], lambda: torch.ones(1)])
+def test_a_loop_that_edits_under_another_name_is_refused(make_trainer, tmp_path, make):
+    def weighted(model, batch, given):
+        return loss(model, batch) * float(given[0])
+
+    def script(epochs):
+        own = functools.partial(weighted, given=(weights := make()))
+        trainer = make_trainer(loss=own, checkpoint=tmp_path / "run")
+        for epoch in range(trainer.step // 2, epochs):
+            trainer.fit(2 * epoch + 2)
+            weights[0] *= 0.5
+
+    script(1)
+    with pytest.raises(fp.SetupError, match="an edit could be lost"):
+        script(2)
+
+
+def test_a_metric_that_sums_other_values_gets_no_saved_answer(make_trainer, tmp_path):
+    def script(table):
+        trainer = make_trainer(checkpoint=tmp_path / "run")
+        trainer.fit(2)
+        trainer.evaluate(lambda *given: loss(*given) * table["a"] / sum(table.values()))
+        trainer.fit(4)
+
+    script({"a": 1, "b": 1})
+    script({"a": 1, "b": 1})
+    with pytest.raises(fp.SetupError, match="evaluate was called at step 2"):
+        script({"a": 1, "b": 3})
+
+
+class Wrapper(torch.optim.Optimizer):
+    """It does not call `Optimizer.__init__`."""
+
+    def __init__(self, model):
+        self.inner = one_machine.adamw(model)
+        self.step, self.zero_grad = self.inner.step, self.inner.zero_grad
+        self.state_dict, self.load_state_dict = self.inner.state_dict, self.inner.load_state_dict
+
+    param_groups = property(lambda self: self.inner.param_groups)
+    state = property(lambda self: self.inner.state)
+    defaults = property(lambda self: self.inner.defaults)
+
+
+def test_an_optimizer_without_tables_of_hooks_trains_and_resumes(make_trainer, tmp_path):
+    def wrapped(model):
+        return Wrapper(model)
+
+    for steps in (2, 4):
+        (resumed := make_trainer(optimizer=wrapped, checkpoint=tmp_path / "run")).fit(steps)
+    (unbroken := make_trainer(optimizer=wrapped)).fit(4)
+    assert resumed.losses == unbroken.losses

@@ -5,7 +5,9 @@ see everything, so resuming also compares the operations of every step.
 """
 
 import contextlib
+import dis
 import enum
+import itertools
 import sys
 import types
 from collections.abc import Callable, Mapping
@@ -78,16 +80,28 @@ class Fingerprint:
 
 def _with_walked_dicts(roots: Mapping[str, Any]) -> Callable[[Any], list[Edge]]:
     """All entries of a dict count if the code may loop over it, or spells none of its keys."""
-    mentioned = mentioned_by(reachable(roots))
+    mentioned = mentioned_by(found := reachable(roots))
+    codes = (each.value.__code__ for each in found if is_own_function(each.value))
+    may_loop = "items" in mentioned or ("values" in mentioned and any(map(_calls_values, codes)))
 
     def edges_of(value: Any) -> list[Edge]:
         own = [] if is_plain(value) else list(edges(value))
-        is_spelt = any(key in mentioned for _, _, key in own) and "items" not in mentioned
+        is_spelt = any(key in mentioned for _, _, key in own) and not may_loop
         if isinstance(value, dict) and not is_spelt:
             return [(step, child, None) for step, child, _ in own]
         return own
 
     return edges_of
+
+
+def _calls_values(code: types.CodeType) -> bool:
+    """As on a dict. The `values` of what `topk` or `max` gives is not called."""
+    steps = (each for each in dis.get_instructions(code) if each.opname != "PUSH_NULL")
+    inner = (each for each in code.co_consts if isinstance(each, types.CodeType))
+    return any(map(_calls_values, inner)) or any(
+        first.argval == "values" and "CALL" in second.opname and not second.arg
+        for first, second in itertools.pairwise(steps)
+    )
 
 
 def _described(found: Mapping[str, Any]) -> dict[str, str]:

@@ -11,12 +11,17 @@ import sys
 import types
 from collections.abc import Iterator
 
+import numpy as np
+from torch import Tensor
+
 from farpoint.training.reachable import is_own_function, names_in, reachable
 from farpoint.training.timeline import Timeline
 from farpoint.training.untouched import found_from
 
 Places = dict[tuple[int, types.CodeType], int]
 """For each frame, the instruction that it is at."""
+_CONTAINERS = (dict, list, set, np.ndarray, Tensor)
+"""Their entries can be edited under any name, unlike attributes."""
 
 
 def places() -> Places:
@@ -25,8 +30,9 @@ def places() -> Places:
 
 def means_to_edit(timeline: Timeline, made_at: Places) -> str | None:
     """What a loop around this `fit`, and not around the making of its Trainer, could edit."""
-    loops = [names for frame in _frames() if (names := _names_in_loops(frame, made_at))]
-    if not loops:
+    loops = [_used_in_loops(frame, made_at) for frame in _frames()]
+    named = {name for names, _ in loops for name in names}
+    if not named:
         return None
     recipe, members = timeline.recipe, timeline.members.values()
     learners = [each.learner for each in members]
@@ -37,13 +43,14 @@ def means_to_edit(timeline: Timeline, made_at: Places) -> str | None:
     own += [tensor for each in learners for tensor in each.model.parameters()]
     makers = {"optimizer": recipe.optimizer, "outer_optimizer": recipe.settings.outer_optimizer}
     roots = {"loss": recipe.loss, "scheduler": recipe.scheduler, "model": recipe.model}
-    ids, named = set(map(id, own)), set().union(*loops)
+    ids, held = set(map(id, own)), {id(each) for _, containers in loops for each in containers}
     for path, value, _ in found_from(makers | roots):
         if id(value) in ids:
             return path
     for path, value, _ in reachable(roots):
         is_code = isinstance(value, type | types.ModuleType) or inspect.isroutine(value)
-        if "." in path and path.rpartition(".")[2].partition("[")[0] in named and not is_code:
+        is_named = "." in path and path.rpartition(".")[2].partition("[")[0] in named
+        if id(value) in held or (is_named and not is_code):
             return path
     return None
 
@@ -56,8 +63,8 @@ def _frames() -> Iterator[types.FrameType]:
         frame = frame.f_back
 
 
-def _names_in_loops(frame: types.FrameType, made_at: Places) -> set[str]:
-    """Of those that the frame is in, and of the researcher's functions that they name."""
+def _used_in_loops(frame: types.FrameType, made_at: Places) -> tuple[set[str], list[object]]:
+    """The names and containers of those that the frame is in, and of functions that they name."""
     code, before = list(dis.get_instructions(frame.f_code)), made_at.get((id(frame), frame.f_code))
     spans = [range(x.argval, x.offset + 1) for x in code if "JUMP_BACKWARD" in x.opname]
     spans = [each for each in spans if frame.f_lasti in each and before not in each]
@@ -67,4 +74,5 @@ def _names_in_loops(frame: types.FrameType, made_at: Places) -> set[str]:
     scope = frame.f_globals | dict(frame.f_locals) if names else {}
     found = reachable({name: scope[name] for name in names if name in scope})
     codes = [each.value.__code__ for each in found if is_own_function(each.value)]
-    return names.union(*map(names_in, codes), *(each.co_freevars for each in codes))
+    names.update(*map(names_in, codes), *(each.co_freevars for each in codes))
+    return names, [each.value for each in found if isinstance(each.value, _CONTAINERS)]

@@ -104,8 +104,10 @@ class Timeline:
     def roots(self) -> dict[str, Any]:
         """What leads to the variables that steps use."""
         models = {f"model at {name}": each.learner.model for name, each in self.members.items()}
+        # An optimizer that wraps another often skips `Optimizer.__init__`, which makes these.
+        kinds = "_optimizer_step_pre_hooks", "_optimizer_step_post_hooks"
         hooks = {
-            f"hooks at {name}": [own._optimizer_step_pre_hooks, own._optimizer_step_post_hooks]
+            f"hooks at {name}": [getattr(own, kind, None) for kind in kinds]
             for name, member in self.members.items()
             for own in [member.learner.optimizer]
         }
