@@ -142,3 +142,26 @@ def test_the_trainer_keeps_a_rare_row_that_it_packs_with_other_gradients(
     assert trained("packed-even", EVEN)[0].weight.any()
     with pytest.raises(ReleaseRefused):
         trained("packed-rare", RARE)
+
+
+REBUILT = {
+    "stack": lambda codes: torch.stack(codes.unbind(1), 1),
+    "cat": lambda codes: torch.cat(codes.chunk(2)),
+    "abs": torch.abs,
+}
+
+
+@pytest.mark.parametrize("how", REBUILT)
+def test_a_batch_that_is_rebuilt_keeps_the_count_of_each_column(ward, how):
+    def gradient_for(groups):
+        codes = torch.stack([classes_of(ward, AGES), classes_of(ward, groups)], 1)
+        return gradient(ward, REBUILT[how](codes[:32].clone())[:, 1], ward.data["x"][:32])
+
+    assert_only_common_classes_leave(gradient_for)
+
+
+def test_a_loss_stays_if_scatter_has_marked_all_targets_but_one_as_ignored(ward):
+    targets = ward.data["y"][:32].scatter(0, ward.put(torch.arange(1, 32)), -100)
+    loss = F.cross_entropy(ward.data["x"][:32], targets)
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(loss)

@@ -7,6 +7,8 @@ from torch.nn import functional as F
 
 import farpoint as fp
 from farpoint.errors import ReleaseRefused
+from tests.gate.test_any_spelling import classes_of
+from tests.gate.test_groups_and_extremes import RARE
 from tests.gate.wards import RECORDS, PlainWard
 
 # In the first batch one series is much longer than the others. Later batches have many such.
@@ -89,3 +91,59 @@ def test_a_model_may_compute_with_the_means_of_sparse_units(ward, loss, size, wr
     for rows in torch.arange(RECORDS).repeat(4).split(size)[:24]:
         step(ward.put(rows))
     assert ward.fetch(layer.weight).any()
+
+
+def centred_in_a_buffer(series, is_seen, mean):
+    buffer = series.clone()
+    buffer[:] -= mean
+    return buffer.mean(0)
+
+
+USES = {
+    "imputation": lambda series, is_seen, mean: torch.where(is_seen, series, mean).mean(0),
+    "imputation, then a total": lambda series, is_seen, mean: sum(
+        part.sum(0) for part in (torch.where(is_seen, series, mean) * 2).split(32)
+    ),
+    "centring others": lambda series, is_seen, mean: (series[48:] - mean).mean(0),
+    "centring in place": centred_in_a_buffer,
+    "a used buffer": lambda series, is_seen, mean: series[0].clone().copy_(mean),
+}
+
+
+@pytest.mark.parametrize("wrap", [lambda step: step, fp.plan], ids=["op by op", "plan"])
+@pytest.mark.parametrize("use", USES)
+def test_a_mean_that_shows_one_patient_stays_after_it_has_met_records(ward, use, wrap):
+    @wrap
+    def used(is_seen):
+        series = ward.data["series"] * is_seen
+        return USES[use](series, is_seen, series.sum(0) / is_seen.sum(0).clamp(min=1))
+
+    def result_for(lengths):
+        is_seen = ward.put(torch.arange(6) < lengths[:, None])[..., None].repeat(1, 1, 8)
+        return [used(is_seen) for _ in range(3)][-1]
+
+    assert ward.fetch(result_for(LENGTHS)).any()
+    result = result_for(torch.where(RARE == 3, 6, 2))
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(result)
+
+
+def test_a_group_of_one_stays_beside_a_dwarfed_sum_with_other_small_groups(ward):
+    x, classes = ward.data["x"], classes_of(ward, RARE)
+    hard = F.one_hot(classes, 4).float().T @ x
+    soft = (F.one_hot(3 - classes, 4).float() * 100).softmax(1).T @ x
+    assert ward.fetch(hard + soft).any()
+    for total in (hard + 1e-6 * soft, hard.add(soft, alpha=1e-6), hard.lerp(soft, 0.0)):
+        with pytest.raises(ReleaseRefused):
+            ward.fetch(total)
+
+
+@pytest.mark.parametrize("total", TOTALS)
+def test_a_total_stays_if_a_batch_shows_two_patients_along_different_axes(ward, total):
+    is_kept = torch.ones(RECORDS, 12, 6)
+    is_kept[:, :, 4:], is_kept[9, :, 4:] = 0, 1
+    is_kept[:5, 4:], is_kept[6:32, 4:] = 0, 0
+    series = ward.data["series"].repeat(1, 2, 1)[..., :6] * ward.put(is_kept)
+    result = TOTALS[total](series.split(32))
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(result)

@@ -205,47 +205,23 @@ def padded(ward, lengths):
     return field(ward, torch.ones(RECORDS, 6, 16).cumsum(0).sqrt() * is_seen), field(ward, is_seen)
 
 
-def fitted_to(mean):
-    template = nn.Parameter(torch.zeros(6, 16))
-    F.mse_loss(template, mean).backward()
-    return template.grad
-
-
-USES = {
-    "imputation": lambda series, is_seen, mean: torch.where(is_seen, series, mean).mean(0),
-    "centring others": lambda series, is_seen, mean: (series[48:] - mean).mean(0),
-    "a fitted template": lambda series, is_seen, mean: fitted_to(mean),
-    "a used buffer": lambda series, is_seen, mean: series[0].clone().copy_(mean),
-}
-
-
-@pytest.mark.parametrize("use", USES)
-def test_a_mean_that_shows_one_patient_stays_after_it_has_met_records(use):
+def test_a_parameter_stays_if_it_is_fitted_to_a_mean_that_shows_one_patient():
     with LocalWard() as ward:
         series, is_seen = padded(ward, torch.where(RARE == 3, 6, 2))
-        mean = series.sum(0) / is_seen.sum(0).clamp(min=1)
-        assert not ward.may_leave(USES[use](series, is_seen, mean))
+        template = nn.Parameter(torch.zeros(6, 16))
+        F.mse_loss(template, series.sum(0) / is_seen.sum(0).clamp(min=1)).backward()
+        assert not ward.may_leave(template.grad)
 
 
-def test_a_group_of_one_stays_beside_a_dwarfed_sum_with_other_small_groups():
-    with LocalWard() as ward:
-        x, classes = ward.data["x"], field(ward, RARE.clone())
-        hard = F.one_hot(classes, 4).float().T @ x
-        soft = (F.one_hot(3 - classes, 4).float() * 100).softmax(1).T @ x
-        assert not ward.may_leave(hard + 1e-6 * soft)
-
-
-def test_a_total_stays_if_a_batch_shows_two_patients_along_different_axes():
-    with LocalWard() as ward:
-        values = torch.ones(RECORDS, 12, 6)
-        values[:, :, 4:], values[9, :, 4:] = 0, 1
-        values[:5, 4:], values[6:32, 4:] = 0, 0
-        series = field(ward, values * torch.arange(1, RECORDS + 1)[:, None, None])
-        assert not ward.may_leave(sum(part.sum(0) for part in series.split(32)))
+def test_a_mean_of_imputed_series_stays_if_a_layer_has_mixed_their_values():
+    torch.manual_seed(0)
+    with LocalWard() as ward, torch.no_grad():
+        series, is_seen = padded(ward, torch.where(RARE == 3, 6, 2))
+        imputed = torch.where(is_seen, series, series.sum(0) / is_seen.sum(0).clamp(min=1))
+        assert not ward.may_leave(nn.Linear(16, 16)(imputed).mean(0))
 
 
 IGNORING = {
-    "scatter": lambda y: y.scatter(0, torch.arange(1, 32), -100),
     "cat": lambda y: torch.cat([y[:1], torch.full((31,), -100)]),
     "pad": lambda y: F.pad(y[:1], (0, 31), value=-100),
 }
@@ -288,7 +264,7 @@ def test_a_rare_row_stays_if_the_trainer_averages_in_eight_bits():
 COMMON = {
     "remainder": lambda ages, stages: ages % 4,
     "cast": lambda ages, stages: (ages * 0.055).long(),
-    "stacked": lambda ages, stages: torch.stack([ages, stages], 1)[:, 1],
+    "transposed": lambda ages, stages: torch.stack([ages, stages], 1).T.contiguous()[1],
 }
 
 
@@ -320,3 +296,13 @@ def test_a_total_leaves_however_other_batches_have_filled_it(total):
     with LocalWard() as ward:
         series, _ = padded(ward, LENGTHS)
         assert ward.may_leave(TOTALS[total](series.split(32)))
+
+
+def test_a_running_variance_of_sparse_units_leaves_after_many_batches():
+    torch.manual_seed(0)
+    with LocalWard() as ward, torch.no_grad():
+        layer, variance = nn.Linear(16, 32), torch.ones(32)
+        for rows in torch.cat([torch.randperm(RECORDS) for _ in range(8)]).split(16):
+            hidden = (layer(ward.data["x"][rows]) - 0.8).relu()
+            variance.lerp_((hidden - hidden.mean(0)).square().mean(0), 0.1)
+        assert ward.may_leave(variance)

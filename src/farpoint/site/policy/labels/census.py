@@ -43,11 +43,11 @@ _LISTED_MAX = 1024
 _CLASSES_MAX = 1 << 17
 """The same with more classes than this."""
 _TAKEN_MAX = 256
-_MIXING = (PRODUCTS - {"mul"}) | allow_list.LAYERS | allow_list.LOSSES
+MIXING = (PRODUCTS - {"mul"}) | allow_list.LAYERS | allow_list.LOSSES
 _LOOKUPS = frozenset({"index", "_unsafe_index", "index_select", "gather", "embedding"})
 _SPREADING = _LOOKUPS | {"scatter", "index_put", "_index_put_impl", "eq", "ne"}
 """These can make classes one-hot."""
-_BY_ELEMENT = frozenset({"_to_copy", "clone", "add", "sub", "mul", "remainder"})
+_BY_ELEMENT = frozenset({"_to_copy", "clone", "abs", "add", "sub", "mul", "remainder"})
 _MERGING = frozenset(
     {"div", "floor_divide", "floor", "ceil", "round", "trunc", "sign", "lt", "le", "gt", "ge"}
     | {"clamp", "clamp_min", "clamp_max", "minimum", "maximum", "where", "masked_fill"}
@@ -55,7 +55,7 @@ _MERGING = frozenset(
 )
 """These may make a common class of rare ones, such as a band of ages, so the count is void."""
 _PLAIN = frozenset(
-    {"_to_copy", "clone", "repeat", "scatter", "add", "sub", "div", "floor_divide", "remainder"}
+    {"_to_copy", "clone", "repeat", "add", "sub", "div", "floor_divide", "remainder"}
     | {"clamp", "clamp_min", "clamp_max"}
 )
 """With no other operand that varies, these are not how code marks a target as ignored."""
@@ -171,7 +171,7 @@ def carried(call: RuleCall, value: Value, layout: Layout, old: Form | None = Non
 
     `old` is the storage's form if the result is written into one."""
     form = value.form.but(rare=frozenset(), columns=(), apart=frozenset(), is_counted=False)
-    if not value.rows or form.role is Role.WEIGHTS or call.family in _MIXING:
+    if not value.rows or form.role is Role.WEIGHTS or call.family in MIXING:
         return Value(form, value.rows)
     views = call.tensors()
     is_lookup = call.family in _LOOKUPS
@@ -187,24 +187,38 @@ def carried(call: RuleCall, value: Value, layout: Layout, old: Form | None = Non
         apart += [view.form.rare for view in held if _has_one_class(view)]
     if any(_picks_patients(call, view, form) for view in views):
         apart.append(EVERY)
-    varying = [view for view in views if view.rows or (view.varying and call.family != "scatter")]
+    varying = [view for view in views if view.rows or view.varying]
     is_plain = call.family in _PLAIN or is_lookup
     is_counted = is_plain and len(varying) == 1 and varying[0].form.is_counted
     form = form.but(apart=united(apart), is_counted=is_counted and not (old and old.datasets))
     is_recoded = is_lookup and not is_batch and "float" not in layout.dtype
     if call.family in _MERGING or is_recoded:
         return Value(form, value.rows)
-    columns = held[0].form.columns if len(held) == 1 else ()
+    columns = _columns(call, held)
     if is_batch and columns and not _takes_rows(call):
         # Which columns the index takes is not known, so only what is rare in them all is.
         shared = [each for each in columns if each != EVERY] or [EVERY]
         return Value(form.but(rare=frozenset.intersection(*shared)), value.rows)
     is_table = layout == Layout.contiguous(layout.dtype, (*layout.shape[:-1], len(columns)))
-    is_kept = is_table and (is_batch or call.family in _BY_ELEMENT)
+    is_kept = is_table and (is_batch or call.family in _BY_ELEMENT | {"cat", "stack"})
     if old and old.datasets and old.columns != columns:
         columns, is_kept = old.columns, old.rare == united([each.rare for each in forms])
     form = form.but(rare=united([each.rare for each in forms]), columns=columns if is_kept else ())
     return Value(form, value.rows)
+
+
+def _columns(call: RuleCall, held: list[View]) -> tuple[frozenset[int], ...]:
+    """The rare records of each of the result's columns, if its operands have them apart."""
+    if call.family not in ("cat", "stack"):
+        return held[0].form.columns if len(held) == 1 else ()
+    parts: list[View] = call["tensors"]
+    if len(call.shape) != 2 or not any(part.form.rare for part in parts):
+        return ()
+    is_beside = call.arguments.get("dim", 0) in (1, -1)
+    if call.family == "stack":
+        return tuple(part.form.rare for part in parts) if is_beside else ()
+    is_alike = not is_beside and len({part.form.columns for part in parts}) == 1
+    return parts[0].form.columns if is_alike else ()
 
 
 def _takes_rows(call: RuleCall) -> bool:

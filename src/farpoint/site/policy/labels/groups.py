@@ -238,7 +238,7 @@ def added(call: RuleCall, views: Sequence[View]) -> View | None:
     terms = [v for v in views if v.form.sources and (v.rows or not v.form.is_empty)]
     short = [view for view in terms if view.factors]
     is_fit = all(view.form.by_group and view.shape == call.shape for view in terms)
-    is_fit = is_fit and not any(view.form.blended for view in terms)
+    is_fit = is_fit and not any(view.form.blended or view.form.summed_over for view in terms)
     if not (terms and is_fit) or any(view.factors != short[0].factors for view in short):
         return None
     if not short:

@@ -113,6 +113,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     """A sum in which no record shows, so it hides nothing that is added to it."""
     summed_over: int = 0
     """The records of a sum that has an axis only because some of its elements rest on too few."""
+    repeats_sum: bool = False
+    """Such a sum has gone into every row, as in imputation, so adding the rows does not hide it."""
     rare: frozenset[int] = frozenset()
     """The records whose class in this value too few of the dataset share."""
     columns: tuple[frozenset[int], ...] = ()

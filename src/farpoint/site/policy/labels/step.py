@@ -8,6 +8,7 @@ from typing import Any
 from farpoint.site.kernels.kernels import Kernel
 from farpoint.site.policy.labels import arithmetic, census, table, uneven
 from farpoint.site.policy.labels.call import RuleCall
+from farpoint.site.policy.labels.label import Form
 from farpoint.site.policy.labels.trace import Ref, Trace, Value
 from farpoint.site.policy.labels.view import Shape, View, read
 from farpoint.site.policy.labels.write import Destination, write
@@ -97,7 +98,7 @@ class TracedStep:
                 _unruled(call, layout.shape) if layout else results[0] for layout in returned
             ]
         return [
-            census.carried(call, write(call, Destination.fresh(layout), result), layout)
+            _written(call, Destination.fresh(layout), result)
             for layout, result in zip(returned, results, strict=True)
             if layout is not None
         ]
@@ -111,7 +112,11 @@ class TracedStep:
         to = Destination(storage.value, storage.size_bytes, self.offsets[index], layout)
         if view.factors and view.shape != layout.shape:
             view = _unruled(call, layout.shape)
-        storage.value = census.carried(call, write(call, to, view), layout, to.old.form)
+        storage.value = _written(call, to, view, to.old.form)
+
+
+def _written(call: RuleCall, to: Destination, view: View, old: Form | None = None) -> Value:
+    return uneven.carried(call, census.carried(call, write(call, to, view), to.layout, old))
 
 
 def _as_sums(item: object) -> object:

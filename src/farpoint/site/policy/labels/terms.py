@@ -23,7 +23,7 @@ from farpoint.site.policy.labels.geometry import Factor
 from farpoint.site.policy.labels.label import EVERY, Kind, Role
 from farpoint.site.policy.labels.masks import CAUSE, IMAGE_ELEMENTS_MIN, Operands
 from farpoint.site.policy.labels.uneven import DWARFED
-from farpoint.site.policy.labels.view import Shape, View
+from farpoint.site.policy.labels.view import Shape, View, scattered
 
 _TERMS_MAX = 1 << 22
 """Beyond this many, evenly spaced elements of the result stand for all of them."""
@@ -55,9 +55,11 @@ class _Finding(NamedTuple):
     verdict: _Verdict
     axis: int = 0
     rows: "rows.Rows | None" = None
+    has_one_axis: bool = True
+    """Whether filling the groups along that axis would hide every exposed record."""
 
 
-_outline = operator.itemgetter(0, 1)
+_outline = operator.attrgetter("verdict", "axis", "has_one_axis")
 _rows = operator.attrgetter("rows")
 
 
@@ -79,16 +81,18 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
     values = [call.values(view.operand) for view in places]
     facts = (lead.rows, whole.form.min_records, result.shape, tuple(places.values()))
     found = trace.compute(_find, *facts, *values)
-    verdict, axis = trace.ask(_outline, found)
+    verdict, axis, has_one_axis = trace.ask(_outline, found)
+    repeats_sum = any(view.form.repeats_sum for view in views)
     if verdict is _Verdict.HIDDEN:
-        return result
+        return _still_uneven(call, whole, result) if repeats_sum else result
     if verdict is _Verdict.EMPTY:
         return result.with_form(is_empty=True)
     shown = trace.compute(rows.holding, trace.compute(_rows, found), whole.rows)
     support = trace.ask(groups.support_up_to, shown, whole.form)
     if verdict is _Verdict.GROUPED:
         cause = f"{call.name}, in which some elements rest on too few records,"
-        may_fill = not trace.ask(groups.are_full, shown, whole.form.min_records)
+        is_full = trace.ask(groups.are_full, shown, whole.form.min_records)
+        may_fill = has_one_axis and not (is_full or repeats_sum)
         form = whole.form.but(support=support, cause=cause, blended=False, by_group=may_fill)
         factor = Factor(axis, 1, result.shape[axis])
         form = form.but(role=Role.SUMMARY, summed_over=result.form.records or result.form.support)
@@ -98,6 +102,16 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
     cause = f"{CAUSE} the terms of {call.name} keeps too few records"
     few = whole.with_form(support=support, cause=cause).but(rows=shown, operand=-1)
     return summed(call, [few], result.shape)
+
+
+def _still_uneven(call: RuleCall, whole: View, result: View) -> View:
+    """A sum whose terms all hold an uneven sum. No other batch can fill it."""
+    cause = f"{call.name}, whose terms hold a sum in which some elements rest on too few records,"
+    count = result.form.records or result.form.support
+    form = whole.form.but(cause=cause, blended=False, role=Role.SUMMARY, summed_over=count)
+    longest = result.shape.index(max(result.shape))
+    view = View(form, result.shape, result.rows or whole.rows)
+    return scattered(call.trace, view, [longest], call.name)
 
 
 def _places(operands: Operands, axes: Axes, lead: View) -> dict[View, _Axes]:
@@ -246,11 +260,14 @@ def _by_record(source: rows.Rows, by_row: Tensor, needed: int) -> tuple[Sequence
     return records.tolist(), shown.index_put_((places,), by_row[positions], accumulate=True)
 
 
-def _exposed(shown: Tensor, needed: int, are_counts: bool) -> int | None:
-    """The row of an exposed record, in a matrix of records by elements.
+def _enough(records: int, needed: int) -> int:
+    """Half of a batch is enough to hide among, or a ReLU's zeros would expose small batches."""
+    return min(needed, -(-records // 2))
 
-    Half of a batch is enough to hide among, or a ReLU's zeros would expose small batches."""
-    enough = min(needed, -(-len(shown) // 2))
+
+def _exposed(shown: Tensor, needed: int, are_counts: bool) -> int | None:
+    """The row of an exposed record, in a matrix of records by elements."""
+    enough = _enough(len(shown), needed)
     counts = pieces.counts(shown, 0)
     thin = shown[:, counts < enough]
     parts = (shown[:, counts == 1], thin, shown)
@@ -297,7 +314,11 @@ def _grouped(
         tuple(sorted(records[row] for row in line.nonzero()[:needed, 0].tolist()))
         for line in lines[axis].unbind(1)
     )
-    return _Finding(_Verdict.GROUPED, axis, rows.exactly(rows.Rows(members), shape[axis]))
+    is_filled = pieces.counts(lines[axis], 0) >= _enough(len(records), needed)
+    rest = shown.movedim(axis + 1, 1)[:, is_filled].flatten(1)
+    has_one_axis = len(records) < needed or not rest.numel() or _exposed(rest, needed, True) is None
+    found = rows.exactly(rows.Rows(members), shape[axis])
+    return _Finding(_Verdict.GROUPED, axis, found, has_one_axis)
 
 
 def rare_axis(call: RuleCall, operands: Operands, axes: Axes, result: View) -> int | None:

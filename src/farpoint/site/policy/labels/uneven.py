@@ -3,15 +3,17 @@
 It may not leave as it is. But other batches may fill it, and a model may compute with it.
 """
 
+import operator
 from collections.abc import Sequence
 
 import torch
 from torch import Tensor
 
-from farpoint.site.policy.labels import groups, pieces, rows
+from farpoint.site.policy.labels import census, groups, pieces, rows
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.label import Kind, Role
-from farpoint.site.policy.labels.trace import Ref
+from farpoint.site.policy.labels.pooling import TRAINING
+from farpoint.site.policy.labels.trace import Ref, Value
 from farpoint.site.policy.labels.view import View, derived
 
 ADDING = ("add", "lerp")
@@ -25,9 +27,20 @@ def is_uneven(view: View) -> bool:
 
 def are_features(call: RuleCall) -> bool:
     """Whether such a sum meets a gradient or records, which have to be summed again to leave."""
-    views = call.tensors()
+    views = _inputs(call)
     lead = next(filter(is_uneven, views), None)
     return lead is not None and any(_is_individual(call, view, lead) for view in views)
+
+
+def _inputs(call: RuleCall) -> list[View]:
+    return call.tensors("self") if call.family in ("copy", "fill") else call.tensors()
+
+
+def carried(call: RuleCall, value: Value) -> Value:
+    """A result's label, which remembers such a sum in its rows until a layer mixes the elements."""
+    is_kept = value.rows and value.form.role not in TRAINING and call.family not in census.MIXING
+    repeats_sum = bool(is_kept) and any(view.form.repeats_sum for view in call.tensors())
+    return Value(value.form.but(repeats_sum=repeats_sum), value.rows)
 
 
 def _is_individual(call: RuleCall, view: View, lead: View) -> bool:
@@ -45,8 +58,9 @@ def as_sum(view: View) -> View:
         return view
     count = view.form.summed_over
     if count < view.form.min_records:
-        return view.with_form(by_group=False, summed_over=0).without_axis(view.form.cause)
-    form = derived(Kind.AGGREGATE, [view], least=count, role=Role.SUMMARY)
+        few = view.with_form(by_group=False, summed_over=0, repeats_sum=True)
+        return few.without_axis(view.form.cause)
+    form = derived(Kind.AGGREGATE, [view], least=count, role=Role.SUMMARY, repeats_sum=True)
     return view.but(form=form, rows=None, factors=())
 
 
@@ -80,15 +94,32 @@ def pooled(call: RuleCall, views: Sequence[View], shape: Sequence[int]) -> Ref |
     lead = next(filter(is_uneven, terms), None)
     if lead is None or not all(_may_join(view, lead, shape) for view in terms):
         return None
-    members, needed, [factor] = lead.rows, lead.form.min_records, lead.factors
+    needed, [factor] = lead.form.min_records, lead.factors
+    by_mask = [view for view in terms if view.factors and not is_uneven(view)]
+    if by_mask and _is_weighted(call):
+        return None
+
+    def undwarfed(view: View) -> Ref | None:
+        """An uneven sum may have been scaled down, and then fills no group that a mask made."""
+        found = view.rows
+        for other in by_mask if is_uneven(view) else ():
+            values = call.values(view.operand), call.values(other.operand)
+            found = call.trace.compute(_members_shown, found, *values, factor.axis)
+        return found
+
+    members = undwarfed(lead)
     for view in (view for view in terms if view is not lead):
-        more = view.rows
+        more = undwarfed(view)
         if not view.factors:
             records = view.rows or call.trace.compute(rows.anonymous, needed)
             values = call.values(view.operand), call.values(lead.operand)
             more = call.trace.compute(_where_shown, records, *values, factor.axis, needed)
         members = call.trace.compute(groups.pooled, members, more, True, needed)
     return members
+
+
+def _is_weighted(call: RuleCall) -> bool:
+    return call.family == "lerp" or call.trace.ask(operator.ne, call.arguments.get("alpha", 1), 1)
 
 
 def _may_join(view: View, lead: View, shape: Sequence[int]) -> bool:
@@ -103,7 +134,17 @@ def _where_shown(
     source: rows.Rows, total: Tensor, beside: Tensor, axis: int, needed: int
 ) -> rows.Rows:
     """A sum's records, in each group in which it is not dwarfed by the sum beside it."""
+    records = tuple(sorted(source.counted))[:needed]
+    is_shown = _are_shown(total, beside, axis)
+    held = frozenset(record for record in source.held if record >= 0)
+    return rows.Rows(tuple(records if each else rows.BLANK for each in is_shown), held)
 
+
+def _members_shown(members: rows.Rows, total: Tensor, beside: Tensor, axis: int) -> rows.Rows:
+    return rows.kept(members, _are_shown(total, beside, axis))
+
+
+def _are_shown(total: Tensor, beside: Tensor, axis: int) -> list[bool]:
     def largest(values: Tensor) -> Tensor:
         lines = values.detach().movedim(axis, 0)
         parts = (
@@ -112,10 +153,7 @@ def _where_shown(
         )
         return torch.cat([part.nan_to_num_(0, 0).amax(1) for part in parts])
 
-    records = tuple(sorted(source.counted))[:needed]
-    is_shown = (largest(total) > DWARFED * largest(beside)).tolist()
-    held = frozenset(record for record in source.held if record >= 0)
-    return rows.Rows(tuple(records if each else rows.BLANK for each in is_shown), held)
+    return (largest(total) > DWARFED * largest(beside)).tolist()
 
 
 def are_hidden(members: rows.Rows, needed: int) -> bool:
