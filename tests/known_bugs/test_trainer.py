@@ -1,18 +1,20 @@
 """Where the Trainer refuses an ordinary script, or gives it the results of another."""
 
 import contextlib
+import copy
 import functools
 import os
 import types
 
 import pytest
 import torch
+from torch.nn.utils import prune
 
 import farpoint as fp
 from tests.training import one_machine
 from tests.training.conftest import make_trainer
 from tests.training.test_going_back import keeping
-from tests.training.test_resuming import Crash, outcome
+from tests.training.test_resuming import Crash, outcome, plain
 from tests.training.test_scripts import from_its_step, rate, weight_of
 
 __all__ = ["make_trainer"]
@@ -177,3 +179,35 @@ def test_a_reset_may_be_left_out_while_catching_up(make_trainer, tmp_path):
 
     script(4, "run")
     assert script(6, "run") == script(6, "whole")
+
+
+@pytest.mark.xfail(raises=RuntimeError, strict=True, reason="it keeps a site tensor's graph")
+def test_a_pruned_model_can_be_copied_while_catching_up(make_trainer, tmp_path):
+    def script():
+        prune.l1_unstructured((model := one_machine.network())[0], "weight", 0.3)
+        trainer = make_trainer(model, checkpoint=tmp_path / "run")
+        return [trainer.fit(steps) or plain(copy.deepcopy(trainer.model())) for steps in (2, 4)]
+
+    assert script() == script()
+
+
+@pytest.mark.xfail(raises=fp.OperationFailed, strict=True, reason="every written buffer counts")
+def test_a_buffer_that_only_logs_may_hold_nan(make_trainer):
+    def logged(model, batch):
+        model.recall.div_(0)
+        return one_machine.loss(model, batch)
+
+    (model := one_machine.network()).register_buffer("recall", torch.zeros(2))
+    (trainer := make_trainer(model, loss=logged)).fit(4)
+    assert trainer.step == 4
+
+
+@pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="any report may have state")
+def test_a_report_that_only_prints_may_follow_a_look(make_trainer, tmp_path):
+    def make():
+        return make_trainer(loss=one_machine.Counting(), checkpoint=tmp_path / "run")
+
+    make().fit(2, print)
+    (resumed := make()).evaluate()
+    resumed.fit(4, print)
+    assert resumed.step == 4

@@ -329,3 +329,26 @@ def test_an_optimizer_without_tables_of_hooks_trains_and_resumes(make_trainer, t
         (resumed := make_trainer(optimizer=wrapped, checkpoint=tmp_path / "run")).fit(steps)
     (unbroken := make_trainer(optimizer=wrapped)).fit(4)
     assert resumed.losses == unbroken.losses
+
+
+@pytest.mark.parametrize("edits", [False, True])
+def test_a_loop_that_begins_at_its_step_may_read_settings(make_trainer, tmp_path, edits):
+    def script(epochs, name):
+        def weighted(model, batch):
+            return loss(model, batch) * args.weight * config["weight"]
+
+        args, config = types.SimpleNamespace(weight=0.5, steps=2), {"weight": 0.5, "steps": 2}
+        trainer = make_trainer(loss=weighted, checkpoint=tmp_path / name)
+        for epoch in range(trainer.step // 2, 0 if edits else epochs):
+            trainer.fit(args.steps * epoch + config["steps"])
+        for epoch in range(trainer.step // 2, epochs):
+            trainer.fit(args.steps * epoch + config["steps"])
+            args.weight *= 0.5
+        return trainer.losses
+
+    script(1, "run")
+    if edits:
+        with pytest.raises(fp.SetupError, match="an edit could be lost"):
+            script(2, "run")
+    else:
+        assert script(2, "run") == script(2, "whole")

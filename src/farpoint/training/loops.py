@@ -10,16 +10,18 @@ import inspect
 import sys
 import types
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 from torch import Tensor
 
-from farpoint.training.reachable import is_own_function, names_in, reachable
+from farpoint.training.reachable import PLAIN, is_own_function, names_in, reachable
 from farpoint.training.timeline import Timeline
 from farpoint.training.untouched import found_from
 
 Places = dict[tuple[int, types.CodeType], int]
 """For each frame, the instruction that it is at."""
+_LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF")
 _CONTAINERS = (dict, list, set, np.ndarray, Tensor)
 """Their entries can be edited under any name, unlike attributes."""
 
@@ -68,11 +70,24 @@ def _used_in_loops(frame: types.FrameType, made_at: Places) -> tuple[set[str], l
     code, before = list(dis.get_instructions(frame.f_code)), made_at.get((id(frame), frame.f_code))
     spans = [range(x.argval, x.offset + 1) for x in code if "JUMP_BACKWARD" in x.opname]
     spans = [each for each in spans if frame.f_lasti in each and before not in each]
-    given = [each.argval for each in code if any(each.offset in span for span in spans)]
+    code = [each for each in code if any(each.offset in span for span in spans)]
+    scope = frame.f_globals | dict(frame.f_locals) if code else {}
+    reads = {at + x for at in range(len(code)) for x in range(_read_of(code[at : at + 3], scope))}
+    given = [each.argval for at, each in enumerate(code) if at not in reads]
     names = {x for each in given for x in (each if isinstance(each, tuple) else [each])}
     names = {each for each in names if isinstance(each, str)}
-    scope = frame.f_globals | dict(frame.f_locals) if names else {}
     found = reachable({name: scope[name] for name in names if name in scope})
     codes = [each.value.__code__ for each in found if is_own_function(each.value)]
     names.update(*map(names_in, codes), *(each.co_freevars for each in codes))
     return names, [each.value for each in found if isinstance(each.value, _CONTAINERS)]
+
+
+def _read_of(code: list[dis.Instruction], scope: dict[str, Any]) -> int:
+    """How many of these only read a plain setting, as `args.steps` and `config["steps"]` do."""
+    if len(code) < 3 or code[0].opname not in _LOADS:
+        return 0
+    owner, key = scope.get(code[0].argval), code[1].argval
+    if code[1].opname == "LOAD_ATTR":
+        return 2 if isinstance(inspect.getattr_static(owner, key, ...), PLAIN) else 0
+    is_entry = (code[1].opname, code[2].opname) == ("LOAD_CONST", "BINARY_SUBSCR")
+    return 3 if is_entry and type(owner) is dict and isinstance(owner.get(key, ...), PLAIN) else 0
