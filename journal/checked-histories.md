@@ -122,3 +122,22 @@ Finding 3 has a fix and a test (4dca81b), and did not show again.
    and the scene's rule excuses only `SetupError` there.
 8. **A frozen client vanished with an empty log.** The shell job that had started the run ended during the freeze. On that machine a stopped
    process then dies of SIGHUP, as a plain `sleep` showed. Six clients under a like cut, freeze and restart raised `LeaseExpired`, as they should.
+
+## On 0.2.0 as released
+
+A tester of the core ran these on 174b1c1, with every node its own process. `tests/history` passed too.
+
+| Scene | Seed | Calls | Faults | Verdict |
+|---|---|---|---|---|
+| `disks` | 411 | 7,019 | 96 | The checker failed. The tester judged it a false alarm: both stores were emptied, and the Trainer rightly raised |
+| `thin` | 412 | 392 | 61 | Holds |
+| `stops` | 413 | 5,592 | 63 | Holds |
+| `rot` | 414 | 4,867 | 239 | A catalogue with a damaged start was not repaired ([fixed](catalogue-of-unknown-age.md)) |
+| `losses` | 415 | 634 | 270 | Holds |
+| `storm`, `leases` | 811 | 14,010; 19,954 | 412; 39 | Holds |
+| Stewards; crowd | 813; 814 | 7,763; 8,402 | 464; 344 | Holds |
+| The tester's own, against the CPU | 502 to 505 | about 15,000 | 79 | Holds |
+| The tester's own, on really full disks | 601 | about 1,350 | 62 | One failed save took effect, which is fixed |
+
+Reading the code and probing it gave far more than the runs: ten bugs in the core, 18 in the Trainer and ten in the steward's tools. Each has its
+own entry. The records did not check imports, equal shares, malformed frames, or most promises of the Trainer's checkpoints.

@@ -95,6 +95,8 @@ _apart: weakref.WeakSet[SiteStreams] = weakref.WeakSet()
 """The sites that have a seed or a state of their own."""
 _common: weakref.WeakSet[Storage] = weakref.WeakSet()
 """The saved states of the others."""
+_fresh: weakref.WeakSet[Storage] = weakref.WeakSet()
+"""States from before their taker's first draw. A Trainer puts one back after draws of its own."""
 _drawers: weakref.WeakKeyDictionary[Stream, threading.Thread] = weakref.WeakKeyDictionary()
 """The last thread to draw at each site."""
 
@@ -157,6 +159,8 @@ def save(place: Place) -> Storage:
     issue.issue(place, ins.SaveGenerator(storage.id), issue.PLAIN, (storage,))
     if _site_of(place.stream) not in _apart:
         _common.add(storage)
+    if place.stream not in _thread.drawn_at:
+        _fresh.add(storage)
     return storage
 
 
@@ -166,7 +170,7 @@ def load(state: Storage, original: Storage | None = None, *, is_afresh: bool = F
         _before_changing(site)
         (_apart.discard if (original or state) in _common else _apart.add)(site)
     issue.issue(state.place, ins.LoadGenerator(state.id), issue.PLAIN, (state,))
-    _note_as_set(state.place.stream, is_afresh=is_afresh)
+    _note_as_set(state.place.stream, is_afresh=is_afresh or original in _fresh)
 
 
 def watch_threads() -> None:
