@@ -18,7 +18,7 @@ lacks is dropped if the dataset is whole across the folders, and its own folder 
 
 **Cost.** One listing of a store and one synced file when it returns.
 
-**A regression.** A tester of the store showed, in `store2-finished_erasure_taken_for_a_failed_write`, that an erasure was refused in this way
+**A regression.** A tester of the store showed, in `finished_erasure_taken_for_a_failed_write`, that an erasure was refused in this way
 if a store missed one change to the catalogue before the entry had caught up. The error's cure then removed the only manifest. An erasure
 removes what it replaces first, so a manifest that only erases what the entry allows is never a failed write. Nor is a mark whose dataset has
 no data left. The test is `test_an_erasure_is_no_failed_write_though_the_catalogue_has_yet_to_hear`. It was in no release.

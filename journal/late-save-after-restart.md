@@ -1,6 +1,6 @@
 # A held-up write undid a later save if the site restarted meanwhile
 
-**How it showed.** A tester of the core found it with `core2-late_save_after_restart.py`.
+**How it showed.** A tester of the core found it with `late_save_after_restart.py`.
 
 **Cause.** The notes that order writes go with the site's run. A stream that no run has greeted yet outlives one.
 

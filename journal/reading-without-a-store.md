@@ -1,6 +1,6 @@
 # Nothing opened while one of two stores was missing
 
-**How it showed.** By reading the promise that damage gives the right value from another copy. The project's lead listed it.
+**How it showed.** By reading the promise that damage gives the right value from another copy.
 
 **Cause.** Every look at a dataset takes its lock in every folder.
 

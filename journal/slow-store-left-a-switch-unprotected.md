@@ -1,6 +1,6 @@
 # A switch that passed a slow store could be lost with `state`
 
-**How it showed.** A tester of the store, in `store2-slow_moment_leaves_a_revocation_unprotected`. After `state` was restored, the log verified
+**How it showed.** A tester of the store, in `slow_moment_leaves_a_revocation_unprotected`. After `state` was restored, the log verified
 without its `revoke` entry, and with one store the grant was back. It was in no release.
 
 **Cause.** Beside a silent folder the catalogue did not count the log's entry, and the intent was ended all the same. The switch's notice went

@@ -21,11 +21,11 @@ The tests of the fixes are in `tests/training/test_scripts.py`. What is open has
 
 | Script | Cause | Outcome |
 |---|---|---|
-| `trainer2-wrapped_optimizer_now_raises` | `Timeline.roots` read tables of hooks that only `Optimizer.__init__` makes | Fixed. They may be absent |
-| `trainer2-changed_metric_gets_the_old_answer` | `values` had stopped counting as a loop over a dict, because of `topk(...).values` | Fixed. A call of it counts. A loop over the keys, in a metric that also spells one, stays open |
-| `trainer2-edit_after_fit_still_lost` | The loop and `loss` had two names for one dict. A script of stages has no loop | Containers are now matched by identity, so a loop that only passes one on is refused too. Stages stay open |
-| `trainer2-loop_that_edits_nothing_is_refused` | Naming a variable counts as editing it | The loop's own reads of plain attributes and entries no longer count. `evaluate(loss)` and reads in a function that it calls stay refused, and 0.2.0 resumed them. Counting only stores would miss edits that calls make |
-| `trainer2-reset_left_out_while_catching_up_now_raises` | Resets are always compared | Open, and 0.2.0 resumed it. Excusing it would give an ablation the first run. The manual says so |
-| `trainer2-look_then_printing_report_now_raises` | After a look has caught up, no report can be repeated | Open, and 0.2.0 resumed it. A report that prints looks like one with state |
-| `trainer2-logged_nan_stops_training` | Every buffer that steps write must stay finite | Open, and 0.2.0 trained on. The check keeps the last good checkpoint |
-| `trainer2-best_model_copy_fails_on_resume` | By the tester's reading, `decoded_model` passes on loose site tensors with their graphs | Open, as in 0.2.0. No fix was tried |
+| `wrapped_optimizer_now_raises` | `Timeline.roots` read tables of hooks that only `Optimizer.__init__` makes | Fixed. They may be absent |
+| `changed_metric_gets_the_old_answer` | `values` had stopped counting as a loop over a dict, because of `topk(...).values` | Fixed. A call of it counts. A loop over the keys, in a metric that also spells one, stays open |
+| `edit_after_fit_still_lost` | The loop and `loss` had two names for one dict. A script of stages has no loop | Containers are now matched by identity, so a loop that only passes one on is refused too. Stages stay open |
+| `loop_that_edits_nothing_is_refused` | Naming a variable counts as editing it | The loop's own reads of plain attributes and entries no longer count. `evaluate(loss)` and reads in a function that it calls stay refused, and 0.2.0 resumed them. Counting only stores would miss edits that calls make |
+| `reset_left_out_while_catching_up_now_raises` | Resets are always compared | Open, and 0.2.0 resumed it. Excusing it would give an ablation the first run. The manual says so |
+| `look_then_printing_report_now_raises` | After a look has caught up, no report can be repeated | Open, and 0.2.0 resumed it. A report that prints looks like one with state |
+| `logged_nan_stops_training` | Every buffer that steps write must stay finite | Open, and 0.2.0 trained on. The check keeps the last good checkpoint |
+| `best_model_copy_fails_on_resume` | By the tester's reading, `decoded_model` passes on loose site tensors with their graphs | Open, as in 0.2.0. No fix was tried |

@@ -1,6 +1,6 @@
 # Saving a large transposed field took quadratic time
 
-**How it showed.** By reading the fix in `column-walks.md`. The project's lead listed it.
+**How it showed.** By reading the fix in `column-walks.md`.
 
 **Cause.** Above 256 MiB, each 32 MiB of the result read the whole field again.
 

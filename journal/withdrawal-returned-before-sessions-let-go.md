@@ -1,6 +1,6 @@
 # `withdraw` returned while sessions still held the records
 
-**How it showed.** By reading: an idle executor swept its values at its next tick, up to 2 s later. The project's lead listed it.
+**How it showed.** By reading: an idle executor swept its values at its next tick, up to 2 s later.
 
 **Fix.** An executor that holds values from imports keeps a lock on a byte of `run/swept`, which says up to which generation of the catalogue
 it has swept. An erasure waits for all of them, resumes one that is stopped, and fails after 32 s with the records out of use. A session in a long kernel
