@@ -3,6 +3,7 @@
 import copy
 import gc
 import pickle
+import sys
 import time
 
 import pytest
@@ -227,3 +228,16 @@ def test_race_10_release_close_expiry_and_a_crash_clean_up_once(
     world.run(3)
     assert (bystander.tolist(), site.objects, site.reserved_bytes) == ([1] * 4, 1, 16)
     assert len(site.door.sessions) == 1
+
+
+def test_the_table_of_objects_shrinks_when_most_are_dropped(world, ada):
+    one = torch.ones(1, device=ada.device("a"))
+    many = [one + 1 for _ in range(30_000)]
+    kept = many[-1] + 1
+    ada.session.synchronize()
+    (cells,) = (session.heap.cells for session in world.sites["a"].sessions.values())
+    full_bytes = sys.getsizeof(cells)
+    del many
+    world.run(RECLAIM_S)
+    assert sys.getsizeof(cells) < full_bytes // 100
+    assert (one.item(), kept.item()) == (1, 3)

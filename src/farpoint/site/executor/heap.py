@@ -1,5 +1,6 @@
 """A session's objects at a site, and the memory that they are charged."""
 
+import sys
 from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -284,6 +285,13 @@ class Heap:
                 cell.tensor, cell.layout = NOTHING, None
                 if cell.views or cell.ticket is not None:
                     cell.views = cell.ticket = None
+
+    def compact(self) -> None:
+        """A dict keeps its largest table, and that would outlast the dropped objects."""
+        if sys.getsizeof(self.cells) > _OBJECT_BYTES * max(len(self.cells), _FREE_OBJECTS):
+            living = list(self.cells.items())
+            self.cells.clear()
+            self.cells.update(living)
 
     def clear(self) -> None:
         self.free(self.cells, *self.cells)

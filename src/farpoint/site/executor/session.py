@@ -185,6 +185,8 @@ class Session:
         self.requests.withdrawn.look(self._replay_frame.values(), is_running=is_running)
         if not is_running:
             self._ahead.tick(now)
+            if not self.requests.is_on_disk:
+                self.heap.compact()
         self._datasets.tick(
             is_idle=not is_running and self.can_go_on == self._has_batches and not self._batches
         )
