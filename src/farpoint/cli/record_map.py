@@ -20,7 +20,8 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from farpoint.errors import SetupError
 from farpoint.importers.file_names import split_name
-from farpoint.importers.label_rows import loose_key, without_checksum
+from farpoint.importers.id_columns import loose_key
+from farpoint.importers.label_rows import without_checksum
 from farpoint.site.durable import opened, sync_directory
 from farpoint.site.locks import file_lock
 

@@ -7,16 +7,13 @@ import zlib
 from collections.abc import Callable, Sequence
 
 from farpoint.errors import SetupError
+from farpoint.importers import headings
+from farpoint.importers.id_columns import likely_ids, loose_key, require_no_rival, unclear_ids
 from farpoint.importers.records import Record
 from farpoint.importers.scan import scan_name
 from farpoint.importers.summaries import like_ids, summary_among, summary_by_value
 from farpoint.importers.table import Row, Table, fold
 
-_ID_HEADER = re.compile(
-    r"id|name|path|(file|folder|scan|image|series|study|case|subject|patient|participant|record)"
-    r"[ _-]?(id|name|path)?"
-)
-_WHOLE = re.compile(r"0*([0-9]+?)([.,]0+)?")
 _PATIENT_HEADER = re.compile(r"(subject|patient|participant).*")
 
 _Spellings = list[Sequence[str]]
@@ -44,27 +41,58 @@ def rows_of(
     columns: Sequence[int],
 ) -> tuple[list[Row], list[str] | None]:
     """The rows in the records' order, and if they are the records, their ids."""
-    if records is None:
-        return table.rows, _own_ids(table, id_column, columns)
-    if not isinstance(records, int):
-        return _rows_by_name(table, records, id_column, columns), None
-    if id_column is not None:
+    if isinstance(records, int) and id_column is not None:
         raise SetupError("an array's records have no names to match: leave --id-column out")
+    likely = likely_ids(table, id_column, columns)
+    ids = likely[0] if len(likely) == 1 else None
+    rows, names = table.rows, None
+    if records is None:
+        names = _own_ids(table, likely, columns)
+        headings.require_no_table_above(table)
+    elif isinstance(records, int):
+        _require_a_row_each(table, records)
+    else:
+        rows = _rows_by_name(table, records, likely, columns)
+    if rows is table.rows:
+        headings.require_one_header(table, rows, None, columns)
+        headings.require_only_records(table, ids, columns)
+    else:
+        headings.require_one_header(table, rows, ids, columns)
+    require_no_rival(table, rows, likely, columns)
+    _require_no_lost_cell(table, rows, ids, columns)
+    return rows, names
+
+
+def _require_no_lost_cell(
+    table: Table, rows: Sequence[Row], ids: int | None, columns: Sequence[int]
+) -> None:
+    """A row may leave out empty cells at its end, but hardly one that all full rows have filled."""
+    full = [row for row in table.rows if not row.is_short]
+    may_shift = any(at != ids for at in range(max(columns)))
+    if may_shift and 2 * len(full) > len(table.rows) and all(row.cells[-1] for row in full):
+        for row in rows:
+            if row.is_short and any(row.cells[at] for at in range(len(row.cells)) if at != ids):
+                raise table.refuse(
+                    row,
+                    "there are fewer cells than the header has, so either the last is empty or "
+                    f"the others have shifted: add a {table.separator!r} where one is missing",
+                )
+
+
+def _require_a_row_each(table: Table, records: int) -> None:
     if len(table.rows) != records:
         raise SetupError(
             f"{table.path} has {len(table.rows)} rows of labels for {records} records: give one "
             "row a record, in the array's order, with no totals or notes below"
         )
-    return table.rows, None
 
 
-def _own_ids(table: Table, id_column: str | None, columns: Sequence[int]) -> list[str]:
+def _own_ids(table: Table, likely: Sequence[int], columns: Sequence[int]) -> list[str]:
     """With no scans to count against, a row of totals or a repeated row would pass as a record."""
     if not table.rows:
         raise SetupError(f"{table.path} has no rows below its header: save the table again")
-    likely = _likely_ids(table, columns) if id_column is None else [table.column(id_column)]
     if len(likely) > 1:
-        raise _unclear_ids(table)
+        raise unclear_ids(table)
     table.require_readable(table.rows, [*likely, *columns])
     *others, last = table.rows
     if (
@@ -127,11 +155,10 @@ def without_checksum(name: str) -> str:
 
 
 def _rows_by_name(
-    table: Table, records: Sequence[Record | str], id_column: str | None, columns: Sequence[int]
+    table: Table, records: Sequence[Record | str], likely: Sequence[int], columns: Sequence[int]
 ) -> list[Row]:
-    likely = _likely_ids(table, columns) if id_column is None else [table.column(id_column)]
     if len(likely) != 1:
-        raise _unclear_ids(table)
+        raise unclear_ids(table)
     [ids] = likely
     table.require_readable(table.rows, likely)
     names = [each if isinstance(each, str) else each.name for each in records]
@@ -209,25 +236,7 @@ def _matches(table: Table, ids: int, way: _Way) -> list[list[Row]]:
     ]
 
 
-def _likely_ids(table: Table, label_columns: Sequence[int]) -> list[int]:
-    # By header, never by content: a column of row numbers can match numbered scans by chance.
-    others = [at for at, name in enumerate(table.header) if name and at not in label_columns]
-    return [at for at in others if _ID_HEADER.fullmatch(table.header[at])]
-
-
-def _unclear_ids(table: Table) -> SetupError:
-    return SetupError(
-        f"it is not clear which column of {table.path} names the records: "
-        f"give --id-column one of {', '.join(repr(name) for name in table.header if name)}"
-    )
-
-
 def _endings(name: str) -> list[str]:
     """A path may begin anywhere, but its last folder counts: `test/1` is not `train/1`."""
     parts = [each for each in re.split(r"[/\\]", name) if each not in ("", ".")]
     return ["/".join(parts[start:]) for start in range(max(len(parts) - 1, 1))]
-
-
-def loose_key(name: str) -> str:
-    key = fold(scan_name(name))
-    return whole[1] if (whole := _WHOLE.fullmatch(key)) else key

@@ -8,7 +8,7 @@ import re
 import statistics
 from collections.abc import Iterator, Sequence
 
-from farpoint.importers.table import fold
+from farpoint.importers.table import fold, form_of
 
 _SURE = (
     r"((grand|sub)[ -]?)?(totaa?l[es]?|s[ou]mm?[ae]?|gesamt|insgesamt|итого|всего|[合总總小][计計]"
@@ -24,7 +24,7 @@ _TITLE = re.compile(r"(total|mean|median|average|sum) ")
 _CATEGORIES = {"n", "all", "missing"}
 _NUMBER = re.compile(r"[+-]?[0-9]{1,18}([.,][0-9]{1,18})?")
 _WORD = re.compile(r"[^\W\d_]+")
-_GAPS = (
+GAPS = (
     *("", "-", "--", "?", ".", "na", "n/a", "#n/a", "n.a.", "<na>", "nan", "nat", "null", "none"),
     *("unknown", "unk", "missing", "not recorded", "not available", "pending"),
 )
@@ -61,29 +61,25 @@ def summary_among(cells: Sequence[str], are_ids: bool) -> int | None:
 def _odd_id(texts: Sequence[str], are_ids: bool) -> int | None:
     """In any language: words among ids that are numbered to a pattern, as random ids are not."""
     numbered = [each for each in texts if _is_numbered(each)]
-    forms = collections.Counter(map(_form, numbered))
+    forms = collections.Counter(map(form_of, numbered))
     is_regular = sum(count for _, count in forms.most_common(2)) >= _REGULAR_SHARE * len(numbered)
     if not (is_regular and len(forms) < len(numbered) >= len(texts) / 2):
         return None
     words = collections.Counter(word for each in texts for word in {*_WORD.findall(each)})
     for at, text in enumerate(texts):
         if not _is_numbered(text):
-            if are_ids or text not in _GAPS:
+            if are_ids or text not in GAPS:
                 return at
-        elif forms[_form(text)] == 1 and " " in text:
+        elif forms[form_of(text)] == 1 and " " in text:
             own = _WORD.findall(text)
             if any(len(each) > 2 for each in own) and all(words[each] == 1 for each in own):
                 return at
     return None
 
 
-def _form(text: str) -> str:
-    return re.sub("[0-9]+", "0", _WORD.sub("a", text))
-
-
 def like_ids(cells: Sequence[str]) -> set[int]:
     """The places of those that have letters and numbers in the same pattern as another."""
-    forms = list(map(_form, cells))
+    forms = list(map(form_of, cells))
     uses = collections.Counter(forms)
     return {
         at

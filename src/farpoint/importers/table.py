@@ -31,6 +31,8 @@ class Row:
     """Why a workbook's cell cannot be read, by column."""
     lines: Sequence[str] = ()
     """As a text file has it."""
+    is_short: bool = False
+    """A text file has fewer cells here than in its header."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -41,6 +43,10 @@ class Table:
     separator: str
     header: list[str]
     rows: list[Row]
+    line: int
+    """The header's."""
+    above: list[Row]
+    """What was taken for titles."""
 
     def column(self, name: str) -> int:
         found = self.header.count(fold(name))
@@ -81,12 +87,21 @@ class _Wanted:
         """Whether a record could have that cell as a label."""
         text = fold(cells[at].strip('" ')) if at < len(cells) else ""
         classes = (each for names in self.labels.classes.values() for each in class_parts(names))
-        return bool(_NUMERAL.fullmatch(text)) or any(text == fold(code) for code, _ in classes)
+        return is_numeral(text) or any(text == fold(code) for code, _ in classes)
 
 
 def fold(text: str) -> str:
     """Text without the differences that nobody means: case, spacing, width, accent codes."""
     return " ".join(unicodedata.normalize("NFC", text).translate(_FULL_WIDTH).casefold().split())
+
+
+def form_of(text: str) -> str:
+    """The same for ids that are numbered to one pattern."""
+    return re.sub("[0-9]+", "0", re.sub(r"[^\W\d_]+", "a", text))
+
+
+def is_numeral(folded: str) -> bool:
+    return bool(_NUMERAL.fullmatch(folded))
 
 
 def read_table(labels: Labels) -> Table:
@@ -142,7 +157,7 @@ def _read_workbook(wanted: _Wanted) -> Table:
         if any(row.cells) or doubt == workbooks.UNCOMPUTED:
             rows[row.line] = dataclasses.replace(row, doubts={**row.doubts, column: doubt})
     # As with commas between cells, a point in a number can only be its decimal mark.
-    return _below(_header([*rows.values()], wanted), rows.values(), wanted, ",")
+    return _below(_header([*rows.values()], wanted), [*rows.values()], wanted, ",")
 
 
 def _no_column(path: Path, column: str, clue: str) -> SetupError:
@@ -152,12 +167,11 @@ def _no_column(path: Path, column: str, clue: str) -> SetupError:
     )
 
 
-def _below(header_row: Row, rows: Iterable[Row], wanted: _Wanted, separator: str) -> Table:
+def _below(header_row: Row, rows: Sequence[Row], wanted: _Wanted, separator: str) -> Table:
     header = [fold(cell) for cell in header_row.cells]
-    table, place = (
-        Table(wanted.labels.path, separator, header, []),
-        wanted.place_in(header_row) or 0,
-    )
+    above = [row for row in rows[: TITLE_ROWS_MAX + 1] if row.line < header_row.line]
+    table = Table(wanted.labels.path, separator, header, [], header_row.line, above)
+    place = wanted.place_in(header_row) or 0
     # Tables that were joined end to end repeat their header, but a class may be named as a column.
     may_repeat = any(name and not wanted.is_value(header, at) for at, name in enumerate(header))
     for row in rows:
@@ -176,6 +190,8 @@ def _below(header_row: Row, rows: Iterable[Row], wanted: _Wanted, separator: str
                 "a quote here runs over lines that may be rows of their own: remove the quote if "
                 "they are, or the line breaks if they are one cell",
             )
+        if row.lines and len(row.cells) < len(header):
+            row = dataclasses.replace(row, is_short=True)
         row.cells.extend([""] * (len(header) - len(row.cells)))
         is_header = fold(row.cells[0]) == header[0] and [*map(fold, row.cells)] == header
         if not (may_repeat and is_header):
@@ -187,7 +203,8 @@ def _read_text(path: Path, encoding: str) -> str:
     try:
         if path.stat().st_size > FILE_BYTES_MAX:
             raise SetupError(f"{path} is over the limit of {FILE_BYTES_MAX} bytes: use a .npy file")
-        return path.read_text(encoding).removeprefix("\ufeff")
+        # Files that were joined end to end each begin with a byte order mark.
+        return re.sub("(?m)^\ufeff", "", path.read_text(encoding))
     except OSError as error:
         raise SetupError(f"cannot read {path} ({error.strerror}): check the path") from None
     except LookupError:
