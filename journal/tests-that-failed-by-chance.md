@@ -22,3 +22,8 @@ Test: `tests/test_harness.py`.
 when the test reads the tree. `cpu_seconds` missed that process if it had read the parent first, and counted it twice if it had read the
 child first, as it does once process ids wrap around. It now repeats a reading during which a member went. The padding had no gap: read one by one, three
 such sums' processes each used 5 to 6 s. Test: `tests/cluster/test_processes.py`.
+
+`test_values_of_several_pieces_are_right_or_lost_and_leave_no_memory` could read a site's memory between two executors. A developer sampled a site every
+10 ms: for about 0.1 s after a session closes it has a process fewer, and reads 339 MiB in place of 497. A first reading in that gap fails the test, and a
+last reading in it passes whatever the door has kept. The test itself was wrong. It now takes both readings at rest: no session, one spare executor, and the same
+processes half a second later. Its limits, workload and seed are unchanged. Three such runs of faults left each door within 3 MiB of its start, where 32 are allowed.

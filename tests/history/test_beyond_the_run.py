@@ -1,6 +1,7 @@
 """What the fault run leaves out, under faults: values in pieces, quotas, grants and the Trainer."""
 
 import contextlib
+import math
 import os
 import random
 import signal
@@ -8,6 +9,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 import torch
@@ -86,6 +88,19 @@ def is_empty(cluster):
     return all(cluster.stats(site).bytes == 0 for site in cluster.site_names)
 
 
+def is_resting_below(cluster, site, limit_bytes, readings):
+    """Whether the site has no session, one spare executor and less memory, which joins `readings`.
+
+    Between two executors a site has a process fewer, and a reading is far too low."""
+    pids, executors = cluster.pids(site), cluster.executor_pids(site)
+    if cluster.stats(site).sessions or len(executors) != 1 or executors[0] not in pids:
+        return False
+    resident_bytes = private_bytes(cluster, site)
+    time.sleep(0.5)
+    readings[site] = resident_bytes
+    return cluster.pids(site) == pids and resident_bytes < limit_bytes
+
+
 def hauls(sites, chance):
     """Futures of values of several pieces, each beside what one machine gives."""
     elements = chance.choice(ELEMENTS)
@@ -104,7 +119,9 @@ def hauls(sites, chance):
 @pytest.mark.parametrize("kinds", [HARMLESS, DEADLY], ids=["harmless", "deadly"])
 def test_values_of_several_pieces_are_right_or_lost_and_leave_no_memory(cluster, kinds):
     chance, excused = random.Random(SEED), LOSSES if kinds is DEADLY else ()
-    resident = {site: private_bytes(cluster, site) for site in cluster.site_names}
+    before, after = {}, {}
+    for site in cluster.site_names:
+        assert within(60, partial(is_resting_below, cluster, site, math.inf, before))
     with contextlib.closing(cluster.connect()) as session:
         with faults(cluster, kinds) as counts:
             for _ in for_a_while():
@@ -126,10 +143,9 @@ def test_values_of_several_pieces_are_right_or_lost_and_leave_no_memory(cluster,
         for future, value in hauls(list(session.sites.values()), chance):
             assert torch.equal(future.result(60), value)
         assert within(5, lambda: is_empty(cluster))
-    for site, before in resident.items():
-        # An executor that has served is replaced after 10 s.
-        assert within(30, lambda s=site, b=before: private_bytes(cluster, s) < b + 32 * MB)
-        print(site, "resident MB", before // MB, private_bytes(cluster, site) // MB)
+    for site in cluster.site_names:
+        assert within(30, partial(is_resting_below, cluster, site, before[site] + 32 * MB, after))
+        print(site, "resident MB", before[site] // MB, after[site] // MB)
 
 
 def test_quotas_refuse_under_faults_and_crashes_use_none_up(cluster):
