@@ -513,3 +513,132 @@ def test_channels_of_numbered_examinations_are_refused(imported, scans, form, pa
 def test_folders_of_series_and_those_asked_for_may_be_numbered(imported, scans, names, patterns):
     write_all(scans / "p", *names.split())
     assert corners(imported(scans, **scans_options(patterns))["scans"]) == [[1, 2]]
+
+
+@pytest.mark.parametrize(
+    ("names", "patterns", "field"),
+    [
+        ("ct autumn/mask", "", "masks"),
+        ("ct baseline/mask", "", "masks"),
+        ("ct 2019/mask", "", "masks"),
+        ("images/ct masks/Kontrolle/mask", "", "masks"),
+        ("spring/t1 flair", "", "scans"),
+        ("t1 baseline/flair", "", "scans"),
+        ("t1_1 flair_2", "t1* flair*", "scans"),
+        ("mri_1_t1 mri_2_flair", "*t1* *flair*", "scans"),
+    ],
+)
+def test_a_folder_or_a_count_that_may_be_a_visit_is_refused(
+    imported, scans, names, patterns, field
+):
+    write_all(scans / "p", *names.split())
+    with pytest.raises(SetupError, match=rf"two visits.*--same-visit {field}"):
+        imported(scans, **scans_options(patterns))
+    assert len(imported(scans, **scans_options(patterns), same_visits=[field])[field]) == 1
+
+
+@pytest.mark.parametrize(
+    ("names", "patterns"),
+    [
+        ("ct lesion_outlines/mask", ""),
+        ("ct p/mask", ""),
+        ("adrenal_ct adrenal/mask", ""),
+        ("ktrans/image t2", "ktrans t2*"),
+        ("t1_2 flair_3", "t1* flair*"),
+        ("t1_1 flair_1", "t1* flair*"),
+        ("dce_1 dce_2", "*_1* *_2*"),
+        ("t1_0000 flair_0001", "t1* flair*"),
+    ],
+)
+def test_folders_and_counts_that_are_no_visits(imported, scans, names, patterns):
+    write_all(scans / "p", *names.split())
+    assert len(imported(scans, **scans_options(patterns))["scans"]) == 1
+
+
+def test_a_converter_s_json_file_shows_that_a_number_is_a_series(imported, scans):
+    write_all(scans / "p", "t1_1", "flair_2")
+    for name in ("t1_1", "flair_2"):
+        (scans / f"p/{name}.json").write_text("{}")
+    assert corners(imported(scans, **scans_options("t1* flair*"))["scans"]) == [[1, 2]]
+
+
+@pytest.mark.parametrize("visits", ["baseline month6", "ses-1/anat ses-2/anat", "spring autumn"])
+def test_a_mask_that_names_no_visit_could_be_of_one_that_was_not_picked(imported, scans, visits):
+    picked, other = visits.split()
+    write_all(scans / "p", f"{picked}/ct", "mask", f"{other}/ct")
+    fields = ("scans", scans), ("masks", scans)
+    patterns = {"scans": [f"*{picked}/ct*"], "masks": ["mask*"]}
+    with pytest.raises(SetupError, match=f"{picked}.*{other}.*--same-visit masks"):
+        imported(*fields, patterns=patterns)
+    assert corners(imported(*fields, patterns=patterns, same_visits=["masks"])["masks"]) == [[2]]
+
+
+def test_an_unprocessed_copy_is_no_other_visit(imported, scans):
+    write_all(scans / "p", "pre/t1", "mask", "orig/t1")
+    patterns = {"scans": ["*pre/t1*"], "masks": ["mask*"]}
+    assert corners(imported(("scans", scans), ("masks", scans), patterns=patterns)["masks"]) == [
+        [2]
+    ]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "north_ven_11 south_ven_12 north_art_13",
+        "ann_ven ann_lee",
+        "ann_ven ann_art ann_lee bo_ven bo_art",
+    ],
+)
+def test_a_loose_record_may_be_named_like_a_further_file_of_another(imported, scans, names):
+    write_all(scans, *names.split())
+    with pytest.raises(SetupError, match="--match picks no scan"):
+        imported(scans, **scans_options("*ven*"))
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "ann_ven ann_bone bo_ven",
+        "ann_ven ann_own bo_ven bo_own",
+        "p1_ven p1_own p2_ven",
+        "p1_ven_101 p1_art_102 p2_ven_103",
+        "ann_ven_301 ann_art_401 bo_ven_501",
+    ],
+)
+def test_a_further_file_has_a_usual_word_or_follows_a_number(imported, scans, names):
+    write_all(scans, *names.split())
+    assert corners(imported(scans, **scans_options("*ven*"))["scans"]) == [[1], [3]]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "1/ct 1/seg_2 2/ct 2/seg_1",
+        "a/ct a/seg_b b/ct b/seg_a",
+        "301/ct_302 301/seg 302/ct_301 302/seg",
+        "case01/ct case01/seg_02 case02/ct case02/seg_01",
+        "1/ct 1/seg_1 2/ct 2/seg_2 3/ct 3/seg_7",
+        " ".join(f"{at}/ct {at}/seg_{at + 1}" for at in range(1, 6)),
+    ],
+)
+def test_a_short_name_is_a_record_s_where_the_other_records_show_it(imported, scans, names):
+    write_all(scans, *names.split())
+    fields, patterns = (("scans", scans), ("masks", scans)), {"scans": ["ct*"], "masks": ["seg*"]}
+    with pytest.raises(SetupError, match=r"named after.*--same-visit"):
+        imported(*fields, patterns=patterns)
+    assert imported(*fields, patterns=patterns, same_visits=["scans", "masks"])
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "1/ct_2 2/ct_2 3/ct_4",
+        "1/ct_3 2/ct_5 3/ct_2",
+        "01/ct_1 02/ct_2 03/ct_3",
+        "p1_1/ct_1 p2_1/ct_1 p3_2/ct_1",
+        "1/ct_a 2/ct_b",
+    ],
+)
+def test_series_numbers_are_no_records_names(imported, scans, names):
+    write_all(scans, *names.split())
+    assert len(imported(scans)["scans"]) == len(names.split())

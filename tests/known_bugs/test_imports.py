@@ -16,13 +16,7 @@ accepted = pytest.mark.xfail(
 @accepted
 @pytest.mark.parametrize(
     ("names", "patterns"),
-    [
-        ("ct autumn/mask", ""),
-        ("spring/t1 flair", ""),
-        ("baseline/ct mask", ""),
-        ("t1_1 flair_2", "t1* flair*"),
-        ("mri_1_t1 mri_2_flair", "*t1* *flair*"),
-    ],
+    [("baseline/ct mask", ""), ("ct autumn_mask", ""), ("t1_2 flair_3", "t1* flair*")],
 )
 def test_two_visits_that_the_paths_do_not_set_against_each_other(tmp_path, names, patterns):
     write_all(tmp_path / "p", *names.split())
@@ -31,7 +25,7 @@ def test_two_visits_that_the_paths_do_not_set_against_each_other(tmp_path, names
 
 
 @accepted
-@pytest.mark.parametrize("names", ["north_ven_11 south_ven_12 north_art_13", "ann_ven ann_lee"])
+@pytest.mark.parametrize("names", ["north_ven_3 south_ven_5 north_art_8", "p1_ven p1_b"])
 def test_a_loose_record_that_is_named_like_a_further_file_of_another(tmp_path, names):
     write_all(tmp_path, *names.split())
     with pytest.raises(SetupError, match="--match picks no scan"):
@@ -39,14 +33,7 @@ def test_a_loose_record_that_is_named_like_a_further_file_of_another(tmp_path, n
 
 
 @accepted
-@pytest.mark.parametrize(
-    "names",
-    [
-        "1/ct 1/seg_2 2/ct 2/seg_1",
-        "a/ct a/seg_b b/ct b/seg_a",
-        "301/ct_302 301/seg 302/ct_301 302/seg",
-    ],
-)
+@pytest.mark.parametrize("names", ["1/ct 1/seg_2 2/ct 2/seg", "1/ct 1/seg_2 2/ct 2/seg_2"])
 def test_another_record_s_name_that_looks_like_a_count_or_a_series_number(tmp_path, names):
     write_all(tmp_path, *names.split())
     fields = [("scans", tmp_path), ("masks", tmp_path)]

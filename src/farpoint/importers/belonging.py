@@ -14,6 +14,8 @@ from farpoint.importers.scan import scan_name
 
 _WILDCARD = re.compile(r"[*?]|\[.*?\]")
 _SEPARATORS = "-_. "
+_LATE_SERIES = 10
+"""Lower numbers of two patients' series often follow each other by chance."""
 _BOUNDARY = re.compile(r"[-_. ]+|(?<=[^0-9])(?=[0-9])")
 _YEAR = "(?:19[5-9]|20[0-4])[0-9]"
 _VISIT = re.compile(
@@ -194,7 +196,7 @@ def require_agreeing_names(members: Sequence[Member]) -> None:
             _require_no_sibling(each, scans)
         is_free = each.is_apart or each.is_same_visit
         others = [] if is_free else [e for e in scans if not (e.study and each.study)]
-        clashes = [(scan, _clash(each, scan) or _lone_visit(each, scan)) for scan in others]
+        clashes = [(scan, _doubt(each, scan)) for scan in others]
         # A mask may be drawn on any of the scans.
         fitting = [scan for scan, clash in clashes if each.is_mask and not clash]
         shared = {word for scan in fitting for word in _all_words(scan, each)}
@@ -203,6 +205,85 @@ def require_agreeing_names(members: Sequence[Member]) -> None:
                 raise _unlike(each, scan, *(repr(word) if word else "no visit" for word in clash))
         if not each.is_mask:
             scans.append(each)
+
+
+def _doubt(member: Member, scan: Member) -> tuple[str, str] | None:
+    """What each of two paths has that could be its visit."""
+    tests = (_clash, _lone_visit, _lone_folder, _counted_visits)
+    return next(filter(None, (test(member, scan) for test in tests)), None)
+
+
+def _lone_folder(member: Member, scan: Member) -> tuple[str, str] | None:
+    """A mask that names no visit may lie above its scan's folder, but not the reverse."""
+    if own := _unexplained_folder(member, scan):
+        return own, ""
+    other = "" if member.is_mask else _unexplained_folder(scan, member)
+    return ("", other) if other else None
+
+
+def _unexplained_folder(member: Member, other: Member) -> str:
+    """A folder of which neither a list, a pattern nor the other path knows a word."""
+    # What both paths say of their visits has been compared.
+    shared = _visit(member.inside).keys() & _visit(other.inside).keys()
+    if not _is_file(member) or member.study or shared - {"sub", "run"}:
+        return ""
+    asked = _asked(member)
+    known = {*_all_words(other, member), *_no_labels(member)}
+    for tokens in _tokens(member, other)[:-2]:
+        words = path_words.words_of(tokens)
+        unknown = [e for e in words if e not in known and not path_words.is_asked(e, asked)]
+        # Exports number the folders of their series.
+        is_series = not member.is_mask and all(map(str.isdigit, words))
+        if words and unknown == words and not (is_series or _has_listed_word(tokens)):
+            return " ".join(tokens)
+    return ""
+
+
+def _has_listed_word(tokens: Sequence[str]) -> bool:
+    words = (*tokens, *path_words.words_of(tokens))
+    is_visit = _VISIT.fullmatch("-".join(tokens))
+    return not is_visit and any(_is_listed(each) and not each.isdigit() for each in words)
+
+
+def _counted_visits(member: Member, scan: Member) -> tuple[str, str] | None:
+    """A study's first series is its localiser, so `t1_1` and `flair_2` may well count visits."""
+    both = (member, scan)
+    if member.is_mask or not all(map(_is_file, both)):
+        return None
+    own, other = (
+        [e for e in _tokens(one, two)[-2] if len(e) == 1 and e.isdigit() and e not in _asked(one)]
+        for one, two in (both, both[::-1])
+    )
+    if not (len(own) == len(other) == 1 and own != other and min(*own, *other) <= "1"):
+        return None
+    # A converter that numbers files by their series also writes these.
+    notes = (each.path.with_name(f"{scan_name(each.path.name)}.json") for each in both)
+    return None if all(map(Path.is_file, notes)) else (own[0], other[0])
+
+
+def require_no_rival_visit(members: Sequence[Member]) -> None:
+    """A mask that names no visit could be of one whose scan no pattern picked."""
+    scans = [each for each in members if not each.is_mask]
+    paths = {each.path for each in members}
+    for mask in (e for e in members if e.is_mask and not (e.is_apart or e.is_same_visit)):
+        if not all(_is_picked_visit(each, mask) for each in scans):
+            continue
+        for scan in scans:
+            _, visit, *rest = scan.inside.parts
+            for folder in sorted(scan.path.parents[len(rest)].iterdir()):
+                twin = folder.joinpath(*(each.replace(visit, folder.name) for each in rest))
+                is_visit = not _has_listed_word(path_words.tokens_of(folder.name))
+                if is_visit and twin not in paths and twin.is_file():
+                    raise SetupError(
+                        f"{mask.path} names no visit, so it could be the mask of {scan.path} or "
+                        f"of {twin}: move it beside its scan, or if it is of the first, give "
+                        f"--same-visit {mask.field}"
+                    )
+
+
+def _is_picked_visit(scan: Member, mask: Member) -> bool:
+    is_nested = len(scan.inside.parts) > 2 and bool(scan.patterns)
+    return is_nested and bool(_unexplained_folder(scan._replace(patterns=()), mask))
 
 
 def _unlike(member: Member, scan: Member, own: str, other: str) -> SetupError:
@@ -367,7 +448,11 @@ def require_a_match(unmatched: Sequence[Path], matched: Sequence[tuple[str, str]
 def _are_counted(names: Sequence[str]) -> bool:
     """Series are numbered anew for each patient. One count through all files numbers records."""
     numbers = [int(found[0]) for each in names if (found := re.search(r"(?<=[-_. ])[0-9]+$", each))]
-    return len({*numbers}) == len(names) and min(numbers, default=0) <= 1
+    if len({*numbers}) < len(names) or not numbers:
+        return False
+    is_late_run = min(numbers) >= _LATE_SERIES and max(numbers) - min(numbers) < len(numbers)
+    has_other_numbers = any(re.search("[0-9][^0-9]", each) for each in names)
+    return min(numbers) <= 1 or (is_late_run and not has_other_numbers)
 
 
 def _is_listed(token: str) -> bool:
@@ -380,10 +465,12 @@ def _unlisted(text: str) -> str:
 
 
 def _is_longer(name: str, head: str, tail: str, shared: Collection[str]) -> bool:
-    """Whether the record's name may go on, as `ann` does in `ann_lee_art` and `art_lee_ann`."""
+    """Whether the record's name may go on, as `ann` does in `ann_lee` and `art_lee_ann`."""
     rest = name.removeprefix(head).removesuffix(tail)
     tokens = [each for each in path_words.tokens_of(rest) if not each.isdigit()]
-    if len(tokens) < 2 or split_name(name)[1] == MASK:
+    # A name that ends in a number is whole, so one further word names a kind of file.
+    words_min = 1 if head[-1:].isalpha() else 2
+    if len(tokens) < words_min or split_name(name)[1] == MASK:
         return False
     if head:
         return name.startswith(head) and not (_is_listed(tokens[0]) or tokens[0] in shared)

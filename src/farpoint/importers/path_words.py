@@ -109,8 +109,8 @@ def numbered_folders(
 
 def _beside_protocol(name: Sequence[str], asked: Sequence[str], has_agent: bool) -> list[str]:
     def is_kind(token: str) -> bool:
-        is_asked = not token.isdigit() and _is_asked(token, asked)
-        return is_content_word(token) or is_protocol_word(token) or is_asked
+        is_wanted = not token.isdigit() and is_asked(token, asked)
+        return is_content_word(token) or is_protocol_word(token) or is_wanted
 
     # `scan_2` describes no series, and may be a second examination.
     first = next((at for at, e in enumerate(name) if is_kind(e) and e != "scan"), len(name))
@@ -157,14 +157,14 @@ def _lacking(own: Marks, other: Marks, asked: Sequence[str]) -> Marks:
         elif each not in asked:
             numbers.append(each)
     return Marks(
-        [each for each in own.words if each not in other.words and not _is_asked(each, asked)],
+        [each for each in own.words if each not in other.words and not is_asked(each, asked)],
         numbers,
         [each for each in own.labels if each in numbers],
         [each for each in own.times if each not in other.times],
     )
 
 
-def _is_asked(word: str, asked: Sequence[str]) -> bool:
+def is_asked(word: str, asked: Sequence[str]) -> bool:
     """`*ven*` asks for `venous`."""
     stems = (each for each in asked if len(each) > 2 and not is_content_word(each))
     return word in asked or any(each in word for each in stems)

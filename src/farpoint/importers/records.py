@@ -14,6 +14,7 @@ from farpoint.importers.folders import Found, find_scans
 from farpoint.importers.options import Sources
 from farpoint.importers.path_words import spelling
 from farpoint.importers.scan import Scan, scan_name
+from farpoint.importers.short_names import require_own_short_names
 
 _LISTED_MAX = 8
 _CURE = (
@@ -71,6 +72,7 @@ def find_records(sources: Sources) -> list[ScanField]:
     fields = [dataclasses.replace(each, records=_partners(first, each)) for each in fields]
     names = set() if sources.each_scan else {each.name for each in first.records}
     spellings = {*map(spelling, names)}
+    checked = []
     for records in zip(*(each.records for each in fields), strict=True):
         members = [
             belonging.Member(
@@ -93,6 +95,9 @@ def find_records(sources: Sources) -> list[ScanField]:
         belonging.require_one_visit(members)
         belonging.require_one_side(members)
         belonging.require_agreeing_names(members)
+        belonging.require_no_rival_visit(members)
+        checked.append(members)
+    require_own_short_names(checked)
     return fields
 
 
