@@ -109,6 +109,8 @@ def _keep_the_default_accelerator() -> None:
 
     @functools.wraps(find)
     def find_module(device: torch.device | str | None = None) -> Any:
+        # Its cache would keep a site's device for good, and so the site's session open.
+        device = device.type if isinstance(device, torch.device) else device
         return default if device is None else find(device)
 
     vars(torch)["get_device_module"] = find_module

@@ -36,6 +36,7 @@ _SKIPS_MAX = 16
 _MANY_STORAGES = 50_000
 """Searching for so many each round costs about as much as collecting every other round."""
 _NEVER = 1 << 30
+_TURN_TRIES_MAX, _TURN_WAIT_S = 200, 0.01
 
 _TOOLS = sys._current_frames, Storage, FunctionType, operator.attrgetter("place.stream", "id")
 
@@ -62,9 +63,18 @@ CAN_SEARCH = _search is not None
 
 
 def collect_all() -> None:
-    """What `gc.freeze` has set aside is thawed, since a dead cycle may pass through it."""
+    """What `gc.freeze` has set aside is thawed, since a dead cycle may pass through it.
+
+    `gc.collect` does nothing while another thread's collection is freeing a tensor or running a
+    finalizer, so this waits for its turn.
+    """
     gc.unfreeze()
-    gc.collect()
+    for _ in range(_TURN_TRIES_MAX):
+        before = gc.get_stats()[-1]["collections"]
+        gc.collect()
+        if gc.get_stats()[-1]["collections"] != before:
+            return
+        time.sleep(_TURN_WAIT_S)
 
 
 class Collector:
