@@ -20,3 +20,12 @@ a copy might have other values. Pointers to running statistics followed their mo
 again as in 0.2.0, and the last two scripts still show its difference: now their controls do too.
 
 Tests: `test_buffers.py` holds the regressions, and `tests/known_bugs/test_pointers.py` what is open.
+
+## Modules that were fetched one by one stopped sharing a buffer (fixed)
+
+From the known issues. On the way to the CPU the values are at hand, as they are on the way from it. So the second module gets the first one's copy only if
+the bytes that it has just fetched equal those that the first fetched, and no write needs to be seen. Models that were given one state at a site with
+`assign=True` still part. A tied parameter that had already arrived also counted as having left, which parted the buffers at the next move.
+From site to site the values cannot be compared, so that form stays open.
+
+Tests: `test_buffers.py`. Cost: each buffer that a module brings to the CPU is copied and hashed once.

@@ -99,11 +99,9 @@ def test_a_moved_weight_is_cast_as_often_as_on_the_cpu(session, form):
 
 
 @differs("whether it was written at the first site between the two moves is not known")
-@pytest.mark.parametrize("is_fetched", [False, True])
-def test_modules_that_leave_a_site_one_by_one_go_on_sharing_a_buffer(session, is_fetched):
+def test_modules_that_go_to_another_site_one_by_one_go_on_sharing_a_buffer(session):
     def program(device):
-        stays_here = is_fetched or device.type == "cpu"
-        last = "cpu" if stays_here else session.sites["site-01"].device
+        last = "cpu" if device.type == "cpu" else session.sites["site-01"].device
         one, other = nn.BatchNorm1d(4), nn.BatchNorm1d(4)
         other.running_mean = one.running_mean
         for target in (device, last):

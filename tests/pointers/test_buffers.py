@@ -34,8 +34,39 @@ def test_a_module_that_moves_second_keeps_a_write_that_is_not_counted(session, m
     matches(program)
 
 
-def test_models_that_were_given_one_state_at_a_site_part_when_they_leave(session, device):
-    other = second_of(session, device)
+@pytest.mark.parametrize("has_tied_weights", [False, True])
+def test_modules_that_move_one_by_one_to_and_from_the_cpu_share_a_buffer(matches, has_tied_weights):
+    def program(device):
+        one, other, means = nn.BatchNorm1d(4), nn.BatchNorm1d(4), []
+        other.running_mean = one.running_mean
+        if has_tied_weights:
+            other.weight = one.weight
+        for target in (device, "cpu", device, "cpu"):
+            one.to(target)
+            other.to(target)
+            one(torch.randn(3, 4).to(target))
+            means.append(other.running_mean.clone())
+        return means
+
+    matches(program)
+
+
+def test_a_module_that_is_fetched_second_keeps_a_write_that_is_not_counted(matches):
+    def program(device):
+        shared = torch.zeros(2, device=device)
+        first, second = holding(shared), holding(shared)
+        first.cpu()
+        second.held.data.add_(1)
+        return second.cpu().held
+
+    matches(program)
+
+
+@pytest.mark.parametrize("is_fetched", [False, True])
+def test_models_that_were_given_one_state_at_a_site_part_when_they_leave(
+    session, device, is_fetched
+):
+    other = "cpu" if is_fetched else second_of(session, device)
     state = nn.BatchNorm1d(2).to(device).state_dict()
     trained, twin = nn.BatchNorm1d(2), nn.BatchNorm1d(2)
     for model in (trained, twin):

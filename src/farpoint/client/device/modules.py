@@ -27,9 +27,9 @@ from farpoint.wire import tensors
 from farpoint.wire.layout import ITEM_BYTES, Layout
 
 _copies: Any = WeakIdKeyDictionary()
-"""For each buffer on the CPU, its living copies, by their stream, layout and first values."""
+"""For each buffer, its living copies, by their stream, layout and first values."""
 _departed: Any = WeakIdKeyDictionary()
-"""The storages on the CPU that a parameter has left."""
+"""The storages that a parameter has left."""
 
 
 def keep_parameters_when_moving() -> None:
@@ -104,7 +104,7 @@ class _Move:
         moved = self._change(tensor)
         if not _crosses(tensor.device, moved.device):
             return moved
-        parameters = self._survey()
+        parameters = self._survey(moved.device)
         # To the CPU a move is no copy, so one in inference mode leaves a module fit to train.
         is_learning = torch.is_grad_enabled()
         with pytorch.inference_mode(tensor.is_inference()), torch.set_grad_enabled(is_learning):
@@ -152,12 +152,12 @@ class _Move:
         vars(lazy).pop("materialize", None)
         if moved.device.type != DEVICE_TYPE:
             return self._change(lazy)
-        self._survey()
+        self._survey(moved.device)
         vars(lazy)["materialize"] = functools.partial(_materialize, lazy, moved.device)
         lazy.data = torch.empty(0, dtype=moved.dtype, device="cpu")
         return lazy  # type: ignore[no-any-return]
 
-    def _survey(self) -> dict[int, Tensor]:
+    def _survey(self, target: torch.device) -> dict[int, Tensor]:
         """Refuses what cannot be kept, before anything has moved."""
         if self._parameters is None:
             tables = list(map(pytorch.tensor_tables, self._parts()))
@@ -167,7 +167,8 @@ class _Move:
                 _check_movable(parameter)
             for stretch in _stretches([*parameters.values(), *buffers]):
                 self._shared.update(dict.fromkeys(map(id, stretch.members), stretch))
-            storages = [it.untyped_storage() for it in parameters.values() if _is_local(it)]
+            leaving = (it for it in parameters.values() if it.device != target)
+            storages = [_storage_of(it) for it in leaving if type(it) is Pointer or _is_local(it)]
             self._is_twin = any(each in _departed for each in storages)
             for each in storages:
                 _departed[each] = None
@@ -189,20 +190,23 @@ class _Move:
 
 
 def _first_copy(buffer: Tensor, moved: Tensor) -> Tensor:
-    """Modules that share a buffer on the CPU share one at each site, though each moves alone."""
-    is_plain = type(buffer) is Tensor and buffer.is_cpu and not buffer.requires_grad
-    if not is_plain or type(moved) is not Pointer:
+    """Modules that share a buffer share its copy, though each moves alone to or from the CPU."""
+    local = buffer if type(moved) is Pointer else moved
+    if type(local) is not Tensor or not local.is_cpu or buffer.requires_grad:
         return moved
     # PyTorch does not count writes through NumPy or `data`, nor those of batch norm.
-    values = (
-        buffer.reshape(-1).clone(memory_format=torch.contiguous_format).view(torch.uint8).numpy()
-    )
-    contents = pytorch.count_writes(buffer), hashlib.sha256(values.data).digest()
-    storage, layout, _ = moved._location
+    values = local.reshape(-1).clone(memory_format=torch.contiguous_format).view(torch.uint8)
+    contents = pytorch.count_writes(buffer), hashlib.sha256(values.numpy().data).digest()
+    stream = moved._location[0].place.stream if type(moved) is Pointer else None
+    layout = tensors.layout_of(moved)
     copies = _copies.setdefault(buffer, weakref.WeakValueDictionary())
-    first: Pointer = copies.setdefault((storage.place.stream, layout, contents), moved)
-    is_unchanged = (first.device, first._location[1]) == (moved.device, layout)
+    first: Tensor = copies.setdefault((stream, layout, contents), moved)
+    is_unchanged = (first.device, tensors.layout_of(first)) == (moved.device, layout)
     return first if is_unchanged and not first.requires_grad else moved
+
+
+def _storage_of(tensor: Tensor) -> object:
+    return tensor._location[0] if isinstance(tensor, Pointer) else tensor.untyped_storage()
 
 
 def _is_local(parameter: Tensor) -> bool:
@@ -234,9 +238,7 @@ def _stretches(held: Iterable[Tensor]) -> Iterator[_Stretch]:
         # A buffer that needs a gradient keeps its graph, and so is moved by itself.
         is_copied = is_dense and (isinstance(tensor, nn.Parameter) or not tensor.requires_grad)
         if is_copied and tensor.numel() and not tensor.is_meta:
-            is_remote = isinstance(tensor, Pointer)
-            storage = tensor._location[0] if is_remote else tensor.untyped_storage()  # type: ignore[attr-defined]
-            by_storage[storage].append(tensor)
+            by_storage[_storage_of(tensor)].append(tensor)
     for sharing in by_storage.values():
         found: list[_Stretch] = []
         for tensor in sorted(sharing, key=_start):
