@@ -10,7 +10,7 @@ from farpoint.errors import SetupError
 from farpoint.importers.grid import OFFSET_VOXELS_MAX, Grid
 from farpoint.importers.options import SCAN_VOXELS_MAX, Sources
 from farpoint.importers.records import ScanField
-from farpoint.importers.scan import Placed, Scan, shape_text, turned
+from farpoint.importers.scan import Placed, Scan, shape_text, turn_between, turned
 
 
 def aligned(fields: Sequence[ScanField], sources: Sources) -> list[list[list[Placed]]]:
@@ -24,9 +24,34 @@ def aligned(fields: Sequence[ScanField], sources: Sources) -> list[list[list[Pla
         for record, guiding in zip(field.records, guide.records, strict=True):
             anchor = guiding.scans[0]
             target = _target(anchor, sources.spacing)
-            placed.append([_place(each, anchor, target, field, sources) for each in record.scans])
+            scans = [_posed(e, guiding.scans) if field.is_mask else e for e in record.scans]
+            placed.append([_place(each, anchor, target, field, sources) for each in scans])
         result.append(placed)
     return result
+
+
+def _posed(mask: Scan, scans: Sequence[Scan]) -> Scan:
+    """Each DICOM picture was set upright for its own modality, and a mask's is often another."""
+    anchor, axes = scans[0], mask.meaning.axes
+    if mask.grid.is_volume or anchor.grid.is_volume or axes is None:
+        return mask
+    if any(each.meaning.axes == axes for each in scans):
+        return mask
+    if anchor.meaning.axes is None:
+        if mask.turn is None:
+            return mask
+        raise SetupError(
+            f"{mask.path} states an orientation and {anchor.path} none, so the mask could match "
+            "it as it is stored or once it is upright: save both in one format"
+        )
+    turn = turn_between(axes, anchor.meaning.axes)
+    if turn is None or mask.meaning.modality == anchor.meaning.modality:
+        raise SetupError(
+            f"{mask.path} and {anchor.path} differ in their view or side: give each record its "
+            "own mask"
+        )
+    meaning = dataclasses.replace(mask.meaning, axes=anchor.meaning.axes)
+    return turned(dataclasses.replace(mask, meaning=meaning), turn)
 
 
 def _target(anchor: Scan, spacing: Sequence[float] | None) -> Grid:

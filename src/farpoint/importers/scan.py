@@ -14,6 +14,7 @@ from farpoint.importers.grid import Array, Grid
 COLOURS = ("red", "green", "blue")
 LPS_TO_RAS = np.diag([-1.0, -1.0, 1.0, 1.0])
 
+_OPPOSITES = dict(zip("LRAPHF", "RLPAFH", strict=True))
 _SCAN_SUFFIX = re.compile(
     r"\.(nii|nii\.gz|dcm|dicom|ima|(seg\.)?(nrrd|nhdr)|mha|mhd|png|jpe?g|tiff?|bmp)$", re.IGNORECASE
 )
@@ -93,6 +94,14 @@ def towards_ras(scan: Scan) -> Scan:
     return turned(
         dataclasses.replace(scan, meaning=dataclasses.replace(scan.meaning, axes="RAS")), turn
     )
+
+
+def turn_between(stated: str, wanted: str) -> Array | None:
+    """Each has the letters of where a picture's two axes lead. None if their planes differ."""
+    places = {wanted[0]: (0, 1), wanted[1]: (1, 1)}
+    places |= {_OPPOSITES[letter]: (axis, -1) for letter, (axis, _) in places.items()}
+    turn = np.array([places[letter] for letter in stated if letter in places])
+    return turn if len(turn) == 2 and turn[0, 0] != turn[1, 0] else None
 
 
 def turned(scan: Scan, turn: Array) -> Scan:

@@ -22,6 +22,7 @@ from farpoint.importers.options import Sources, class_parts
 from farpoint.importers.records import Record, ScanField, find_records
 from farpoint.importers.scan import COLOURS, Placed, Scan, shape_text
 from farpoint.wire.descriptions import FieldDescription
+from farpoint.wire.tensors import DTYPES, dtype_name
 
 _Records = Sequence[Sequence[Placed]]
 
@@ -79,12 +80,26 @@ def _field(
         for path, values in fitted(records, fit):
             if scales:
                 scales.add(values, str(path))
-            yield path, torch.from_numpy(values)
+            piece = torch.from_numpy(values)
+            if found.is_mask and not fit.has_units:
+                _require_exact(piece, DTYPES[sources.dtypes.get(name, "float32")], path, name)
+            yield path, piece
 
     names, facts = [each.name for each in found.records], facts_of(found, sources)
     shape = (len(records), *fit.shape)
     about = names, facts, len(records[0]), scales, _patients_of_series(found)
     return Field(shape, torch.float32, pieces, description, *about)
+
+
+def _require_exact(mask: torch.Tensor, dtype: torch.dtype, path: Path, field: str) -> None:
+    """`convert` lets a float type round, which would merge classes."""
+    if not dtype.is_floating_point or dtype == mask.dtype or mask.is_complex():
+        return
+    if not (mask.to(dtype).to(mask.dtype) == mask).logical_or(mask.isnan()).all():
+        raise SetupError(
+            f"{dtype_name(dtype)} would round the classes of {path}: import it with --dtype "
+            f"{field}=int64, at every site"
+        )
 
 
 def _patients_of_series(found: ScanField) -> list[str]:

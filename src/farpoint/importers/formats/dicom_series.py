@@ -23,7 +23,7 @@ from farpoint.importers.formats.dicom_headers import (
 from farpoint.importers.formats.dicom_values import real_values, stored_frames
 from farpoint.importers.grid import OFFSET_VOXELS_MAX, Array, Grid, same_spacing
 from farpoint.importers.reading import reading
-from farpoint.importers.scan import LPS_TO_RAS, Scan, towards_ras, turned
+from farpoint.importers.scan import LPS_TO_RAS, Scan, towards_ras, turn_between, turned
 
 POSITION_ROUNDING_MM = 0.11
 """Some scanners write positions to a tenth of a millimetre."""
@@ -32,8 +32,8 @@ COSINE_TOLERANCE = 0.002
 _SAME_POSITION_MM = 1e-3
 _SERIES_S_MAX = 12 * 3600
 """Times that lie further apart have passed midnight without a date."""
+_JITTER_MS_MAX = 15
 _VOLUME_MODALITIES = ("CT", "MR", "PT")
-_OPPOSITES = dict(zip("LRAPHF", "RLPAFH", strict=True))
 _UPRIGHT = ("FL", "FP", "PL")
 """Where the rows and the columns lead in a frontal, a lateral and an axial picture."""
 _UPRIGHT_BREASTS = {"R": ("FP", "LP"), "L": ("FA", "RA")}
@@ -70,10 +70,7 @@ def _picture(frames: Sequence[Slice]) -> Scan:
     stated = _directions(first)
     is_breast = first.meaning.modality == "MG"
     for axes in _UPRIGHT_BREASTS.get(first.laterality, ()) if is_breast else _UPRIGHT:
-        places = {axes[0]: (0, 1), axes[1]: (1, 1)}
-        places |= {_OPPOSITES[letter]: (axis, -1) for letter, (axis, _) in places.items()}
-        turn = np.array([places[letter] for letter in stated if letter in places])
-        if len(turn) == 2 and turn[0, 0] != turn[1, 0]:
+        if (turn := turn_between(stated, axes)) is not None:
             scan = dataclasses.replace(scan, meaning=dataclasses.replace(scan.meaning, axes=axes))
             return scan if stated == axes else turned(scan, turn)
     return scan
@@ -141,7 +138,25 @@ def _stacks(slices: Sequence[Slice], normal: Array) -> list[Sequence[Slice]]:
             "is not whole time points, echoes or b-values: remove any duplicates, add any missing "
             "slices, or convert it to NIfTI"
         )
-    return list(zip(*([each[key] for key in sorted(each)] for each in keyed), strict=True))
+    ordered = [[each[key] for key in sorted(each)] for each in keyed]
+    if TIME_TAG in usable:
+        for group in ordered:
+            _require_one_order(group, [e for e in usable if e not in (*HEARTBEAT_TAGS, TIME_TAG)])
+    return list(zip(*ordered, strict=True))
+
+
+def _require_one_order(group: Sequence[Slice], tags: Sequence[int]) -> None:
+    """Images that agree in `tags` were sorted by their trigger times, and then by the clock."""
+    latest: dict[tuple[tuple[float, ...], ...], Slice] = {}
+    for each in group:
+        key = tuple(each.repeat[tag] for tag in tags)
+        if (before := latest.get(key, each)).repeat[TIME_TAG] > each.repeat[TIME_TAG]:
+            raise SetupError(
+                f"{before.path} comes before {each.path} by their trigger times, but after it by "
+                "their acquisition times, so the series could be phases of one heartbeat or of "
+                "several: convert it to NIfTI"
+            )
+        latest[key] = each
 
 
 def _ordering_tags(groups: Sequence[Sequence[Slice]]) -> list[int]:
@@ -162,7 +177,14 @@ def _ordering_tags(groups: Sequence[Sequence[Slice]]) -> list[int]:
     usable.discard(TIME_TAG)
     if all(times) and not is_uneven and max(times)[0] - min(times)[0] < _SERIES_S_MAX:
         usable.add(TIME_TAG)
-    return sorted({*usable, *HEARTBEAT_TAGS})
+    phases = {tag for tag in HEARTBEAT_TAGS if any(_are_phases(each, tag) for each in groups)}
+    return sorted(usable - {*HEARTBEAT_TAGS} | phases)
+
+
+def _are_phases(group: Sequence[Slice], tag: int) -> bool:
+    """Images of one phase in several heartbeats differ in their trigger times only by jitter."""
+    delays_ms = [delay for each in group for delay in each.repeat[tag]]
+    return bool(delays_ms) and max(delays_ms) - min(delays_ms) > _JITTER_MS_MAX
 
 
 def _even_steps(stacks: Sequence[Sequence[Slice]], normal: Array) -> tuple[Array, Array]:

@@ -86,6 +86,16 @@ def _check_depth(image: Image.Image, stored: str, tags: Image.Exif, path: Path) 
         raise SetupError(f"{path} has signed 8-bit values: save it with 16 bits")
 
 
+def _check_bands(page: Image.Image, path: Path) -> None:
+    """Pillow drops a TIFF's samples that are neither colour nor transparency."""
+    count = page.getexif().get(ExifTags.Base.SamplesPerPixel, 1) if page.format == "TIFF" else 1
+    if count > len({*page.getbands()} - {"X"}):
+        raise SetupError(
+            f"{path} has {count} values a pixel, which are not all colours: save each as a page "
+            "of its own, or save it as NRRD"
+        )
+
+
 def _read(path: Path, is_colour: bool | None) -> Array:
     """With `is_colour` None, gives the stored numbers."""
     with Image.open(path, formats=_FORMATS) as image:
@@ -97,6 +107,7 @@ def _read(path: Path, is_colour: bool | None) -> Array:
         for _, page in zip(range(_pages(image)), ImageSequence.Iterator(image), strict=False):
             if page.mode != mode:
                 raise SetupError(f"{path} has pages of differing depth or colour: save them alike")
+            _check_bands(page, path)
             _verify(page, path)
             values.append(_page(page, is_colour, path))
         return np.concatenate(values)
