@@ -542,6 +542,7 @@ def test_a_folder_or_a_count_that_may_be_a_visit_is_refused(
     [
         ("ct lesion_outlines/mask", ""),
         ("ct p/mask", ""),
+        ("ct totalseg/mask", ""),
         ("adrenal_ct adrenal/mask", ""),
         ("ktrans/image t2", "ktrans t2*"),
         ("t1_2 flair_3", "t1* flair*"),

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from farpoint.importers import repeated_rows
+from farpoint.importers import dataset, repeated_rows
 from tests.steward.test_record_map import site  # noqa: F401
 
 # ruff: noqa: F811
@@ -67,3 +67,20 @@ def test_blank_scans_hide_no_repeat_of_another(site):
     np.save("more.npy", scans[97:])
     site("import d v=first.npy")
     assert "--yes" in site("import d v=more.npy --append", 1)
+
+
+@pytest.mark.parametrize(("option", "status"), [("", 1), (" --yes", 0)])
+def test_an_append_that_its_second_run_overtook_adds_nothing(site, monkeypatch, option, status):
+    np.save("first.npy", drawn((6,))[:100])
+    np.save("more.npy", drawn((6,))[100:])
+    site("import d v=first.npy")
+    convert = dataset.convert
+
+    def overtaken(*arguments):
+        monkeypatch.setattr(dataset, "convert", convert)
+        assert "records 100 to 199" in site("import d v=more.npy --append")
+        return convert(*arguments)
+
+    monkeypatch.setattr(dataset, "convert", overtaken)
+    said = site(f"import d v=more.npy --append{option}", status)
+    assert ("appended to meanwhile" if status else "records 200 to 299") in said

@@ -237,7 +237,10 @@ def _import_with_progress(
         progress.update(task, description="Importing", total=total)
         advance = functools.partial(progress.advance, task)
         append_to, mapping = old.version if old else None, write_map if names else None
-        _, ids = import_fields(steward, name, fields, overwrite, advance, append_to, mapping)
+        first_id = old.records.added if old and not yes else None
+        _, ids = import_fields(
+            steward, name, fields, overwrite, advance, append_to, mapping, first_id
+        )
     granted = _granted(steward, name)
     done = f"Appended records {ids[0]} to {ids[-1]} to" if old else "Imported"
     typer.echo(f"{done} {name}: {shared.fields_text(layouts(fields))}.")

@@ -78,10 +78,12 @@ def import_fields(
     advance: Callable[[int], None] = lambda size_bytes: None,
     append_to: str | None = None,
     write_map: Callable[[Batch], None] | None = None,
+    first_id: int | None = None,
 ) -> tuple[str, range]:
     """All or nothing. Gives the import's version and the new records' ids.
 
     `advance` is told the bytes of each piece written. `append_to` is the version to add them to.
+    With `first_id`, an append is refused if another, which it was not compared with, came first.
     """
     names = next(iter(fields.values())).names
     if append_to and names and are_line_names(names):
@@ -111,6 +113,8 @@ def import_fields(
             if field.scales:
                 is_open = append_to and not field.description.classes
                 field.scales.require_one(_records(steward, name, field_name) if is_open else ())
+        if first_id is not None and first_id != steward.import_named(name).records.added:
+            raise SetupError(f"{name!r} was appended to meanwhile: append again")
     return writer.description.version, writer.record_ids
 
 

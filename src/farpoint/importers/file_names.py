@@ -27,6 +27,7 @@ _CONTENT = re.compile(
     r"|raw|orig|original|(pre)?processed|resampled|cropped|(co)?registered|reg|norm|normali[sz]ed"
     r"|input|output|target|ground|groundtruth|manual|auto|expert|consensus|rater|reader|contour"
     r"|rtstruct|structure|binary|vol|photo|picture|xray|us|suv|cta|mra|dti|dce|contrast|mprage"
+    r"|totalseg(mentator)?|slicer|itksnap|freesurfer|nnunet|prediction|derivative|export|converted"
     r"|[ft]?se|gre|epi|stir|fs"
     r"|ax|axial|tra|sag|sagittal|cor|coronal|[234]d|mm|left|right|whole|body|organ|lesion|tumou?r"
     r"|nodule|vessel|bone|[gcp]tv[a-z]?|head|neck|brain|chest|thorax|lung|heart|breast|abdomen"
