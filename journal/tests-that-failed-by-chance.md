@@ -27,3 +27,7 @@ such sums' processes each used 5 to 6 s. Test: `tests/cluster/test_processes.py`
 10 ms: for about 0.1 s after a session closes it has a process fewer, and reads 339 MiB in place of 497. A first reading in that gap fails the test, and a
 last reading in it passes whatever the door has kept. The test itself was wrong. It now takes both readings at rest: no session, one spare executor, and the same
 processes half a second later. Its limits, workload and seed are unchanged. Three such runs of faults left each door within 3 MiB of its start, where 32 are allowed.
+
+`test_a_fault_run_keeps_every_promise_and_no_forgery_of_it_passes` failed on a busy machine although the run broke no promise. One forgery needed a save,
+a read and another save of one name in a row, and that run's 21 saves had none, so nothing was forged. The test itself was wrong. That forgery and the lost save
+now add the calls that they need. The run, its seed, the checker and its rules are unchanged, and the failed run's record passes with all 16 forgeries caught.

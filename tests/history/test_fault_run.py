@@ -17,6 +17,10 @@ def first(history, op, condition=lambda call: call.ok):
     return next(call for call in history.calls if call.op == op and condition(call))
 
 
+def is_of_one_dataset(one, other):
+    return (one.sites, one.args["name"]) == (other.sites, other.args["name"])
+
+
 def a_wrong_bit(history):
     first(history, "fetch").value = "0" * 16
 
@@ -59,16 +63,16 @@ def a_torn_save(history):
     call.value = {**call.value, "last": "0" * 16}
 
 
+def save_then_read(history, save, **outcome):
+    """After all else, `save` is acknowledged and a read follows. A run need have no such pair."""
+    last = max(call.end or call.begin for call in history.calls)
+    saved = replace(save, begin=last + 1, end=last + 2)
+    read = replace(saved, id="read", op="load", begin=last + 3, end=last + 4, **outcome)
+    history.calls += [saved, read]
+
+
 def a_lost_save(history):
-    last_writes = {
-        (*call.sites, call.args["name"]): call
-        for call in history.calls
-        if call.op in ("save", "delete")
-    }
-    for call in history.calls:
-        write = call.op == "load" and last_writes.get((*call.sites, call.args["name"]))
-        if write and write.op == "save" and write.ok and write.end < call.begin:
-            call.error, call.value = "AccessDenied", None
+    save_then_read(history, first(history, "save"), error="AccessDenied", value=None)
 
 
 def a_damaged_save(history):
@@ -78,14 +82,13 @@ def a_damaged_save(history):
 
 def a_dead_clients_save_lands_last(history):
     """A save never returns, a later one is acknowledged, and then the earlier is read."""
-    writes = {}
+    read = first(history, "load")
+    other = first(history, "save", lambda call: call.ok and not is_of_one_dataset(call, read))
     for call in history.calls:
-        if call.op in ("save", "load") and call.ok:
-            writes.setdefault((*call.sites, call.args["name"]), []).append(call)
-    for calls in writes.values():
-        for held, read, later in zip(calls, calls[1:], calls[2:], strict=False):
-            if (held.op, read.op, later.op) == ("save", "load", "save") and held.end < read.begin:
-                held.end, read.begin, read.end = None, later.end + 1e-6, later.end + 2e-6
+        if call.op == "save" and is_of_one_dataset(call, read):
+            call.end = None
+    later = replace(other, sites=read.sites, args={**other.args, "name": read.args["name"]})
+    save_then_read(history, later, value=read.value)
 
 
 def an_early_free(history):
