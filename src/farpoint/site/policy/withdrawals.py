@@ -28,7 +28,7 @@ class Withdrawals:
     """Answers for one moment: it reads each dataset's entry in the catalogue once."""
 
     def __init__(self, store: Store) -> None:
-        self._entry = functools.cache(store.entry)
+        self._entry, self._as_at = functools.cache(store.entry), functools.cache(store.as_at)
         self._gone: dict[Source, frozenset[int] | None] = {}
 
     def takes(self, label: Label) -> bool:
@@ -47,7 +47,9 @@ class Withdrawals:
         """Those that are still on disk."""
         labels = encoding.decode(save.provenance) if save.provenance else {}
         return [
-            key for key, label in labels.items() if key not in save.erased and self.takes(label)
+            key
+            for key, label in labels.items()
+            if key not in save.erased and (self.takes(label) or self._may_have_missed(save, label))
         ]
 
     def brought_up_to_date(self, label: Label) -> Label:
@@ -66,6 +68,27 @@ class Withdrawals:
         if label.rows is None:
             return bare(form)
         return Label(interned(form), _by_id(label.rows, numberings))
+
+    def _may_have_missed(self, save: Description, label: Label) -> bool:
+        """A save from before a restore counts other withdrawals, and may have other ids."""
+        saved = self._entry(save.name)
+        if not (saved and saved.was_found and saved.version == save.version):
+            return False
+        held = label.rows.held if label.rows else frozenset()
+        for source in label.sources:
+            entry = self._entry(source.dataset)
+            gone = entry.records.withdrawn if entry and entry.version == source.version else []
+            if not (entry and gone and holds_any(label, source.dataset, None)):
+                continue
+            then = self._as_at(entry, saved.generation)
+            counts_others = source.withdrawals > then.withdrawals
+            is_exact = source.by_id and bool(held) and len(label.form.datasets) == 1
+            ids = gone if source.by_id else None
+            if (counts_others or is_exact) and holds_any(label, source.dataset, ids):
+                return True
+            if min(gone[-1], max(held, default=-1)) >= then.added:
+                return True
+        return False
 
     def _records_gone(self, source: Source) -> frozenset[int] | None:
         """As that source numbers them. None stands for all."""

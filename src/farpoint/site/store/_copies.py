@@ -11,6 +11,8 @@
   folder brings back, after the site has run without it, replaces nothing until it is claimed.
 - A withdrawal goes the other way: it counts once the entry has it, and the manifest follows. That
   finishes an interrupted one, and repeats it on folders that come back old.
+- Files from before a restore undo nothing that came after it. Their withdrawals are added to the
+  entry's. A manifest that lacks one of the entry's appends is never served.
 - Nothing is answered from a mark, and nothing older is removed, until every folder has synced it
   or the catalogue has.
 - Nothing is removed because something else is absent: a store that is being restored gets its
@@ -49,21 +51,22 @@ from farpoint.site.store._entries import (
     all_entries,
     attempts_at,
     is_superseded,
+    keys_with_attempts,
     make_room_for,
     read_entry,
     set_superseded,
+    step_after,
     write_attempt,
     write_entry,
 )
 from farpoint.site.store._erasure import (
-    Cut,
     Spans,
     can_rescue,
     cut,
     punch_holes,
     spans_of,
 )
-from farpoint.site.store._files import Files, generation_of, read_manifest
+from farpoint.site.store._files import Files, generation_of
 from farpoint.site.store._folder import (
     KEY,
     MARK,
@@ -105,7 +108,9 @@ class Disks:
 
     def every_dataset(self) -> list["Copies"]:
         """Deleted ones too, in the order of their keys."""
-        keys = self._keys_in_folders().union(all_entries(self.catalogue))
+        keys = self._keys_in_folders().union(
+            all_entries(self.catalogue), keys_with_attempts(self.catalogue)
+        )
         return [Copies(self, key) for key in sorted(keys)]
 
     def perhaps_of(self, owner: str) -> list["Copies"]:
@@ -183,7 +188,7 @@ class Copies(Files):
             return None
         if entry is None or entry.version is None:
             return (None,)
-        is_same = manifest and Entry.of(manifest) == replace(entry, was_lost=False)
+        is_same = manifest and Entry.of(manifest) == replace(entry, was_lost=False, was_found=False)
         return (manifest,) if is_same else None
 
     def attested_changes(self) -> list[bytes]:
@@ -236,6 +241,8 @@ class Copies(Files):
                 return self.settle(sweeps)
             if was_passed_over:
                 raise self._failed_write(generation_of(mark))
+            if not any(each.generation == generation_of(mark) for each in attempts):
+                self._require_no_undoing(self._manifest_of(mark))
         manifest = self._settle(mark, sweeps)
         for each in attempts:
             if not each.is_abandoned and each.generation > generation_of(mark):
@@ -277,17 +284,19 @@ class Copies(Files):
         records = replace(old, withdrawals=(*old.withdrawals, tuple(ids)))
         generation = max(manifest.generation, known.generation if (known := self.entry()) else 0)
         entry = replace(Entry.of(manifest), generation=generation, records=records)
-        write_entry(self._catalogue, self.key, entry, urgent=True)
+        write_entry(self._catalogue, self.key, entry, urgent=True, is_new=True)
         return self._withdraw(manifest, records)
 
     def erase(self, old: Manifest, spans: Mapping[str, Spans], new: Description) -> Manifest:
         """Take these bytes out of the fields, and off the disks. Needs the manifest lock."""
         segment = secrets.token_hex(16)
-        result = self._cut(old, spans, new.records, segment)
+        rivals = self._rivals(old, new.records)
+        result = cut(old, spans, segment, rivals.read, rivals.borrow, rivals.lost_runs())
         entry, generation = self.entry(), old.generation
         # An old copy that now lacks nothing must outrank the backups that it has caught up with.
         is_level = entry and entry.records == new.records and (spans or new.owner is None)
-        if entry and is_level and self._is_whole(old) and not result.manifest.stranded:
+        is_whole = self._is_whole(old) and not result.manifest.stranded
+        if entry and is_level and is_whole and not _lacks_an_append(entry, old):
             generation = max(generation, entry.generation)
         manifest = self._signed(replace(result.manifest, description=new), generation + 1)
         with contextlib.ExitStack() as stack:
@@ -308,25 +317,47 @@ class Copies(Files):
         self._tidy(manifest, sweeps=False, is_synced=True)
         return manifest
 
-    def _cut(
-        self, old: Manifest, spans: Mapping[str, Spans], records: Records, segment: str
-    ) -> Cut:
-        read = functools.partial(self._read, old)
-        rivals = Rivals(old, records, self._losers_to(old), read, self.paths_of)
-        return cut(old, spans, segment, read, rivals.borrow)
+    def _rivals(self, manifest: Manifest, records: Records) -> Rivals:
+        read = functools.partial(self._read, manifest)
+        return Rivals(manifest, records, self._losers_to(manifest), read, self.paths_of)
+
+    def _with_lost_withdrawals(self, entry: Entry, manifest: Manifest) -> Entry:
+        """Those that a restore undid. The files that bring them may have replaced the site's."""
+        ours, found = entry.records, manifest.description.records
+        others = list(filter(self._is_own, self._losers_to(manifest)))
+        if ours.joined(found).withdrawals != found.withdrawals or not self._is_ahead(
+            manifest.generation
+        ):
+            others.append(manifest)
+        records = ours.without(
+            each
+            for theirs in (other.description.records for other in others)
+            for shared in [ours.ids_shared_with(theirs)]
+            for each in theirs.withdrawn
+            if each < shared
+        )
+        if records != ours:
+            entry = replace(entry, records=records)
+            write_entry(self._catalogue, self.key, entry, urgent=True, is_new=True)
+        return entry
 
     def _merged(self, manifest: Manifest, records: Records) -> Manifest:
         """Take in the records that only a losing manifest can give, before its segments go."""
         found = manifest.description
-        if not (manifest.stranded or found.records != records) or not self._losers_to(manifest):
+        rivals = self._rivals(manifest, found.records)
+        has_more = any(each.segments.keys() - manifest.segments.keys() for each in rivals.losers)
+        lost = rivals.lost_runs()
+        if not (lost or (has_more and (manifest.stranded or found.records != records))):
             return manifest
         try:
-            if len(records.withdrawals) > len(found.records.withdrawals):
-                return self._withdraw(manifest, records)
-            if self._cut(manifest, {}, found.records, found.version).runs:
+            if (withdrawn := self._withdraw(manifest, records)) is not manifest:
+                return withdrawn
+            if cut(manifest, {}, found.version, rivals.read, rivals.borrow, lost).runs:
                 return self.erase(manifest, {}, found)
         except (ObjectLost, OSError):
-            self.punch_holes(manifest)
+            # What is lost may have its only copy where a hole is due.
+            if not lost:
+                self.punch_holes(manifest)
             raise
         return manifest
 
@@ -339,24 +370,53 @@ class Copies(Files):
 
     def _was_passed_over(self, generation: int, attempts: Sequence[Attempt]) -> bool:
         entry = self.entry()
-        if not (entry and entry.version) or any(each.generation == generation for each in attempts):
+        if any(each.generation == generation for each in attempts):
             return False
         # An erasure or a deletion removes what it replaces before the entry hears of it.
-        found = (read_manifest(each / manifest_name(generation)) for each in self._directories)
-        if any(_only_erases(entry, each) for each in filter(None, found)) or not self.has_data():
+        found = self._manifests_at(generation)
+        if (entry and any(_only_erases(entry, each) for each in found)) or not self.has_data():
+            return False
+        # The names that an upgrade brings are new to every catalogue.
+        if not (entry and entry.version) and not any(each.signature for each in found):
             return False
         return self._catalogue.went_on_without(change_name(self.key, generation))
 
     def _is_attested(self, generation: int) -> bool:
         """A site whose log shows no dataset has nothing to tell by."""
         entry, logged = self.entry(), self._logged_writes()
-        paths = (each / manifest_name(generation) for each in self._directories)
-        if not logged or (entry and any(_is_of(entry, read_manifest(each)) for each in paths)):
+        if not logged or (entry and any(_is_of(entry, m) for m in self._manifests_at(generation))):
             return True
         return is_attested(generation, self._marks(), logged.get(self.key))
 
     def _signed(self, manifest: Manifest, generation: int) -> Manifest:
         return replace(manifest, generation=generation, signature=self._catalogue.signature)
+
+    def _is_own(self, manifest: Manifest) -> bool:
+        change = change_name(self.key, manifest.generation)
+        return self._catalogue.vouches_for(change, manifest.signature, attests=bool)
+
+    def _require_no_undoing(self, manifest: Manifest | None) -> None:
+        """For one that is ahead of the entry, and whose commit the catalogue never noted."""
+        if manifest is None or (entry := self.entry()) is None:
+            return
+        files = f"format-*/datasets/{self.key}/{manifest.generation:020}.*"
+        if _is_of(entry, manifest):
+            if _lacks_an_append(entry, manifest):
+                raise ObjectLost(
+                    f"a store holds other records than the site has appended to this dataset, as "
+                    f"{files}. They are from before a restore, or their append failed. The steward "
+                    "must copy that folder to a safe place, remove that file from every store, and "
+                    "restart the site"
+                )
+        elif step := step_after(self._catalogue, entry, manifest.generation):
+            is_claimed = self._is_own(replace(manifest, signature=""))
+            if step.withdrawals < len(entry.records.withdrawals) and not is_claimed:
+                raise ObjectLost(
+                    f"a store holds an import of this name from before a restore, as {files}, and "
+                    "it may have records that were withdrawn since. The steward must remove that "
+                    "file to keep the dataset as it was, or name the store to `farpoint site "
+                    "claim` to replace the dataset and then withdraw them again. Restart the site"
+                )
 
     def _require_own(self, mark: str | None) -> None:
         if mark and self._is_ahead(generation := generation_of(mark)):
@@ -408,6 +468,8 @@ class Copies(Files):
             else:
                 self._remove_uncommitted()
             return None
+        if entry and _is_of(entry, manifest) and not _lacks_an_append(entry, manifest):
+            entry = self._with_lost_withdrawals(entry, manifest)
         known = entry if entry and _is_of(entry, manifest) else manifest.description
         manifest = self._merged(manifest, known.records)
         try:
@@ -420,24 +482,29 @@ class Copies(Files):
             _log.error("could not repair a copy of %r: %s", manifest.description.name, str(error))
         if entry and _is_of(entry, manifest):
             manifest = self._withdraw(manifest, entry.records)
-            if manifest.description.records.added < entry.records.added:
+            if _lacks_an_append(entry, manifest):
                 raise _old_disks(entry)
         if can_rescue(manifest, self.paths_of):
             # On a full disk it stays readable as it is.
             with contextlib.suppress(OSError):
                 manifest = self.erase(manifest, {}, manifest.description)
         if entry is None or entry.generation < manifest.generation:
-            self._catch_up(Entry.of(manifest))
+            self._catch_up(replace(Entry.of(manifest), was_found=self._was_found(entry, manifest)))
         return manifest
+
+    def _was_found(self, entry: Entry | None, manifest: Manifest) -> bool:
+        if entry and _is_of(entry, manifest):
+            return entry.was_found
+        noted = (each.generation for each in attempts_at(self._catalogue, self.key))
+        return manifest.description.owner is not None and manifest.generation not in noted
 
     def _withdraw(self, manifest: Manifest, records: Records) -> Manifest:
         """Carry out those of the catalogue's withdrawals that the manifest lacks."""
         old = manifest.description
-        done = len(old.records.withdrawals)
-        if len(records.withdrawals) <= done:
+        records = replace(old.records, withdrawals=records.joined(old.records).withdrawals)
+        if records == old.records:
             return manifest
-        records = replace(old.records, withdrawals=records.withdrawals)
-        rows = records.rows_withdrawn_since(done)
+        rows = old.records.rows_of(sorted(set(records.withdrawn).difference(old.records.withdrawn)))
         spans = {
             field: spans_of(rows, layout.span_bytes // max(layout.shape[0], 1))
             for field, layout in old.fields.items()
@@ -469,7 +536,7 @@ class Copies(Files):
 
     def _confirm(self, entry: Entry, done: str) -> None:
         try:
-            write_entry(self._catalogue, self.key, entry, urgent=entry.version is None)
+            write_entry(self._catalogue, self.key, entry, urgent=entry.version is None, is_new=True)
         except OperationFailed as error:
             raise OperationFailed(f"the dataset is {done}, but not confirmed: {error}") from error
 
@@ -604,6 +671,14 @@ def _has_waited(path: Path, generation: int = 0) -> bool:
 
 def _is_of(entry: Entry, manifest: Manifest | None) -> bool:
     return manifest is not None and manifest.description.version == entry.version
+
+
+def _lacks_an_append(entry: Entry, manifest: Manifest) -> bool:
+    """An earlier release's appends have no batch, and only their generations tell them apart."""
+    shared = entry.records.ids_shared_with(manifest.description.records)
+    return shared < entry.records.added or (
+        entry.generation - manifest.generation > _GENERATION_GAP // 2
+    )
 
 
 def _only_erases(entry: Entry, manifest: Manifest) -> bool:

@@ -1,5 +1,6 @@
 """What the catalogue holds for each dataset: enough to tell that every store folder is old."""
 
+import time
 from collections.abc import Iterable
 
 import msgspec
@@ -11,6 +12,7 @@ from farpoint.site.store._records import Records
 _PREFIX = "store/"
 _ATTEMPTS = "attempts/"
 _SUPERSEDED = "superseded/"
+_STEPS = "steps/"
 
 
 class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -24,6 +26,8 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     is_signed: bool = False
     was_lost: bool = False
     """Of a save that erasures could not look into, so that its files are checked if they return."""
+    was_found: bool = False
+    """Of a save whose commit the catalogue never noted. It may be from before a restore."""
 
     @classmethod
     def of(cls, manifest: Manifest) -> "Entry":
@@ -45,24 +49,52 @@ class Attempt(msgspec.Struct, frozen=True):
     """The site has gone on without it. A disk that was away may yet bring its files."""
 
 
+class Step(msgspec.Struct, frozen=True):
+    """What an import had until the site appended to it or withdrew from it."""
+
+    added: int
+    withdrawals: int
+
+    @classmethod
+    def of(cls, entry: Entry) -> "Step":
+        return cls(entry.records.added, len(entry.records.withdrawals))
+
+
 _decode = msgspec.msgpack.Decoder(Entry).decode
 
 
-def read_entry(catalogue: Catalogue, key: str) -> Entry | None:
-    encoded = catalogue.get(_PREFIX + key)
+def read_entry(view: View, key: str) -> Entry | None:
+    encoded = view.get(_PREFIX + key)
     return None if encoded is None else _decode(encoded)
 
 
-def write_entry(catalogue: Catalogue, key: str, entry: Entry, *, urgent: bool = False) -> None:
-    """Needs the dataset's manifest lock."""
+def write_entry(
+    catalogue: Catalogue, key: str, entry: Entry, *, urgent: bool = False, is_new: bool = False
+) -> None:
+    """Needs the dataset's manifest lock. A change that `is_new` was made now, and not found."""
 
     def change(transaction: Transaction) -> None:
+        old = read_entry(transaction, key) if is_new and entry.version else None
+        if old and old.version == entry.version:
+            step = msgspec.msgpack.encode(Step.of(old))
+            transaction.put(f"{_STEPS}{old.version}/{time.time_ns():020}", step)
         transaction.put(_PREFIX + key, msgspec.msgpack.encode(entry))
         for each in attempts_at(transaction, key):
             if each.generation <= entry.generation:
                 transaction.delete(_attempt_key(key, each))
 
     catalogue.update(change, urgent=urgent)
+
+
+def step_after(view: View, entry: Entry, generation: int) -> Step | None:
+    """That import's first since the time of that generation. Earlier releases noted none."""
+    found = view.scan(f"{_STEPS}{entry.version}/").items()
+    later = (encoded for key, encoded in found if int(key[-20:]) > generation)
+    return next((msgspec.msgpack.decode(each, type=Step) for each in later), None)
+
+
+def keys_with_attempts(view: View) -> set[str]:
+    return {each.split("/")[1] for each in view.scan(_ATTEMPTS)}
 
 
 def attempts_at(view: View, key: str) -> list[Attempt]:

@@ -48,11 +48,16 @@ def cut(
     segment: str,
     read: Callable[[Extent], bytes],
     borrow: Borrow,
+    lost: Sequence[Run],
 ) -> Cut:
-    """`spans` are the bytes to take from each field. Stranded ones are taken too."""
+    """`spans` are the bytes to take from each field. Stranded ones are taken too.
+
+    The `lost` runs are of one block each, and move as well if they can be borrowed.
+    """
     parts = {name: split(extents, spans.get(name, ())) for name, extents in old.extents.items()}
     taken = [*old.stranded, *(each for _, found in parts.values() for each in found)]
     edges = {(each.run, block) for each in taken for block in (each.blocks[0], each.blocks[-1])}
+    edges.update((run, 0) for run in lost)
     shared = _shared({name: kept for name, (kept, _) in parts.items()}, edges, read, borrow)
     pieces: dict[str, list[Extent | int]] = {}
     """A number stands for that one of the moved contents."""
@@ -73,6 +78,9 @@ def cut(
             stranded.append(piece)
         else:
             holes += [(piece.run.segment, *region) for region in piece.run.regions_of(piece.blocks)]
+    for run in lost:
+        if shared.get((run, 0)) is not None:
+            holes += [(run.segment, *region) for region in run.regions_of(range(1))]
     runs, size_bytes = place(segment, sizes)
     extents_left = {
         name: [Extent(runs[p], 0, runs[p].size_bytes) if isinstance(p, int) else p for p in found]

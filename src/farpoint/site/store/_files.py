@@ -94,6 +94,10 @@ class Files:
             "ask the steward to restore it from a backup or to delete it"
         )
 
+    def _manifests_at(self, generation: int) -> list[Manifest]:
+        found = (read_manifest(each / manifest_name(generation)) for each in self._directories)
+        return list(filter(None, found))
+
     def _flaws(self, manifest: Manifest) -> float:
         stranded_bytes = sum(each.end - each.start for each in manifest.stranded)
         return stranded_bytes if self._is_whole(manifest) else math.inf
@@ -160,15 +164,14 @@ class Files:
                 yield path, old
 
     def _losers_to(self, manifest: Manifest) -> list[Manifest]:
-        """The same import's other manifests that name a segment which this one does not."""
+        """The same import's other manifests."""
         if manifest.description.owner is not None:
             return []
         paths = (path for path in self._all_but(set()) if path.suffix == ".manifest")
         return [
             each
             for each in filter(None, map(read_manifest, paths))
-            if each.description.version == manifest.description.version
-            and each.segments.keys() - manifest.segments.keys()
+            if each.description.version == manifest.description.version and each != manifest
         ]
 
     def _is_half_made_deletion(self, mark: str, was_passed_over: bool) -> bool:

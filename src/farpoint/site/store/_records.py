@@ -1,6 +1,7 @@
 """The lasting ids of an import's records, and the row numbers that they have at any time."""
 
 import bisect
+import itertools
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -52,6 +53,23 @@ class Records(msgspec.Struct, frozen=True):
         """For ids that remain."""
         gone = self.withdrawn
         return [id_ - bisect.bisect_left(gone, id_) for id_ in ids if id_ < self.added]
+
+    def ids_shared_with(self, other: "Records") -> int:
+        """Ids below this are the same records in both. A restored site gives ids out again."""
+        ours, theirs = ([each for each in found.batches if each.start] for found in (self, other))
+        pairs = (pair for pair in itertools.zip_longest(ours, theirs) if pair[0] != pair[1])
+        return min(self.added, other.added, *(each.start for each in next(pairs, ()) if each))
+
+    def joined(self, other: "Records") -> "Records":
+        """With the other's withdrawals too. Its own keep their places, since labels count them."""
+        if other.withdrawals[: len(self.withdrawals)] == self.withdrawals:
+            return Records(self.added, other.withdrawals, self.batches)
+        return self.without(itertools.chain(*other.withdrawals))
+
+    def without(self, ids: Iterable[int]) -> "Records":
+        """After one more withdrawal, unless none of them is left."""
+        new = tuple(sorted(set(ids).difference(*self.withdrawals)))
+        return Records(self.added, (*self.withdrawals, new), self.batches) if new else self
 
     def after(self, withdrawals: int) -> "Records":
         """As if there had been only that many."""

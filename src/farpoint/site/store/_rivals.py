@@ -3,12 +3,14 @@
 Stores that were apart carry out a withdrawal each in its own way. One may have moved a record's
 neighbours to a new segment and erased their block, while the other could not read that block, and
 still points to it. If the second wins, the first one's segment has the only copy of those records.
+And if a store has lost the segment to which it moved them, one that was away has the only copy.
 """
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from farpoint.errors import ObjectLost
+from farpoint.site.store._blocks import Run
 from farpoint.site.store._erasure import PathsOf, is_sound, spans_of, split
 from farpoint.site.store._manifest import Extent, Manifest
 from farpoint.site.store._records import Records
@@ -23,14 +25,28 @@ class Rivals:
     read: Callable[[Extent], bytes]
     paths_of: PathsOf
 
+    def lost_runs(self) -> list[Run]:
+        """Those of the winner's that cannot be read, and whose records a loser may have elsewhere.
+
+        Records move in runs of one block.
+        """
+        lost = []
+        for each in self.winner.all_extents() if self.losers else ():
+            is_new = any(each.run.segment not in loser.segments for loser in self.losers)
+            if is_new and each.run.blocks == 1:
+                try:
+                    self.read(each)
+                except ObjectLost:
+                    lost.append(each.run)
+        return lost
+
     def borrow(self, field: str, position: int, piece: Extent) -> bytes | None:
         """Raises rather than give up on a file that is about to go, and may yet be readable."""
         size_bytes, unread = piece.end - piece.start, []
         for loser in self.losers:
-            if not self._has_same_ids(loser, piece.run.segment):
-                continue
             _, found = split(self._in_line(loser, field), [(position, position + size_bytes)])
-            if sum(each.end - each.start for each in found) == size_bytes:
+            is_all = sum(each.end - each.start for each in found) == size_bytes
+            if is_all and self._has_same_ids(loser, piece, found):
                 try:
                     return b"".join(map(self.read, found))
                 except ObjectLost:
@@ -40,18 +56,25 @@ class Rivals:
                 self._require_damaged(each)
         return None
 
-    def _has_same_ids(self, loser: Manifest, segment: str) -> bool:
+    def _has_same_ids(self, loser: Manifest, piece: Extent, found: Sequence[Extent]) -> bool:
         """A restored site gives ids out again, and an earlier release's appends have no batch."""
-        if segment in (loser.description.version, *loser.segments):
-            return True
-        pairs = list(zip(self.records.batches, loser.description.records.batches, strict=False))
-        return bool(pairs) and pairs[0][0].start == 0 and all(a == b for a, b in pairs)
+        first = loser.description.version
+        return (
+            piece.run.segment in (first, *loser.segments)
+            or all(each.run.segment == first for each in found)
+            or all(
+                each.batches and each.batches[0].start == 0
+                for each in (self.records, loser.description.records)
+            )
+        )
 
     def _in_line(self, loser: Manifest, field: str) -> list[Extent]:
         """Its bytes of the records that are left, unless it lacks some before its end."""
         theirs, gone = loser.description.records, set(self.records.withdrawn)
-        if not gone.issuperset(each for each in theirs.withdrawn if each < self.records.added):
+        shared = self.records.ids_shared_with(theirs)
+        if not gone.issuperset(each for each in theirs.withdrawn if each < shared):
             return []
+        gone.update(range(shared, theirs.added))
         rows = theirs.rows_of(sorted(gone.difference(theirs.withdrawn)))
         record_bytes = loser.description.fields[field].span_bytes // theirs.count
         return split(loser.extents[field], spans_of(rows, record_bytes))[0]

@@ -19,7 +19,7 @@ from farpoint.site.store._blocks import place_fields
 from farpoint.site.store._cache import Cache
 from farpoint.site.store._changes import Changes
 from farpoint.site.store._copies import Copies, Disks, key_of
-from farpoint.site.store._entries import Entry
+from farpoint.site.store._entries import Entry, Step, step_after
 from farpoint.site.store._erasure import require_erased
 from farpoint.site.store._folder import Folder, Incoming, dated_segment
 from farpoint.site.store._index import Index
@@ -266,6 +266,10 @@ class Store:
     def entry(self, name: str) -> Entry | None:
         """What the catalogue has on a dataset. It is quick, and takes no lock."""
         return self._copies(name).entry()
+
+    def as_at(self, entry: Entry, generation: int) -> Step:
+        """The most that this import can have had at the time of another dataset's generation."""
+        return step_after(self._disks.catalogue, entry, generation) or Step.of(entry)
 
     def has_data(self, name: str) -> bool:
         """Whether any folder holds bytes of a dataset. One that is lost may have left none."""
