@@ -15,12 +15,15 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from queue import Empty, SimpleQueue
+from typing import TypeVar
 
 from farpoint.site.byte_locks import first_locked, set_lock
 from farpoint.site.durable import opened
 
+T = TypeVar("T")
 PATIENCE_S = 1.0
 """How long a call may take before it is left behind for a change that cannot wait."""
+_WAITS = 10
 STALLED, OVERTAKING, STOPPING = 0, 1, 2
 _LINGER_S = 0.1
 """A commit makes several calls for each mirror, and starting a thread costs more than most."""
@@ -72,7 +75,7 @@ def call(
         outcomes.put(run())
     while True:
         try:
-            failure = outcomes.get(timeout=PATIENCE_S)
+            failure = _awaited(outcomes)
             break
         except Empty:
             if must_go_on():
@@ -95,8 +98,17 @@ def silent(folders: Sequence[Path], read: Callable[[Path], None]) -> set[Path]:
     waiting = set(folders) - {answers.get()}
     with contextlib.suppress(Empty):
         while waiting:
-            waiting.remove(answers.get(timeout=PATIENCE_S))
+            waiting.remove(_awaited(answers))
     return waiting
+
+
+def _awaited(answers: SimpleQueue[T]) -> T:
+    """In several waits, so that a pause of this whole process uses up only one."""
+    wait_s = PATIENCE_S and PATIENCE_S / _WAITS
+    for _ in range(_WAITS - 1):
+        with contextlib.suppress(Empty):
+            return answers.get(timeout=wait_s)
+    return answers.get(timeout=wait_s)
 
 
 def _idle_or_new_thread() -> _Inbox:
