@@ -12,8 +12,9 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from farpoint.errors import ObjectLost
+from farpoint.errors import AccessDenied, ObjectLost
 from farpoint.site.catalogue import Embedded
+from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.steward import Steward
 from farpoint.site.store import _arrivals
 from farpoint.site.store._copies import Copies, key_of
@@ -87,7 +88,9 @@ def test_an_erasure_is_no_failed_write_though_the_catalogue_has_yet_to_hear(
     store = start(config := site_in(tmp_path)).store
     save = store.save("work", {"x": -OURS, "w": OURS + 0.5}, owner="ada")
     if change == "erase":
-        store.erase(save, ["x"])
+        with monkeypatch.context() as patch:
+            patch.setattr(Copies, "_catch_up", lambda *_: None)
+            store.erase(save, ["x"])
     elif change == "withdraw":
         store.withdraw("chest", store.describe("chest").version, [15])
     else:
@@ -125,6 +128,19 @@ def test_a_running_site_fills_a_new_disk(tmp_path, monkeypatch, is_listed_first)
         site.store.list()
     look()
     assert is_whole(replace(config, stores=[new]))
+
+
+@pytest.mark.parametrize("age", ["empty", "old"])
+def test_a_running_site_gives_a_new_disk_the_catalogue(tmp_path, age):
+    site = start(config := site_in(tmp_path))
+    back_up(config.stores[:1], "old")
+    site.block("eve")
+    restore(config.stores[:1], [age])
+    Embedded.claim(config, config.stores[0])
+    for _ in range(2):
+        site.store.spread_catalogue()
+    restore([config.state, config.stores[1]], ["empty", "empty"])
+    assert "eve" in start(config).grants.blocked()
 
 
 def bring_data_without_its_manifest(tmp_path, change):
@@ -173,11 +189,35 @@ def test_a_withdrawal_that_was_repeated_on_a_flawed_backup_spares_the_current_st
     assert torch.equal(start(config).store.open("chest").fields["x"], LONG[kept])
 
 
-def test_an_erasure_fails_beside_a_dataset_that_the_upgrade_did_not_believe(tmp_path):
-    config = released_site(tmp_path, "format 1")
+def site_with_unbelieved_saves(root):
+    config = released_site(root, "format 1")
     with contextlib.closing(sqlite3.connect(config.state / "audit.sqlite")) as connection:
         connection.executescript("DELETE FROM entries WHERE number > 1")
     config.stores.pop()
+    return config
+
+
+def test_a_save_that_the_upgrade_did_not_believe_is_lost_to_its_owner_alone(tmp_path):
+    def gate(researcher):
+        site = start(config)
+        return Gate("north", researcher, "s", site.grants, site.budgets, site.audit, site.store)
+
+    def saves(researcher):
+        return {each.name: each.is_lost for each in gate(researcher).catalogue() if each.owner}
+
+    config = site_with_unbelieved_saves(tmp_path)
+    found = saves("researcher")
+    assert found["mean"] and all(found.values()) and not saves("bob")
+    with pytest.raises(ObjectLost, match="site claim"):
+        gate("researcher").open("mean")
+    with pytest.raises(AccessDenied):
+        gate("bob").open("mean")
+    Embedded.claim(config, config.stores[0])
+    assert saves("researcher") == dict.fromkeys(found, False)
+
+
+def test_an_erasure_fails_beside_a_dataset_that_the_upgrade_did_not_believe(tmp_path):
+    config = site_with_unbelieved_saves(tmp_path)
     with pytest.raises(ObjectLost, match="may still hold them"):
         start(config).withdraw("chest", [3])
     Embedded.claim(config, config.stores[0])

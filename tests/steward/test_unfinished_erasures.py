@@ -1,5 +1,6 @@
 """A withdrawal returns only once it has reached every save, finished or not, and is logged."""
 
+import contextlib
 import errno
 import os
 import sqlite3
@@ -7,15 +8,17 @@ import sqlite3
 import pytest
 import torch
 
-from farpoint.errors import ObjectLost, OperationFailed
+from farpoint.errors import ObjectLost, OperationFailed, SetupError
+from farpoint.site.catalogue import Embedded
+from farpoint.site.catalogue.mirror import Mirror
 from farpoint.site.policy import audit_chain
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.recovery import recover_records
-from farpoint.site.store import Writer
-from farpoint.site.store._copies import key_of
+from farpoint.site.store import Writer, _arrivals
+from farpoint.site.store._copies import Copies, key_of
 from farpoint.wire.tensors import layout_of
 from tests.steward.helpers import config_in, steward_in
-from tests.store.helpers import files_holding, flip_byte
+from tests.store.helpers import files, files_holding, flip_byte
 
 VALUES = torch.randn(24, 1 << 15, generator=torch.Generator().manual_seed(0))
 
@@ -91,6 +94,88 @@ def test_a_start_finishes_and_logs_a_withdrawal_that_met_a_full_disk(
     assert not files_holding(tmp_path, VALUES[1])
     events = [each.event for each in steward.audit.entries()]
     assert (events.count("withdraw"), events.count("erase")) == (1, 1)
+
+
+def erase_chest(steward, how):
+    if how == "delete":
+        steward.delete_dataset("chest")
+    else:
+        steward.add_dataset("chest", {"x": -VALUES}, overwrite=True)
+
+
+@pytest.mark.parametrize("how", ["delete", "overwrite"])
+def test_a_killed_erasure_is_not_taken_for_finished_while_a_store_is_full(
+    steward, tmp_path, monkeypatch, how
+):
+    def kill(*_):
+        raise KeyboardInterrupt
+
+    def full(mirror, size_bytes, reserve=Mirror.reserve):
+        if mirror.folder.name == "disk-a":
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        reserve(mirror, size_bytes)
+
+    save(steward, "copy", slice(4))
+    steward.revoke("chest", "ada")
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Copies, "_confirm", kill)
+        erase_chest(steward, how)
+    with monkeypatch.context() as patch:
+        patch.setattr(Mirror, "reserve", full)
+        if how == "delete":
+            steward.delete_dataset("chest")
+        else:
+            steward.acts.finish()
+    if how == "overwrite":
+        steward.acts.finish()
+    assert not files_holding(tmp_path, VALUES[1])
+
+
+def test_a_repeated_deletion_reaches_the_saves_though_the_first_could_not_be_noted(
+    steward, tmp_path, monkeypatch
+):
+    def fail(*_, **__):
+        raise OperationFailed("the site cannot write its catalogue")
+
+    save(steward, "copy", slice(4))
+    with monkeypatch.context() as patch, pytest.raises(OperationFailed):
+        patch.setattr(Embedded, "update", fail)
+        steward.delete_dataset("chest")
+    with contextlib.suppress(SetupError):
+        steward.delete_dataset("chest")
+    assert not files_holding(tmp_path, VALUES[1]) and not steward.grants.list()
+
+
+@pytest.mark.parametrize("is_full_at_first", [False, True])
+def test_a_running_site_erases_a_save_again_that_a_backup_brings_back(
+    steward, tmp_path, monkeypatch, is_full_at_first
+):
+    def full(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def look():
+        for _ in range(3):
+            arrivals.look()
+
+    for name in ("_LOOK_S_MIN", "_REST_PER_WORK", "_RETRY_S"):
+        monkeypatch.setattr(_arrivals, name, 0)
+    save(steward, "copy", slice(4))
+    disks = config_in(tmp_path).stores
+    backup = {path: path.read_bytes() for path in files(*disks)}
+    steward.withdraw("chest", [1])
+    if is_full_at_first:
+        steward.store.list()
+    for path in files(*disks):
+        path.unlink()
+    for path, content in backup.items():
+        path.write_bytes(content)
+    arrivals = _arrivals.Arrivals(steward.store, steward.acts.purge)
+    if is_full_at_first:
+        with monkeypatch.context() as patch:
+            patch.setattr("farpoint.site.store._folder.Incoming.write", full)
+            look()
+    look()
+    assert not files_holding(tmp_path, VALUES[1])
 
 
 def test_the_label_of_a_whole_field_stays_small_after_a_withdrawal(tmp_path):

@@ -56,6 +56,8 @@ class Embedded:
         """After a failed sync, a file can read back what its disk does not hold."""
         self._reported: set[Mirror] = set()
         self._doubted: set[Mirror] = set()
+        self._behind: set[tuple[Mirror, int]] = set()
+        """With their last commits, when `spread` last looked."""
         self._noted_ages: dict[Mirror, Age | None] = {}
         """Of the mirrors whose files do not tell theirs."""
         self._memory = threading.Lock()
@@ -230,6 +232,14 @@ class Embedded:
                 is_due = bool(self._laid_over(notices).changes)
             if is_due:
                 self.update(lambda _: None)
+        with self._current() as state:
+            found = {(each, each.id) for each in self._mirrors if each.id != state.id}
+        # One that is behind only for a moment has a writer, or is being copied.
+        still_behind, self._behind = found & self._behind, found
+        if any(mirror.folder.is_dir() for mirror, _ in still_behind):
+            with self._writers_turn() as failures:
+                if self._catch_up(failures):
+                    self._commit({}, failures, any_copy=True, urgent=True, starts_epoch=True)
 
     def _notices(self) -> list[Notice]:
         """Before the mirrors are read, since a notice goes only once they have its changes."""

@@ -96,7 +96,8 @@ class Catalogue(View, Protocol):
         """
 
     def spread(self) -> None:
-        """Give every copy the changes that overtook some. While there are none, it only reads."""
+        """Give every copy the changes that overtook some, and all to one that has stayed behind
+        since the last call. While there is neither, it only reads."""
 
     def stopping(self) -> AbstractContextManager[None]:
         """Makes `is_stopping` true in every process, until the block or its own process ends.

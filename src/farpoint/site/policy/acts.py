@@ -69,6 +69,10 @@ class Acts:
             ]
         return any(found)
 
+    def follow_up(self, act: Act) -> None:
+        """Do what follows from an act whose intent is gone, or could never be noted."""
+        _try_all(self._sequel(act))
+
     def finish(self, *, switches_only: bool = False) -> None:
         """Conclude what earlier commands left. One that cannot be yet is logged, and stays."""
         for act in self._intents.abandoned():
@@ -167,6 +171,7 @@ class Acts:
         # sweeps what dead writers left.
         _try_all(
             [
+                lambda: store.require_confirmed(name),
                 lambda: erase_shares(store, self._run_dir),
                 lambda: erase_unfinished_saves(store),
                 store.tidy,

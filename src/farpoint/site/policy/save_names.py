@@ -37,6 +37,8 @@ class SaveNames:
         except ObjectLost:
             if self._owns(stored) or self._has_grant(stored):
                 raise
+            if (waiting := self._store.unbelieved(stored)) and waiting.owner == self._researcher:
+                raise
             raise Store.unavailable(name) from None
 
     @contextlib.contextmanager

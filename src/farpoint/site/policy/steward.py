@@ -174,7 +174,9 @@ class Steward:
         except (ObjectLost, OperationFailed):
             found = self.store.entry(name)
         except SetupError:
-            if not self.acts.resume(Act("delete", dataset=name)):
+            if not self.acts.resume(act := Act("delete", dataset=name)):
+                if self.store.entry(name):
+                    self.acts.follow_up(act)
                 raise
             self.acts.finish()
             return

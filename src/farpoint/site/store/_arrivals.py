@@ -12,6 +12,7 @@ from farpoint.site.store._store import Store
 
 _LOOK_S_MIN = 1.0
 _REST_PER_WORK = 100
+_RETRY_S = 10.0
 
 Purge = Callable[[Iterable[Description]], None]
 """Erases what these saves hold of records that are gone."""
@@ -23,6 +24,7 @@ class Arrivals:
         self._seen: dict[str, int] = {}
         self._settled: dict[str, int] = {}
         self._filled: dict[str, int] = {}
+        self._retry_at: dict[str, float] = {}
         self._due_at = 0.0
 
     def look(self) -> None:
@@ -34,9 +36,17 @@ class Arrivals:
         self._due_at = time.monotonic() + rest_s
         for key, found in self._seen.items():
             if earlier.get(key) == found != self._settled.get(key):
-                self._settled[key] = self._store.erase_again(key, self._purge)
+                self._erase_again(key)
         for key, found in self._seen.items():
             if earlier.get(key) == found != self._filled.get(key):
                 if not self._store.fill(key):
                     return
                 self._filled[key] = found
+
+    def _erase_again(self, key: str) -> None:
+        if time.monotonic() < self._retry_at.get(key, 0):
+            return
+        if (found := self._store.erase_again(key, self._purge)) is None:
+            self._retry_at[key] = time.monotonic() + _RETRY_S
+        else:
+            self._settled[key] = found

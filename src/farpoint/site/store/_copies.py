@@ -211,6 +211,18 @@ class Copies(Files):
                 ):
                     raise
 
+    def unbelieved(self) -> Description | None:
+        """What `require_known` raises for, as a lost dataset, if its files say what it is."""
+        try:
+            self.require_known()
+        except ObjectLost:
+            generation = max(self._generations_ahead(), default=0)
+            if found := self._manifests_at(generation):
+                return Entry.of(found[0]).as_lost()
+            if entry := _migration.entry_at(self.folders, self.key, generation):
+                return entry.as_lost()
+        return None
+
     def note_lost(self) -> None:
         """Needs the manifest lock."""
         if (entry := self.entry()) and entry.owner is not None and not entry.was_lost:
@@ -543,7 +555,7 @@ class Copies(Files):
     def _catch_up(self, entry: Entry) -> None:
         """The folders hold the truth, so reading goes on even if the catalogue's disk is full."""
         try:
-            write_entry(self._catalogue, self.key, entry)
+            write_entry(self._catalogue, self.key, entry, urgent=entry.version is None)
         except OperationFailed as error:
             _log.error("%s", str(error))
 

@@ -67,9 +67,7 @@ class Unreadable(ObjectLost):
             "a part of the dataset cannot be read in any store, so it is not yet upgraded: try "
             "again, or ask the steward to restore it from a backup"
         )
-        self.generation, self.entry = generation, None
-        if head:
-            self.entry = Entry.of(Manifest(generation, with_ids(head.description), {}, {}))
+        self.generation, self.entry = generation, _entry_of(head) if head else None
 
 
 def earlier_keys(folder: Folder) -> list[str]:
@@ -87,6 +85,11 @@ def newest_generation(folders: Sequence[Folder], key: str) -> int:
 
 def generations_in(directory: Path) -> set[int]:
     return {int(name[:20]) for name in names_in(directory) if _MARK.fullmatch(name)}
+
+
+def entry_at(folders: Sequence[Folder], key: str, generation: int) -> Entry | None:
+    heads = [folder.earlier / "datasets" / key / f"{generation:020}.head" for folder in folders]
+    return _entry_of(head) if (head := _first(_read_head, heads)) else None
 
 
 def migrate(
@@ -137,6 +140,10 @@ def remove_remains(folder: Folder) -> None:
         (folder.earlier / "datasets").rmdir()
         (folder.earlier / "lock").unlink(missing_ok=True)
         folder.earlier.rmdir()
+
+
+def _entry_of(head: _Head) -> Entry:
+    return Entry.of(Manifest(head.generation, with_ids(head.description), {}, {}))
 
 
 def _is_of(entry: Entry, head: _Head) -> bool:

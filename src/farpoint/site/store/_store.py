@@ -1,5 +1,6 @@
 """The store's public operations, and who may do which."""
 
+import bisect
 import builtins
 import contextlib
 import functools
@@ -227,6 +228,8 @@ class Store:
             if new := [field for field in fields if field not in old.erased]:
                 spans = {field: [(0, old.fields[field].span_bytes)] for field in new}
                 copies.erase(manifest, spans, replace(old, erased=(*old.erased, *new)))
+                # Only the entry can show later that a backup is from before this.
+                copies.settle()
 
     def open(self, name: str, revision: str | None = None) -> "Stored":
         """It reads no data, unless a folder lacks its copy. Check the grant before it."""
@@ -355,7 +358,7 @@ class Store:
                     folder.sweep_incoming()
 
     def spread_catalogue(self) -> None:
-        """Give a folder the switches that passed it while it did not answer."""
+        """Give a folder what it lacks of the catalogue, if it is new, old or did not answer."""
         self._disks.catalogue.spread()
 
     def fingerprints(self) -> dict[str, int]:
@@ -364,29 +367,42 @@ class Store:
             each.key: _fingerprint(each.sizes_and_times()) for each in self._disks.every_dataset()
         }
 
-    def erase_again(self, key: str, purge: Callable[[Iterable[Description]], None]) -> int:
-        """Erase what an older backup has brought back of a dataset. It gives the new fingerprint.
+    def erase_again(self, key: str, purge: Callable[[Iterable[Description]], None]) -> int | None:
+        """Erase what an older backup has brought back of a dataset.
+
+        It gives the new fingerprint, or None if a disk failed.
 
         The catalogue does not say which fields a save has lost, so `purge` gets one that is older,
         or that was lost meanwhile.
         """
         copies = Copies(self._disks, key)
         before = copies.sizes_and_times()
+        is_done = False
         with _logging_errors(copies):
-            if copies.may_hold_erased():
-                with copies.manifest_lock():
-                    if manifest := copies.settle():
-                        copies.punch_holes(manifest)
-                    entry = copies.entry()
-                if (
-                    manifest
-                    and entry
-                    and (manifest.generation < entry.generation or entry.was_lost)
-                ):
-                    purge([manifest.description])
+            with _logging_errors(copies, (ObjectLost,)):
+                _erase_again(copies, purge)
+            is_done = True
+        if not is_done:
+            return None
         after = copies.sizes_and_times()
         # A file that has come or grown meanwhile has not been seen to.
         return _fingerprint(after if after.keys() <= before.keys() else before)
+
+    def require_confirmed(self, name: str) -> None:
+        """For an erasure, since labels are held against the catalogue alone."""
+        copies = self._copies(name)
+        with _disk_errors("look up", name), contextlib.suppress(ObjectLost), copies.manifest_lock():
+            manifest, entry = copies.settle(), copies.entry()
+            if (manifest and manifest.description.version) != (entry and entry.version):
+                raise OperationFailed(
+                    f"the site cannot write its catalogue, so saves may still hold records of "
+                    f"{name!r}: free space or mend the disk, and run this again"
+                )
+
+    def unbelieved(self, name: str) -> Description | None:
+        """As a lost dataset, one that may be the site's own and waits for the steward's claim."""
+        with _disk_errors("look up", name):
+            return self._copies(name).unbelieved()
 
     def require_all_known(self) -> None:
         """For an erasure, which cannot look into a dataset that the site does not believe."""
@@ -447,6 +463,10 @@ class Store:
             disks = self._disks.readable() if self._is_serving else self._disks
             owned = {each.key: Copies(self._disks, each.key) for each in disks.perhaps_of(owner)}
             found = self._describe_all((owned | named).values())
+            for key in owned.keys() - {key_of(each.name) for each in found}:
+                with contextlib.suppress(OSError, OperationFailed):
+                    if (waiting := owned[key].unbelieved()) and waiting.owner == owner:
+                        bisect.insort(found, waiting, key=lambda each: each.name)
         return [each for each in found if each.owner == owner or key_of(each.name) in named]
 
     @contextlib.contextmanager
@@ -505,6 +525,16 @@ class Store:
         if manifest is None:
             raise self.unavailable(name)
         return manifest
+
+
+def _erase_again(copies: Copies, purge: Callable[[Iterable[Description]], None]) -> None:
+    if copies.may_hold_erased():
+        with copies.manifest_lock():
+            if manifest := copies.settle():
+                copies.punch_holes(manifest)
+            entry = copies.entry()
+        if manifest and entry and (manifest.generation < entry.generation or entry.was_lost):
+            purge([manifest.description])
 
 
 def _fingerprint(files: Mapping[tuple[Path, int], int]) -> int:
