@@ -18,9 +18,9 @@ from farpoint.site.policy.recovery import recover_records
 from farpoint.site.store import _copies
 from farpoint.site.store._files import Files
 from farpoint.site.store._folder import Incoming
-from tests.steward.helpers import back_up, restore
+from tests.steward.helpers import back_up, config_in, restore
 from tests.steward.test_folders import OURS, site_in, start
-from tests.steward.test_parted_stores import FLAWS, MORE, append
+from tests.steward.test_parted_stores import FLAWS, MORE, append, part
 from tests.steward.test_returning_disks import LONG
 from tests.steward.test_unfinished_erasures import save
 from tests.store.helpers import data_files, files, files_holding, flip_byte
@@ -106,6 +106,19 @@ def test_they_count_whichever_history_is_ahead(tmp_path, seed):
     change(start(config), after, None)
     copy_back(left, config.stores[: 1 + seed % 2])
     check(config, LONG, {*shared, *before, *after})
+
+
+def test_a_rehearsals_withdrawal_never_counts(tmp_path):
+    config = site_in(tmp_path / "site", values=LONG)
+    rehearsal = config_in(shutil.copytree(tmp_path / "site", tmp_path / "rehearsal"))
+    start(rehearsal).withdraw("chest", [3])
+    start(config).withdraw("chest", [500])
+    source, target = (each.stores[0] / "format-2" for each in (rehearsal, config))
+    shutil.copytree(source, target, dirs_exist_ok=True)
+    with pytest.raises(ObjectLost, match="did not write") as refusal:
+        chest(config)
+    remove_the_named(refusal, config.stores[:1])
+    assert torch.equal(chest(config), torch.cat([LONG[:500], LONG[501:]]))
 
 
 @pytest.mark.parametrize("cure", ["remove", "claim"])
@@ -273,6 +286,26 @@ def lose_the_moved_records(root, flaw, other):
 @pytest.mark.parametrize("other", ["missed it", "made it apart"])
 def test_a_returning_store_gives_the_records_whose_new_place_is_damaged(tmp_path, flaw, other):
     check(lose_the_moved_records(tmp_path, flaw, other), LONG, [7])
+
+
+@pytest.mark.parametrize("records", ["stranded", "moved and lost"])
+@pytest.mark.parametrize("cure", ["mend", "remove"])
+def test_it_keeps_them_while_its_manifest_cannot_be_read(tmp_path, records, cure):
+    if records == "stranded":
+        config, store, withdrawn = part(tmp_path), 1, [7, 1999]
+    else:
+        config, store, withdrawn = lose_the_moved_records(tmp_path, flip_byte, "missed it"), 0, [7]
+    [manifest] = config.stores[store].rglob("*.manifest")
+    flip_byte(manifest)
+    with pytest.raises(ObjectLost, match=manifest.name):
+        chest(config)
+    if cure == "mend":
+        flip_byte(manifest)
+        check(config, LONG, withdrawn)
+    else:
+        manifest.unlink()
+        start(config).withdraw("chest", range(32))
+        check(config, LONG, {*withdrawn, *range(32)})
 
 
 @pytest.mark.parametrize("other", ["missed it", "made it apart"])

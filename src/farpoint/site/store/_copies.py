@@ -331,7 +331,8 @@ class Copies(Files):
 
     def _rivals(self, manifest: Manifest, records: Records) -> Rivals:
         read = functools.partial(self._read, manifest)
-        return Rivals(manifest, records, self._losers_to(manifest), read, self.paths_of)
+        losers, unread = self._losers_to(manifest), self._unread_beside(manifest)
+        return Rivals(manifest, records, losers, unread, read, self.paths_of)
 
     def _with_lost_withdrawals(self, entry: Entry, manifest: Manifest) -> Entry:
         """Those that a restore undid. The files that bring them may have replaced the site's."""
@@ -349,6 +350,9 @@ class Copies(Files):
             if each < shared
         )
         if records != ours:
+            if manifest.signature and not self._is_own(manifest):
+                raise self._not_ours(manifest.generation)
+            _log.warning("a store holds withdrawals from %r that a restore undid", entry.name)
             entry = replace(entry, records=records)
             write_entry(self._catalogue, self.key, entry, urgent=True, is_new=True)
         return entry
@@ -357,7 +361,9 @@ class Copies(Files):
         """Take in the records that only a losing manifest can give, before its segments go."""
         found = manifest.description
         rivals = self._rivals(manifest, found.records)
-        has_more = any(each.segments.keys() - manifest.segments.keys() for each in rivals.losers)
+        has_more = rivals.unread or any(
+            each.segments.keys() - manifest.segments.keys() for each in rivals.losers
+        )
         lost = rivals.lost_runs()
         if not (lost or (has_more and (manifest.stranded or found.records != records))):
             return manifest

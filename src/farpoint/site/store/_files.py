@@ -174,6 +174,20 @@ class Files:
             if each.description.version == manifest.description.version and each != manifest
         ]
 
+    def _unread_beside(self, manifest: Manifest) -> list[Path]:
+        """An import's manifests that cannot be read, unless they seem to be copies of this one."""
+        if manifest.description.owner is not None:
+            return []
+        files = self._all_but(set(map(segment_name, manifest.segments)))
+        with_more = {path.parent for path in files if path.suffix == ".data"}
+        return [
+            path
+            for path in files
+            if path.suffix == ".manifest"
+            and (int(path.stem) != manifest.generation or path.parent in with_more)
+            and read_manifest(path) is None
+        ]
+
     def _is_half_made_deletion(self, mark: str, was_passed_over: bool) -> bool:
         """Older manifests go last, so nothing was answered from it while its folders have one."""
         marked = {each for each in self._directories if (each / mark).exists()}

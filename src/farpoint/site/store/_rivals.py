@@ -8,6 +8,7 @@ And if a store has lost the segment to which it moved them, one that was away ha
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 from farpoint.errors import ObjectLost
 from farpoint.site.store._blocks import Run
@@ -22,6 +23,8 @@ class Rivals:
     records: Records
     """Those that the winner is to be left with."""
     losers: Sequence[Manifest]
+    unread: Sequence[Path]
+    """Manifests that may be losers too."""
     read: Callable[[Extent], bytes]
     paths_of: PathsOf
 
@@ -31,9 +34,9 @@ class Rivals:
         Records move in runs of one block.
         """
         lost = []
-        for each in self.winner.all_extents() if self.losers else ():
+        for each in self.winner.all_extents() if self.losers or self.unread else ():
             is_new = any(each.run.segment not in loser.segments for loser in self.losers)
-            if is_new and each.run.blocks == 1:
+            if (is_new or self.unread) and each.run.blocks == 1:
                 try:
                     self.read(each)
                 except ObjectLost:
@@ -54,6 +57,12 @@ class Rivals:
         for each in unread:
             if each.run.segment not in self.winner.segments:
                 self._require_damaged(each)
+        for path in self.unread:
+            raise ObjectLost(
+                f"some records of {self.winner.description.name!r} are lost, unless the store "
+                f"{path.parents[3].name!r} has them, whose file {path.name} cannot be read. The "
+                "steward must finish copying it or mend its disk, or remove it to give them up"
+            )
         return None
 
     def _has_same_ids(self, loser: Manifest, piece: Extent, found: Sequence[Extent]) -> bool:
