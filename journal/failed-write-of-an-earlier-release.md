@@ -12,7 +12,7 @@ newest marks are listed in `catalogue/came-back-with`. Such a mark replaces noth
 the mark or claims the store. It is not removed, because a backup that was taken during a commit looks the same. A deletion that some folder
 lacks is dropped if the dataset is whole across the folders, and its own folder was away or still has a manifest, readable or not.
 
-**Left.** A failed write of a new name is still believed, since it replaces nothing.
+A failed write of a new name is in `failed-writes-were-believed.md`.
 
 **Tests.** `tests/steward/test_returning_disks.py`.
 

@@ -1,0 +1,24 @@
+# Files from before a restore served a withdrawn record
+
+**How it showed.** A tester's one-line report, reproduced by a developer. A site was restored whole, and a record was withdrawn. Files from before
+the restore were then copied back, and the import or a save served that record.
+
+**Cause.** Manifests and labels count withdrawals. After a restore, the same count means other withdrawals, and the same ids other appends.
+
+**Fix.**
+
+- Withdrawals are compared by id. Those that only the site's own returning manifest has are added to the entry, since its files may have
+  replaced the site's, holes included. Refusing it would lose the neighbours that it had moved. A rehearsal's is refused.
+- The catalogue notes the time of each withdrawal and append, with the counts before it. An import that replaces the entry's, was never
+  attempted here and is older than a withdrawal waits for the steward. So does an append that would replace a confirmed one.
+- An entry says if its save was found rather than committed. Such a save's label is held against what the import had at the save's time. If it
+  claims more withdrawals, all of them count. If it holds later ids, any withdrawal of a later id takes it.
+
+**Not chosen.** Holding every save against all withdrawn ids. A label on two datasets mixes their ids, so sound saves would be erased.
+
+**Open.** Earlier releases noted no times. Against their withdrawals, a returning save is only checked by id, if it rests on one dataset and is not
+from 9045a69, and a returning overwrite is believed.
+
+**Tests.** `tests/steward/test_other_histories.py`, which follows each cure that an error names.
+
+**Cost.** The catalogue gains the keys `steps/`, one for each withdrawal and append, and an optional field in entries. The format keeps its number.
