@@ -1,14 +1,17 @@
 """Open bugs of the store."""
 
+import contextlib
 import shutil
 
 import pytest
 import torch
 
+from farpoint.errors import ObjectLost
 from farpoint.site import locks
-from farpoint.site.store import _store
+from farpoint.site.store import _entries, _store
 from tests.steward.helpers import steward_in
-from tests.steward.test_folders import released_site, start
+from tests.steward.test_folders import OURS, released_site, site_in, start
+from tests.steward.test_other_histories import chest, copy_back, go_back
 from tests.steward.test_returning_disks import bring_data_without_its_manifest
 from tests.steward.test_stopped_holders import frozen_in, in_a_process
 
@@ -38,3 +41,18 @@ def test_the_first_start_believes_no_unsigned_name_that_was_copied_into_every_st
 def test_an_earlier_releases_save_goes_though_its_manifest_never_follows(tmp_path, monkeypatch):
     monkeypatch.setattr(_store, "dated_segment", lambda: "0" * 32)
     assert not bring_data_without_its_manifest(tmp_path, "delete")
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, reason="earlier releases noted no time for a withdrawal")
+def test_an_import_from_before_a_restore_undoes_no_earlier_releases_withdrawal(
+    tmp_path, monkeypatch
+):
+    config = site_in(tmp_path)
+    left = go_back(config, lambda site: site.add_dataset("chest", {"x": OURS}, overwrite=True))
+    with monkeypatch.context() as patch:
+        patch.setattr(_entries, "_STEPS", "unnoted/")
+        start(config).withdraw("chest", [15])
+    copy_back(left, config.stores)
+    with contextlib.suppress(ObjectLost):
+        assert torch.equal(chest(config), OURS[:15])
