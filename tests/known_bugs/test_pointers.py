@@ -98,6 +98,18 @@ def test_a_moved_weight_is_cast_as_often_as_on_the_cpu(session, form):
     assert_matches(program, session)
 
 
+@differs("autograd rebuilds a subclass's view by its own call, and the CPU's with `as_strided`")
+def test_the_gradient_of_a_view_of_a_written_base_has_that_base_s_strides(session):
+    def program(device):
+        leaf = torch.randn(3, 4).to(device).t().requires_grad_()
+        base = leaf * 2
+        row = base[1]
+        base.mul_(3)
+        return torch.autograd.grad(row.sum(), leaf)
+
+    assert_matches(program, session)
+
+
 @differs("whether it was written at the first site between the two moves is not known")
 def test_modules_that_go_to_another_site_one_by_one_go_on_sharing_a_buffer(session):
     def program(device):

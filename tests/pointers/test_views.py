@@ -75,6 +75,58 @@ def test_autograd_refuses_a_view_whose_shape_changed_in_place(device):
         grid(device, 3, 3)[:].t_().mul_(leaf)
 
 
+RESHAPES = {
+    "t_": torch.Tensor.t_,
+    "swapaxes_": lambda x: x.swapaxes_(0, 1),
+    "as_strided_": lambda x: x.as_strided_((3, 3), (1, 3)),
+    "under no_grad": torch.no_grad()(torch.Tensor.t_),
+    "data": lambda x: setattr(x, "data", x.data.t()),
+}
+
+
+@pytest.mark.parametrize("name", RESHAPES)
+@pytest.mark.parametrize("is_trained_yet", [True, False])
+def test_autograd_refuses_a_view_whose_base_changed_shape(device, name, is_trained_yet):
+    leaf = grid(device, 3, 3).requires_grad_()
+    base = leaf * 2 if is_trained_yet else grid(device, 3, 3)
+    row = base[1]
+    RESHAPES[name](base)
+    base.add_(leaf)
+    with pytest.raises(RuntimeError, match="modified inplace"):
+        row.sum().backward()
+
+
+def test_a_base_can_change_shape_once_its_views_were_used_or_need_no_gradient(matches):
+    def program(device):
+        leaf, constant = grid(device, 3, 3).requires_grad_(), grid(device, 3, 3)
+        base = leaf * 2
+        earlier, row = base[1], constant[1]
+        used = earlier + 1
+        later = base.t_()[1]
+        base.mul_(3), constant.t_().mul_(3)
+        return row, torch.autograd.grad((used * later * row).sum(), leaf)[0].tolist()
+
+    matches(program)
+
+
+@pytest.mark.parametrize("part", [(..., slice(0, 6, 2)), 0], ids=["gapped", "short"])
+def test_autograd_refuses_a_write_to_what_reaches_outside_its_view(device, part):
+    base = grid(device).requires_grad_() * 2
+    with pytest.raises(RuntimeError, match="modified inplace"):
+        base[part].as_strided((2, 4), (4, 1)).mul_(2)
+
+
+def test_as_strided_of_a_view_passes_gradients(matches):
+    def program(device):
+        leaf = grid(device).requires_grad_()
+        base = leaf * 2
+        base[1:].as_strided((2, 2), (1, 7)).mul_(3)
+        windows = base[:, :5].as_strided((4, 4, 2), (6, 1, 1))
+        return torch.autograd.grad(windows.square().sum(), leaf)
+
+    matches(program)
+
+
 def test_new_tensors_stay_at_their_models_site(session):
     for site in session.sites.values():
         model = torch.ones(2, device=site.device)

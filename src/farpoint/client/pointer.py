@@ -72,6 +72,11 @@ class Pointer(torch.Tensor):
             )
         # PyTorch copies the shape and the device, and knows nothing of the location.
         pytorch.TENSOR_DATA.__set__(self, value)
+        if self._location[1:] != value._location[1:]:
+            if pytorch.is_view(self):
+                pytorch.stop_replaying_view(self)
+            elif pytorch.may_have_views(self):
+                _stop_replaying_views_of(self)
         self._location = value._location
         untracking.track(self)
 
@@ -214,6 +219,7 @@ def point_at_zeros(storage: Storage, layout: Layout, offset: int) -> Pointer:
 
 def relocate(pointer: Pointer, storage: Storage, layout: Layout, offset: int) -> None:
     """Make an existing pointer a different view, as `t_` or `resize_` does."""
+    is_reshaped = (layout, offset) != pointer._location[1:]
     if pytorch.is_view(pointer) and (storage, layout, offset) != pointer._location:
         # Autograd rebuilds a subclass's view by repeating the call that first made it.
         if pointer.requires_grad and torch.is_grad_enabled():
@@ -222,10 +228,23 @@ def relocate(pointer: Pointer, storage: Storage, layout: Layout, offset: int) ->
                 "form that returns a new view, such as `t()` for `t_()`"
             )
         pytorch.stop_replaying_view(pointer)
+    elif is_reshaped and not pytorch.is_held_only_by_its_caller(pointer):
+        _stop_replaying_views_of(pointer)
     pytorch.restride(pointer, layout, offset)
     if storage is not pointer._location[0]:
         untracking.track(pointer)
     pointer._location = (storage, layout, offset)
+
+
+def _stop_replaying_views_of(base: Pointer) -> None:
+    """Autograd would repeat their calls on its new shape, and so pick other elements.
+
+    PyTorch keeps no list of a tensor's views, so this looks through all of Python's objects.
+    """
+    if base.is_floating_point() or base.is_complex():
+        for each in untracking.instances_of(Pointer):
+            if each._base is base:
+                pytorch.stop_replaying_view(each)
 
 
 def location_of(tensor: torch.Tensor) -> Location:

@@ -184,6 +184,11 @@ def is_held_only_by_its_caller(operand: torch.Tensor) -> bool:
     return not is_view(operand) and _C.TensorBase._use_count(operand) <= _REFERENCES_IN_A_HANDLER
 
 
+def may_have_views(base: torch.Tensor) -> bool:
+    """Outside a handler. Its Python object holds it once, and each view twice."""
+    return bool(_C.TensorBase._use_count(base) > 2)
+
+
 def leaf_copied_to(tensor: torch.Tensor) -> torch.Tensor | None:
     """The leaf of which `to` made this copy, if it did."""
     node = tensor.grad_fn

@@ -134,7 +134,20 @@ def _differentiate(function: Any, overload: Any, *args: Any, **kwargs: Any) -> A
     return pytorch.run_with_own_derivative(overload, *args, **kwargs)
 
 
+def _as_strided(tensor: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
+    """After a write, autograd rebuilds it through `tensor`, and would miss any other elements."""
+    result = pytorch.run_with_own_derivative(aten.as_strided.default, tensor, *args, **kwargs)
+    if pytorch.is_view(tensor) and pytorch.is_view(result):
+        layout = tensors.layout_of(tensor)
+        start_bytes = (result.storage_offset() - tensor.storage_offset()) * layout.item_bytes
+        room_bytes = layout.span_bytes - tensors.layout_of(result).span_bytes
+        if not (layout.is_dense and 0 <= start_bytes <= room_bytes):
+            pytorch.stop_replaying_view(result)
+    return result
+
+
 def register_kernels() -> None:
+    pytorch.register_kernel(pytorch.AUTOGRAD_KEY, aten.as_strided.default, _as_strided)
     for function, names in (
         (_OwnFormula, _ON_FACADES),
         (_SharedEvenly, _SHARED_EVENLY),

@@ -60,6 +60,11 @@ def _of_types(kinds: Iterable[type], objects: Callable[[], Iterator[Any]]) -> li
             gc.enable()
 
 
+def instances_of(kind: type) -> list[Any]:
+    """Those that the cycle collector sees."""
+    return _of_types((kind,), _every_tracked)
+
+
 def _every_referent() -> Iterator[Any]:
     return itertools.chain.from_iterable(map(gc.get_referents, _every_tracked()))
 
