@@ -16,6 +16,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map
 
 import farpoint as fp
+from farpoint.training import refusals
 from farpoint.training.settings import Batch
 
 _SIZES = ("size", "shape")
@@ -50,8 +51,10 @@ class Condition(TorchDispatchMode):
         with self:
             result = where(dict(fields))
         self._result = self._described(result)
-        self._slots = {}
+        tensors, self._slots = dict(self._slots.values()), {}
         self._failures = [each.exception() for each in self._brought.values()]
+        for slot, failure in zip(self._brought, self._failures, strict=True):
+            refusals.raise_if_passing(failure, tensors[slot])
         return result
 
     def __call__(self, fields: Batch) -> Tensor:

@@ -13,7 +13,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 import farpoint as fp
-from farpoint.training import packing, steps
+from farpoint.training import packing, refusals, steps
 from farpoint.training.averaging import Weights
 from farpoint.training.batches import Batches
 from farpoint.training.generators import SiteGenerators, derived_seed
@@ -311,7 +311,7 @@ def _has_no_nan(tensor: Tensor) -> Future[Tensor]:
 
     def finish(fetched: Future[Tensor]) -> None:
         failure = fetched.exception()
-        if failure and not isinstance(failure, fp.ReleaseRefused):
+        if failure and not refusals.stays(failure):
             answer.set_exception(failure)
         else:
             answer.set_result(torch.tensor(True) if failure else fetched.result())

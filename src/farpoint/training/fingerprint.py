@@ -4,7 +4,6 @@ It lets a Trainer refuse another program's checkpoint at once, and name the diff
 see everything, so resuming also compares the operations of every step.
 """
 
-import contextlib
 import dis
 import enum
 import itertools
@@ -19,6 +18,7 @@ import xxhash
 from torch import Tensor, nn
 
 import farpoint as fp
+from farpoint.training import refusals
 from farpoint.training.reachable import (
     Edge,
     edges,
@@ -136,7 +136,7 @@ def of_tensor(tensor: Tensor) -> str:
     if tensor.layout is torch.strided and (
         tensor.is_cpu or tensor.numel() <= _FETCHED_ELEMENTS_MAX
     ):
-        with contextlib.suppress(fp.FarpointError, NotImplementedError):
+        try:
             flat = tensor.detach().cpu().resolve_conj().flatten()
             return _digest(
                 flat.clone(memory_format=torch.contiguous_format)
@@ -144,20 +144,27 @@ def of_tensor(tensor: Tensor) -> str:
                 .numpy()
                 .tobytes()
             )
+        except (fp.FarpointError, NotImplementedError) as failure:
+            refusals.raise_if_passing(failure, tensor)
     return f"{tensor.dtype} {list(tensor.shape)}"
 
 
 def _of_sums(tensor: Tensor) -> str:
     """For one that is large or may not leave. The weights tell one order from another."""
-    with contextlib.suppress(fp.FarpointError):
+    try:
         values = tensor.detach().abs() if tensor.is_complex() else tensor.detach()
         rows = torch.atleast_2d(values[..., None]).flatten(1).sum(1, dtype=torch.float64)
         weights = torch.linspace(1, 2, len(rows), dtype=torch.float64, device=rows.device)
-        sums = [fp.fetch(each.sum()) for each in (rows * weights, rows.square())]
-        failures = [each.exception() for each in sums]
-        if not any(failures):
-            return _digest(" ".join(f"{each.result().item():.9g}" for each in sums).encode())
-    return UNKNOWN
+        sums = [each.sum() for each in (rows * weights, rows.square())]
+        arrivals = [fp.fetch(each) for each in sums]
+    except fp.FarpointError:
+        return UNKNOWN
+    failures = [each.exception() for each in arrivals]
+    for failure, each in zip(failures, sums, strict=True):
+        refusals.raise_if_passing(failure, each)
+    if any(failures):
+        return UNKNOWN
+    return _digest(" ".join(f"{each.result().item():.9g}" for each in arrivals).encode())
 
 
 def _digest(content: bytes) -> str:

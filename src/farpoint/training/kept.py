@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 import farpoint as fp
+from farpoint.training import refusals
 from farpoint.training.digests import Digest
 from farpoint.training.roster import LOSSES
 from farpoint.training.state import Frozen
@@ -188,4 +189,7 @@ def _leaving(candidates: Iterable[Kept]) -> list[tuple[Kept, Tensor]]:
     """Those that have a value, and may leave their site."""
     pairs = [(each, each.whole()) for each in candidates if not each.is_missing]
     probes = [(kept, whole, fp.fetch(whole[:1])) for kept, whole in pairs if whole is not None]
-    return [(kept, whole) for kept, whole, probe in probes if not probe.exception()]
+    answers = [(kept, whole, probe.exception()) for kept, whole, probe in probes]
+    for _, whole, failure in answers:
+        refusals.raise_if_passing(failure, whole)
+    return [(kept, whole) for kept, whole, failure in answers if not failure]

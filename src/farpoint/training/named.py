@@ -12,6 +12,7 @@ from typing import Any
 from torch import Tensor
 
 import farpoint as fp
+from farpoint.training import refusals
 from farpoint.training.reachable import PLAIN, Edge, reachable
 from farpoint.training.roster import LOSSES
 from farpoint.training.untouched import COPIED_BYTES_MAX, all_edges
@@ -66,11 +67,15 @@ class FirstWrites:
     def undo(self) -> None:
         """Raises if one was written that has no copy. A write through `data` has no version."""
         with contextlib.suppress(*LOSSES):
-            gaps = {at: fp.fetch((x != y).any()) for at, (x, y) in self._copies.items()}
+            differences = {at: (x != y).any() for at, (x, y) in self._copies.items()}
+            gaps = {at: fp.fetch(each) for at, each in differences.items()}
             for path, (each, version) in self._tensors.items():
                 is_written = not each.is_inference() and each._version != version
                 if path in gaps and not gaps[path].exception():
                     is_written = bool(gaps[path].result())
+                elif path in gaps:
+                    # Putting the copy back is right whether or not it differs.
+                    is_written |= refusals.is_passing(gaps[path].exception(), differences[path])
                 if is_written and path not in gaps:
                     raise fp.OperationFailed(
                         f"evaluate wrote to {path}, of which it could keep no copy, so later steps "

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor, nn
 
 import farpoint as fp
+from farpoint.training import refusals
 from farpoint.training.kept_local import named_tensors
 from farpoint.training.shared_memory import LOCATION, TIES, UntiedView, overlapping_with, views_on
 
@@ -107,10 +108,13 @@ def leaving(tensors: Iterable[Tensor], home: torch.device) -> list[Tensor]:
     # Resuming leaves such a tensor without a value. A dry call learns that only by reading it.
     missing = fp.fetch(torch.tensor([_is_missing(each) for each in own]).to(home))
     probes = [fp.fetch(_corner_of(each)) for each in own]
+    failures = [probe.exception() for probe in probes]
+    for stop in filter(None, filter(refusals.is_stop, failures)):
+        raise stop
     return [
         each
-        for each, probe, is_missing in zip(own, probes, missing.result(), strict=True)
-        if not isinstance(probe.exception(), fp.ReleaseRefused) and not is_missing
+        for each, failure, is_missing in zip(own, failures, missing.result(), strict=True)
+        if not refusals.stays(failure) and not is_missing
     ]
 
 

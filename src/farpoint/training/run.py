@@ -132,7 +132,8 @@ class Run:
                 self._work_until(steps, is_new_fit=True)
             except Stopped as stopped:
                 last, reason = stopped.step, stopped.reason
-            if reason and not self.timeline.is_torn:
+            # A checkpoint would give a steward's refusal to the report of every later script.
+            if reason and not self.timeline.is_torn and not self.script.has_read_a_stop:
                 self._reporter.report, self._show = None, lambda _: None
                 self._work_until(last, is_new_fit=False)
         if reason:

@@ -6,7 +6,7 @@ With a checkpoint, the journal keeps what each does with the run's tensors.
 from collections.abc import Callable
 
 import farpoint as fp
-from farpoint.training import loops
+from farpoint.training import loops, refusals
 from farpoint.training.events import Event
 from farpoint.training.journal import FitBegan, Stepped, Told
 from farpoint.training.reporting import Reporter
@@ -19,6 +19,8 @@ class Script:
     def __init__(self, timeline: Timeline, resumption: Resumption | None, is_saved: bool) -> None:
         self.reporter = Reporter()
         self.has_asked_step = False
+        self.has_read_a_stop = False
+        """Whether a steward's stop refused the last report a value of the run."""
         self._timeline, self._is_saved = timeline, is_saved
         self._made_at, self._has_fitted = loops.places() if resumption else {}, False
         self._aside: fp.Witness.Aside | None = None
@@ -30,7 +32,7 @@ class Script:
     def begin_fit(
         self, steps: int, report: Callable[[Event], None] | None, resumption: Resumption | None
     ) -> None:
-        self.reporter.report = report
+        self.reporter.report, self.has_read_a_stop = report, False
         if resumption and not self._has_fitted:
             is_next = self.has_asked_step and resumption.ends_a_fit_before(steps)
             if is_next and (path := loops.means_to_edit(self._timeline, self._made_at)):
@@ -99,5 +101,7 @@ class Script:
             raise
         finally:
             self._aside = outer
+            failures = [x.failure.error() for x in aside.account.readings if x and x.failure]
+            self.has_read_a_stop = any(map(refusals.is_stop, failures))
             if not aside.is_dry and (aside.account.events or not aside.account.is_whole):
                 entry.of_report = aside.account
