@@ -11,7 +11,7 @@ import torch
 from torch import Tensor, nn
 
 import farpoint as fp
-from farpoint.training import refusals
+from farpoint.training import held_functions, refusals
 from farpoint.training.kept_local import named_tensors
 from farpoint.training.shared_memory import LOCATION, TIES, UntiedView, overlapping_with, views_on
 
@@ -37,8 +37,9 @@ def replicate(module: M, sites: "Iterable[fp.Site]") -> list[M]: ...
 def replicate(module: nn.Module, sites: Any) -> Any:
     """A copy of the module at each site, without its gradients: a list, or a dict for a mapping.
 
-    Tied weights and views stay tied, and parameters keep their hooks and attributes. A kept view
-    of a trained parameter raises if it is used. A module at a site goes directly from there.
+    Tied weights and views stay tied, and parameters keep their hooks and attributes. A function
+    that it holds, and whose closure names it, follows each copy. A kept view of a trained
+    parameter raises if it is used. A module at a site goes directly from there.
     """
     if isinstance(sites, Mapping):
         return dict(zip(sites, replicate(module, sites.values()), strict=True))
@@ -54,7 +55,10 @@ def first_copy_on(module: M, device: torch.device) -> M:
     """Of the user's own module, whose views with graphs would stop following their parameters."""
     with_graphs = [each for each in loose_tensors(module) if each.grad_fn]
     sharing = overlapping_with(list(module.parameters()), with_graphs)
-    return copy_on(module, device, {id(x): UntiedView() for x in with_graphs if id(x) in sharing})
+    untied = {id(x): UntiedView() for x in with_graphs if id(x) in sharing}
+    made, copies = _copy_with_memo(module, device, untied)
+    held_functions.check_follows(made, module, copies)
+    return made
 
 
 def copy_on(module: M, device: torch.device, given: Mapping[int, Any] | None = None) -> M:
@@ -62,28 +66,36 @@ def copy_on(module: M, device: torch.device, given: Mapping[int, Any] | None = N
 
     `given` has, by their ids, what stands for some of the module's tensors or layers.
     """
+    return _copy_with_memo(module, device, given or {})[0]
+
+
+def _copy_with_memo(
+    module: M, device: torch.device, given: Mapping[int, Any]
+) -> tuple[M, dict[int, Any]]:
     # Left by the last forward pass, as `weight_norm` does. `deepcopy` refuses their graphs.
     loose = loose_tensors(module)
     copies = {id(each): each.detach() for each in loose if each.grad_fn}
     copies |= {id(each): each for each in loose if _is_missing(each)}
-    given = given or {}
     named = {name: tensor for name, tensor in named_tensors(module) if id(tensor) not in given}
     copied = list(named.values())
     views = views_on(device, copied, [each for each in loose if id(each) not in copies])
     copies |= {**given, **views}
     for name, tensor in named.items():
         copies[id(tensor)] = _moved(name, tensor, device, views.get(id(tensor)))
+    held = _held_by([module, *held_functions.hooks_of_tensors(module)])
+    rebinding = held_functions.Rebinding(module, held, copies)
     result = copy.deepcopy(module, copies)
     for tensor in copied:
         vars(copies[id(tensor)]).update(copy.deepcopy(_attributes(tensor), copies))
         _carry_hooks(tensor, copies)
-    return result
+    rebinding.finish()
+    return result, copies
 
 
 def loose_tensors(module: nn.Module) -> list[Tensor]:
     """Those that it holds, and that are neither parameters nor buffers."""
     registered = {id(each) for _, each in named_tensors(module)}
-    return [each for each in _tensors_in(module) if id(each) not in registered]
+    return [x for x in _held_by([module]) if isinstance(x, Tensor) and id(x) not in registered]
 
 
 def with_views(module: nn.Module) -> list[Tensor]:
@@ -165,16 +177,16 @@ def _attributes(tensor: Tensor) -> dict[str, Any]:
     return {name: value for name, value in vars(tensor).items() if name not in _BOOKKEEPING}
 
 
-def _tensors_in(module: nn.Module) -> Iterator[Tensor]:
+def _held_by(roots: list[Any]) -> Iterator[Any]:
     """All that `deepcopy` could meet."""
     seen: dict[int, Any] = {}
-    waiting: list[Any] = [module]
+    waiting = list(roots)
     while waiting:
         value = waiting.pop()
-        if id(value) not in seen and not isinstance(value, _NEVER_COPIED):
+        if id(value) not in seen:
             seen[id(value)] = value
+            yield value
             if isinstance(value, Tensor):
                 waiting += _attributes(value).values()
-                yield value
-            else:
+            elif not isinstance(value, _NEVER_COPIED):
                 waiting += gc.get_referents(value)

@@ -18,6 +18,7 @@ from farpoint.training import (
     checkpoints,
     consensus,
     format_1_state,
+    held_functions,
     independence,
     lineage,
     looks,
@@ -179,6 +180,7 @@ class Trainer(Generic[M]):
         self._sites = arguments.chosen_sites(session, dataset, sites)
         self._may_differ = [may_differ] if isinstance(may_differ, str) else list(may_differ)
         selections = arguments.selections(self._sites, dataset, rows, where)
+        held_functions.check_not_read(model, loss)
         template = first_copy_on(model, _CPU)
         template = template if template.training else template.train()
         self._recipe = Recipe(template, loss, optimizer, scheduler, settings)

@@ -1,0 +1,168 @@
+"""Hooks and other functions that a model holds, and that name the model itself."""
+
+import functools
+import sys
+
+import pytest
+import torch
+from torch import nn
+
+import farpoint as fp
+from tests.training import one_machine
+from tests.training.one_machine import OneMachine, assert_same, loss, network
+
+GIVEN = None
+
+
+class Scaled(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.body, self.scale = network(), nn.Parameter(torch.tensor(1.0))
+
+    def forward(self, scans):
+        return self.body(scans)
+
+
+def in_a_hook():
+    model = Scaled()
+    model.body.register_forward_hook(lambda *given: given[2] * model.scale)
+    return model
+
+
+def in_a_default():
+    model = Scaled()
+    model.body.register_forward_hook(lambda *given, scale=model.scale: given[2] * scale)
+    return model
+
+
+def in_an_attribute():
+    model = Scaled()
+    model.forward = lambda scans: model.body(scans) * model.scale
+    return model
+
+
+def through_a_function():
+    def scaled(values):
+        return values * model.scale
+
+    model = Scaled()
+    model.body.register_forward_hook(lambda *given: scaled(given[2]))
+    return model
+
+
+def in_a_wrapped_method():
+    inner = (model := network())[0].forward
+    model[0].forward = functools.wraps(inner)(lambda scans: inner(scans).tanh())
+    return model
+
+
+def in_a_gradient_s_hook():
+    for each in (model := network()).parameters():
+        each.register_hook(lambda gradient, own=each: gradient + own.detach().mean())
+    return model
+
+
+def by_its_mode():
+    model = network()
+    model[4].register_forward_hook(lambda *given: given[2] * (2 if model.training else 1))
+    return model
+
+
+class Collecting(Scaled):
+    def __init__(self):
+        super().__init__()
+        self.found = []
+        self.body[0].register_forward_hook(lambda *given: self.found.append(given[2].mean()))
+
+    def forward(self, scans):
+        values = self.body(scans) * (1 + sum(self.found))
+        self.found.clear()
+        return values
+
+
+MODELS = [
+    *(in_a_hook, in_a_default, in_an_attribute, through_a_function),
+    *(in_a_wrapped_method, in_a_gradient_s_hook, by_its_mode, Collecting),
+]
+
+
+@pytest.mark.parametrize("make", MODELS)
+def test_a_function_that_names_the_model_follows_each_copy(make_trainer, tmp_path, make):
+    expected = OneMachine()
+    for site in expected.sites:
+        expected.sites[site] = (model := make()), one_machine.adamw(model), None
+    for steps in (2, 8):
+        (trainer := make_trainer(given := make(), checkpoint=tmp_path / "run")).fit(steps)
+    assert_same(trainer, expected.fit(8))
+    assert all(each.grad is None for each in given.parameters())
+    (fresh := make()).load_state_dict(trainer.model().state_dict())
+    batch = one_machine.scans_of("site-01")
+    value = loss(fresh.eval(), batch).item()
+    assert loss(trainer.model(), batch).item() == value == trainer.evaluate()["site-01"]
+
+
+def as_a_global(model, monkeypatch):
+    monkeypatch.setattr(sys.modules[__name__], "GIVEN", model)
+    return lambda *given: given[2] * GIVEN.scale
+
+
+def in_a_list(model, _):
+    parameters = list(model.parameters())
+    return lambda *given: given[2] * parameters[0]
+
+
+def in_an_optimizer(model, _):
+    optimizer = torch.optim.SGD(model.parameters())
+    return lambda *_: optimizer.step()
+
+
+def by_another_name(model, _):
+    model.found = found = []
+    return lambda *given: found.append(given[2])
+
+
+@pytest.mark.parametrize("make_hook", [as_a_global, in_a_list, in_an_optimizer, by_another_name])
+def test_one_that_cannot_follow_is_refused(session, make_trainer, monkeypatch, make_hook):
+    model = Scaled()
+    model.body.register_forward_hook(make_hook(model, monkeypatch))
+    for use in (make_trainer, lambda model: fp.replicate(model, session.sites)):
+        with pytest.raises(ValueError, match="stay with the given model"):
+            use(model)
+
+
+class Recorder:
+    def __init__(self):
+        self.found = []
+
+    def __call__(self, layer, inputs, output):
+        self.found.append(output)
+
+
+def record(found, layer, inputs, output):
+    found.append(output)
+
+
+@pytest.mark.parametrize(
+    "hook_of", [lambda x: x, lambda x: x.__call__, lambda x: functools.partial(record, x.found)]
+)
+def test_a_loss_that_reads_what_a_copied_hook_collects_is_refused(make_trainer, hook_of):
+    recorder, model = Recorder(), network()
+    model[0].register_forward_hook(hook_of(recorder))
+    with pytest.raises(ValueError, match="copied with the model"):
+        make_trainer(model, loss=lambda *x: loss(*x) + sum(x.mean() for x in recorder.found))
+
+
+def test_hooks_still_share_the_script_s_variables(make_trainer, monkeypatch):
+    def hook(layer, inputs, output):
+        nonlocal calls
+        calls += 1
+        found.append(output.mean() * model.scale * settings["weight"])
+        return layer.GIVEN * output
+
+    calls, found, model = 0, [], Scaled()
+    model.settings = settings = {"weight": 0.5}
+    monkeypatch.setattr(sys.modules[__name__], "GIVEN", model)
+    model.body.GIVEN = 2
+    model.body.register_forward_hook(hook)
+    (trainer := make_trainer(model, loss=lambda *x: loss(*x) + found.pop())).fit(2)
+    assert calls == 6 and trainer.model().scale != 1
