@@ -17,6 +17,7 @@ from farpoint.training import packing, refusals, steps
 from farpoint.training.averaging import Weights
 from farpoint.training.batches import Batches
 from farpoint.training.generators import SiteGenerators, derived_seed
+from farpoint.training.inner_training import InnerTraining
 from farpoint.training.kept_local import named_tensors
 from farpoint.training.learner import LOSS, Recipe, is_stock
 from farpoint.training.member import Member
@@ -80,6 +81,7 @@ class Federation:
         if start:
             self._load(start)
         learners = [member.learner for member in self.members]
+        self._inner_training = InnerTraining(recipe.loss, learners)
         self._local_step = fp.plan(functools.partial(steps.local_step, learners))
         everyone = (learners, self.weights)
         self._shared_step = fp.plan(functools.partial(steps.shared_step, *everyone))
@@ -143,8 +145,11 @@ class Federation:
         settings, learners = self._settings, [member.learner for member in self.members]
         for learner in learners:
             learner.is_stock = is_stock(learner.optimizer)
+            learner.drop_stray_gradients()
         # A skipped call may have other numbers in its update, which only the groups must explain.
         may_skip = all(learner.is_stock for learner in learners)
+        may_skip &= not self._inner_training.is_found
+        skips = sum(plan.skips for plan in self._plans)
         call = functools.partial(self._witness.call, past=past, may_skip=may_skip)
         rows = [each.at(self.step) for each in self._batches]
         losses: list[Tensor]
@@ -157,6 +162,7 @@ class Federation:
         else:
             plan = self._shared_step if settings.averages_gradients else self._local_step
             losses = call(plan, rows)
+        self._inner_training.note_call(is_skipped=skips < sum(plan.skips for plan in self._plans))
         return losses
 
     def _finish_step(self) -> None:

@@ -66,6 +66,13 @@ class Learner:
         used = {id(each) for each, flag in zip(self.trained, is_used, strict=True) if flag}
         return tuple(id(each) in used for each in self.held)
 
+    def drop_stray_gradients(self) -> None:
+        """Those of a report or the script. Only an optimizer's own `zero_grad` may keep any."""
+        if getattr(self.optimizer.zero_grad, "__func__", None) is Optimizer.zero_grad:
+            for each in self.held:
+                if each.grad is not None:
+                    each.grad = None
+
     @torch.enable_grad()
     def differentiate(self, rows: Tensor) -> tuple[Tensor, list[Tensor | None]]:
         """The batch's loss and gradients."""

@@ -19,6 +19,8 @@ from farpoint.training.replication import copy_on, leaving, loose_tensors, renam
 from farpoint.training.shared_memory import TIES, Ties, check_apart
 from farpoint.training.state import Frozen, load_groups, load_moments, tensors_at_sites
 
+_GRADIENTS = "gradients"
+
 
 class Member:
     def __init__(self, recipe: Recipe, site: "fp.Site", model: nn.Module) -> None:
@@ -67,7 +69,12 @@ class Member:
     def tensors(self) -> list[Tensor]:
         """Those of its state that are at the site."""
         own = [each for _, each in named_tensors(self.learner.model) if not each.is_cpu]
-        return own + tensors_at_sites(list(self.learner.optimizer.state.values()))
+        return own + tensors_at_sites([*self.learner.optimizer.state.values(), self._gradients()])
+
+    def _gradients(self) -> dict[int, Tensor]:
+        """By position, those that the optimizer's `zero_grad` has left for the next step."""
+        parameters = enumerate(self.learner.model.parameters())
+        return {at: each.grad for at, each in parameters if each.grad is not None}
 
     def state(self) -> dict[str, Any]:
         model = self.learner.model
@@ -76,6 +83,7 @@ class Member:
             "requires_grad": bytes(each.requires_grad for each in model.parameters()).hex(),
             "buffers": list(model.buffers()),
             **({TIES: self._ties.state()} if self._ties else {}),
+            **({_GRADIENTS: gradients} if (gradients := self._gradients()) else {}),
             "optimizer": self.learner.optimizer.state_dict(),
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
         }
@@ -103,6 +111,10 @@ class Member:
         # First, since the old and the new need not fit together.
         optimizer.state.clear()
         self.load_model(parts, witness)
+        if _GRADIENTS in parts:
+            parameters = list(self.learner.model.parameters())
+            for at, gradient in parts[_GRADIENTS].thawed(self.site.device).items():
+                parameters[at].grad = gradient
         saved = parts["optimizer"].thawed(self.site.device)
         if settings:
             self.load_settings(parts, saved)

@@ -105,6 +105,8 @@ def iterator_among(found: list[Found]) -> str | None:
 def all_edges(value: Any) -> list[Edge]:
     if isinstance(value, dict):
         return [(f"[{_short(key)}]", each, None) for key, each in list(value.items())]
+    if _keeps_a_gradient(value):
+        return [] if value.grad is None else [(".grad", value.grad, None)]
     if isinstance(value, deque | set | frozenset):
         return [("[...]", each, None) for each in list(value)]
     if isinstance(value, functools._lru_cache_wrapper):
@@ -114,6 +116,10 @@ def all_edges(value: Any) -> list[Edge]:
         return [*edges(value), *[(f".{k}", each, None) for k, each in list(vars(value).items())]]
     is_worldly = hasattr(type(value), "__dict__") and _is_worldly(value)
     return [] if is_worldly else list(edges(value))
+
+
+def _keeps_a_gradient(value: Any) -> bool:
+    return isinstance(value, Tensor) and value.requires_grad and value.is_leaf
 
 
 def _short(key: Any) -> str:
@@ -157,6 +163,8 @@ def _undos(value: Any) -> Iterator[Undo]:
         yield functools.partial(value.setstate, value.getstate())
     elif isinstance(value, functools._lru_cache_wrapper):
         yield functools.partial(_take_out_of, value, dict(_entries_of(value)))
+    if _keeps_a_gradient(value):
+        yield from _of_names(value, ["grad"])
     if _has_attributes(value):
         yield functools.partial(_refill_mapping, vars(value), list(vars(value).items()))
     if is_own(type(value)):
