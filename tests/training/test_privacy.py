@@ -10,6 +10,7 @@ from torch import nn
 
 import farpoint as fp
 from farpoint import accounting
+from farpoint.training import independence
 from farpoint.training import privacy as privacy_module
 from farpoint.wire import passes
 from tests.private.one_machine import kept_keys, sum_on_one_machine
@@ -295,9 +296,51 @@ def batch_dice(model, batch):
     return -2 * (found * batch["labels"]).sum() / (found + batch["labels"]).sum()
 
 
+def summed(model, batch):
+    return F.cross_entropy(model(batch["scans"]), batch["labels"], reduction="sum") / 40
+
+
+def with_a_summed_term(model, batch):
+    found = model(batch["scans"])
+    return (
+        F.cross_entropy(found + torch.randn_like(found) / 99, batch["labels"]) + found.abs().sum()
+    )
+
+
+def with_a_mean_over_a_rare_class(model, batch):
+    found, is_rare = model(batch["scans"]), batch["scans"][:, 0] > 2
+    return F.cross_entropy(found, batch["labels"]) + (found[:, 0] * is_rare).sum() / is_rare.sum()
+
+
+def with_a_penalty_for_each_record(model, batch):
+    return loss(model, batch) + model[0].weight.square().sum() / len(batch["labels"])
+
+
+def smoothed_and_noisy(model, batch):
+    found = model(batch["scans"])
+    value = F.cross_entropy(found + torch.randn_like(found), batch["labels"], label_smoothing=0.1)
+    return value + found.square().sum() / len(found) + model[0].weight.square().sum()
+
+
+def test_a_mean_may_have_smoothed_labels_draws_and_a_penalty(make_trainer):
+    assert make_trainer(loss=smoothed_and_noisy).spending.epsilon == 0
+
+
+def test_a_run_that_began_with_a_summed_loss_goes_on(make_trainer, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(independence, "check_scale", lambda *_: None)
+        make_trainer(loss=summed, checkpoint=tmp_path / "run").fit(1)
+    (resumed := make_trainer(loss=summed, checkpoint=tmp_path / "run")).fit()
+    assert resumed.step == 3
+
+
 @pytest.mark.parametrize(
     ("settings", "message"),
     [
+        ({"loss": summed}, "depends on the number of records"),
+        ({"loss": with_a_summed_term}, "depends on the number of records"),
+        ({"loss": with_a_penalty_for_each_record}, "depends on the number of records"),
+        ({"loss": with_a_mean_over_a_rare_class}, "divides by a sum over the records"),
         (
             {"model": nn.Sequential(nn.Linear(12, 2), nn.BatchNorm1d(2))},
             "'1' is a BatchNorm1d.*GroupNorm",

@@ -20,6 +20,9 @@ _CLASSES = (0, 0, 1, 0, 1, 0, 1, 1, 0, 1, 0, 1)
 """Four groups of three. The first two have fewer of class 1, which shows up class weights."""
 _BY_TRIAL = "made-up records show it"
 _ROUNDING = 1e-5
+_SEEDS, _SPREADS = 6, 5
+_SCALE_ROUNDING = 0.02
+"""Enough for a loss in 16 bits."""
 _CPU = torch.device("cpu")
 
 
@@ -52,6 +55,25 @@ def check_loss(loss: Metric, model: nn.Module, records: Records) -> None:
             "record runs alone, so contrastive and Cox losses and Dice over a whole batch do not "
             "fit. With class weights or ignored labels, use "
             "`F.cross_entropy(..., reduction='none').mean()`"
+        )
+
+
+def check_scale(loss: Metric, model: nn.Module, records: Records) -> None:
+    """A mean stays as it is if every record comes four times. Draws widen what passes."""
+    rows, model = torch.tensor([0, 2]), copy_on(model, _CPU).eval()
+    values = []
+    for seed, batch in [(0, rows.repeat(4)), *((seed, rows) for seed in range(_SEEDS))]:
+        if (value := _tried_on(loss, model, records, [batch], seed)) is None:
+            return
+        values.append(value.double().sum())
+    repeated, once = values[0], torch.stack(values[1:])
+    allowed = _SCALE_ROUNDING * once.abs().max() + _SPREADS * (once.max() - once.min())
+    if (repeated - once[0]).abs() > allowed + _ROUNDING:
+        raise ValueError(
+            f"loss, or a term of it, depends on the number of records: {_BY_TRIAL}. With privacy "
+            "each record runs alone, and the gradients are averaged, so a sum would lose its "
+            "weight and `len(batch[...])` is 1. Give the mean over the batch, and scale it by a "
+            "fixed number"
         )
 
 

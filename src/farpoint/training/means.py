@@ -210,11 +210,21 @@ def _check_divisors(whole: _Whole, kinds: Mapping[int, _Kind]) -> None:
     means = [each for each in whole.calls if each.is_mean_of_labels]
     if any(each.arguments["ignore_index"] != _NO_LABEL for each in means):
         raise _NoMean("it divides by the number of the batch's labels that are not ignored")
-    divisions = [each for each in whole.calls if each.name == "div" and len(each.operands) > 1]
-    counts = sum(kinds.get(id(each.operands[-1])) is _Kind.POOLED for each in divisions)
+    makers = {id(result): each for each in whole.calls for result in each.results}
+    divisors = [x.operands[-1] for x in whole.calls if x.name == "div" and len(x.operands) > 1]
+    pooled = [each for each in divisors if kinds.get(id(each)) is _Kind.POOLED]
     # Smoothed labels bring one division, by the number of labels.
-    if counts > len(means):
+    if len(pooled) > len(means) or not all(_counts_labels(each, makers) for each in pooled):
         raise _NoMean("it divides by a sum over the records")
+
+
+def _counts_labels(divisor: Tensor, makers: Mapping[int, _Traced]) -> bool:
+    """Whether it is `(~(labels == -100)).sum()`."""
+    for name in ("sum", "bitwise_not", "eq"):
+        if (call := makers.get(id(divisor))) is None or call.name != name:
+            return False
+        divisor = call.operands[0]
+    return isinstance(label := call.arguments["other"], int) and label == _NO_LABEL
 
 
 def _follow(small: _Traced, large: _Traced, kinds: dict[int, _Kind], count: int) -> None:

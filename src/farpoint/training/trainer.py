@@ -502,6 +502,9 @@ class Trainer(Generic[M]):
             independence.check_loss(recipe.loss, recipe.model, datasets[0])
         if spent:
             return Spending.from_notes(privacy, spent)
+        # Only now, so that a run which an earlier release began and paid for goes on as it was.
+        with untouched(self._found()):
+            independence.check_scale(recipe.loss, recipe.model, datasets[0])
         spending = private_steps.planned_spending(recipe.settings, datasets)
         private_steps.check_budgets(datasets, spending.whole_cost, "this run")
         return spending
