@@ -29,3 +29,17 @@ The tests of the fixes are in `tests/training/test_scripts.py`. What is open has
 | `look_then_printing_report_now_raises` | After a look has caught up, no report can be repeated | Open, and 0.2.0 resumed it. A report that prints looks like one with state |
 | `logged_nan_stops_training` | Every buffer that steps write must stay finite | Open, and 0.2.0 trained on. The check keeps the last good checkpoint |
 | `best_model_copy_fails_on_resume` | By the tester's reading, `decoded_model` passes on loose site tensors with their graphs | Open, as in 0.2.0. No fix was tried |
+
+## What has been fixed since
+
+These were known issues. Their tests have moved to `test_scripts.py` and `test_resuming.py`.
+
+| Showed as | Fix |
+|---|---|
+| A sweep over a late protected tensor | `kept.Sums` adds its sums to each checkpoint's digests, once for each version of the tensor |
+| A skipped stage lost its edit | A branch that names `fit`, and that the script has passed by, counts as a loop does. It is refused if it could edit |
+| An edit of the environment was lost | It is refused if the loop and training both name the environment |
+| A pruned model could not be copied while catching up | The saved answer also has the tensors that are its layers' attributes. They take room, and earlier checkpoints lack them |
+| Testers saw the crowd's `stateful` job refused for `loss.calls`, whenever its checkpoint was at the end of a fit | Its loop led to the class of the loss, whose `__call__` names `calls`. That method now counts only if the loop leads to an instance |
+
+Large seeds stay open: the Trainer is imported after a script has seeded, so it cannot see the seed that the process drew.

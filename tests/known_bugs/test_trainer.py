@@ -1,20 +1,17 @@
 """Where the Trainer refuses an ordinary script, or gives it the results of another."""
 
 import contextlib
-import copy
 import functools
-import os
 import types
 
 import pytest
 import torch
-from torch.nn.utils import prune
 
 import farpoint as fp
 from tests.training import one_machine
-from tests.training.conftest import make_trainer
+from tests.training.conftest import as_a_new_process, make_trainer
 from tests.training.test_going_back import keeping
-from tests.training.test_resuming import Crash, outcome, plain
+from tests.training.test_resuming import Crash, outcome
 from tests.training.test_scripts import from_its_step, rate, weight_of
 
 __all__ = ["make_trainer"]
@@ -75,73 +72,6 @@ def test_an_ablation_that_asks_if_it_catches_up_gets_its_own_run(make_trainer, t
     assert_own_or_refused(script, False)
 
 
-@silent("only the tensors that exist when the Trainer is made are summed")
-def test_a_sweep_over_a_late_protected_tensor_gets_its_own_run(
-    session, wards, make_trainer, tmp_path
-):
-    def script(scale, name):
-        held = {}
-        trainer = make_trainer(
-            loss=lambda model, batch: one_machine.loss(model, batch) * held[0].square().mean(),
-            sites=["site-00"],
-            checkpoint=tmp_path / name,
-        )
-        held[0] = session.sites["site-00"].dataset(wards)["scans"] * scale
-        trainer.fit(2)
-        return trainer.losses
-
-    script(2.0, "run")
-    assert_own_or_refused(script, 3.0)
-
-
-@silent("the search for means to edit does not follow the environment")
-def test_a_loop_that_begins_at_its_step_keeps_an_edit_of_the_environment(
-    make_trainer, tmp_path, monkeypatch
-):
-    def weighted(model, batch):
-        return one_machine.loss(model, batch) * float(os.environ["LOSS_WEIGHT"])
-
-    def script(epochs, name):
-        monkeypatch.setenv("LOSS_WEIGHT", "1")
-        trainer = make_trainer(loss=weighted, checkpoint=tmp_path / name)
-        for epoch in range(trainer.step // 2, epochs):
-            trainer.fit(2 * epoch + 2)
-            os.environ["LOSS_WEIGHT"] = str(0.5 ** (epoch + 1))
-        return trainer.losses
-
-    script(1, "run")
-    assert_own_or_refused(script, 2)
-
-
-@silent("means to edit are sought only in loops")
-def test_a_script_that_skips_a_stage_keeps_the_edit_after_it(make_trainer, tmp_path):
-    def script(steps, name):
-        optimizers = []
-        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
-        if trainer.step < 2:
-            trainer.fit(2)
-            for each in optimizers:
-                each.param_groups[0]["lr"] = 0.001
-        trainer.fit(steps)
-        return trainer.losses
-
-    script(2, "run")
-    assert_own_or_refused(script, 4)
-
-
-@silent("only the entries whose keys it spells are compared")
-def test_a_metric_that_loops_over_keys_gets_its_own_answer(make_trainer, tmp_path):
-    def script(table, name):
-        def metric(model, batch):
-            return one_machine.loss(model, batch) * table["a"] / sum(table[x] for x in table)
-
-        trainer = make_trainer(checkpoint=tmp_path / name)
-        return [trainer.fit(steps) or trainer.evaluate(metric) for steps in (2, 4)]
-
-    script({"a": 1, "b": 1}, "run")
-    assert_own_or_refused(script, {"a": 1, "b": 3})
-
-
 @pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="naming a variable counts as an edit")
 @pytest.mark.parametrize("use", ["reads", "evaluates"])
 def test_a_loop_that_begins_at_its_step_and_only_reads_resumes(make_trainer, tmp_path, use):
@@ -181,16 +111,6 @@ def test_a_reset_may_be_left_out_while_catching_up(make_trainer, tmp_path):
     assert script(6, "run") == script(6, "whole")
 
 
-@pytest.mark.xfail(raises=RuntimeError, strict=True, reason="it keeps a site tensor's graph")
-def test_a_pruned_model_can_be_copied_while_catching_up(make_trainer, tmp_path):
-    def script():
-        prune.l1_unstructured((model := one_machine.network())[0], "weight", 0.3)
-        trainer = make_trainer(model, checkpoint=tmp_path / "run")
-        return [trainer.fit(steps) or plain(copy.deepcopy(trainer.model())) for steps in (2, 4)]
-
-    assert script() == script()
-
-
 @pytest.mark.xfail(raises=fp.OperationFailed, strict=True, reason="every written buffer counts")
 def test_a_buffer_that_only_logs_may_hold_nan(make_trainer):
     def logged(model, batch):
@@ -213,31 +133,23 @@ def test_a_report_that_only_prints_may_follow_a_look(make_trainer, tmp_path):
     assert resumed.step == 4
 
 
-@pytest.mark.xfail(raises=fp.SiteUnreachable, reason="the newcomer's copy is taken as confirmed")
-def test_a_resumed_run_outlives_the_site_that_a_newcomer_is_copying(make_cluster):
-    cluster = make_cluster(sites=3, rtt_ms=0)
-    first, second, newcomer = cluster.site_names
-    for site in cluster.site_names:
-        cluster.add_dataset(site, "d", {"x": torch.arange(200.0).view(100, 2) / 200})
-        cluster.grant(site, "d", release="aggregates")
+@silent("an answer from a checkpoint does not call the metric")
+def test_a_metric_that_counts_its_calls_goes_on_counting(make_trainer, tmp_path):
+    def script(epochs, name):
+        trainer, metric = make_trainer(checkpoint=tmp_path / name), one_machine.Counting()
+        return [trainer.fit(epoch + 1) or trainer.evaluate(metric) for epoch in range(epochs)]
 
-    def trainer_at(session, sites):
-        torch.manual_seed(0)
-        return fp.Trainer(
-            *(session, torch.nn.Linear(2, 1), "d"),
-            loss=lambda model, batch: model(batch["x"]).square().mean(),
-            optimizer=lambda model: torch.optim.SGD(model.parameters(), 0.1),
-            sites=sites,
-            checkpoint="run",
-            checkpoint_at="sites",
-            on_site_loss="continue",
-        )
+    script(2, "run")
+    assert_own_or_refused(script, 3)
 
-    with cluster.connect() as session:
-        trainer_at(session, [first, second]).fit(5)
-    with contextlib.closing(cluster.connect()) as session:
-        cluster.cut(first, newcomer)
-        resumed = trainer_at(session, cluster.site_names)
-        cluster.kill(first)
-        resumed.fit(10)
-        assert resumed.step == 10
+
+@pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="they are no scaled run of draws")
+@pytest.mark.parametrize(
+    "draw", [torch.nn.init.orthogonal_, lambda x: torch.nn.init.trunc_normal_(x, a=-0.5, b=0.5)]
+)
+def test_unseeded_orthogonal_or_truncated_weights_resume(make_trainer, tmp_path, draw):
+    for number in (1, 2):
+        as_a_new_process(number)
+        draw((model := torch.nn.Linear(12, 2)).weight)
+        (trainer := make_trainer(model, checkpoint=tmp_path / "run")).fit(2 * number)
+    assert trainer.step == 4

@@ -10,6 +10,7 @@ import pytest
 import torch
 import torch.nn.functional as F
 from torch import nn
+from torch.nn.utils import prune
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 from torch.optim.swa_utils import AveragedModel
 
@@ -540,3 +541,16 @@ def test_models_at_a_site_give_way_to_the_checkpoint(make_cluster, without_room)
         assert script(session).step == 7
         names = list(session.sites["site-00"].datasets())
         assert 0 < sum("@model-" in name for name in names) < 6
+
+
+def test_a_pruned_model_can_be_copied_while_catching_up(make_trainer, tmp_path):
+    def copied(trainer):
+        model = copy.deepcopy(trainer.model())
+        return plain(model), model[0].weight.tolist()
+
+    def script():
+        prune.l1_unstructured((model := one_machine.network())[0], "weight", 0.3)
+        trainer = make_trainer(model, checkpoint=tmp_path / "run")
+        return [trainer.fit(steps) or copied(trainer) for steps in (2, 4)]
+
+    assert script() == script()

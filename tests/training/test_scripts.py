@@ -4,6 +4,7 @@ import functools
 import gc
 import io
 import itertools
+import os
 import types
 import weakref
 
@@ -352,3 +353,115 @@ def test_a_loop_that_begins_at_its_step_may_read_settings(make_trainer, tmp_path
             script(2, "run")
     else:
         assert script(2, "run") == script(2, "whole")
+
+
+def test_a_sweep_over_a_late_protected_tensor_is_refused(session, wards, make_trainer, tmp_path):
+    def script(scale, name):
+        held = {}
+        trainer = make_trainer(
+            loss=lambda model, batch: one_machine.loss(model, batch) * held[0].square().mean(),
+            sites=["site-00"],
+            checkpoint=tmp_path / name,
+        )
+        held[0] = session.sites["site-00"].dataset(wards)["scans"] * scale
+        trainer.fit(2)
+        return trainer.losses
+
+    assert script(2.0, "run") == script(2.0, "run")
+    with pytest.raises(fp.SetupError, match="tensor at a site"):
+        script(3.0, "run")
+
+
+def test_a_loop_that_begins_at_its_step_and_edits_the_environment_is_refused(
+    make_trainer, tmp_path, monkeypatch
+):
+    def weighted(model, batch):
+        return one_machine.loss(model, batch) * float(os.environ["LOSS_WEIGHT"])
+
+    def script(epochs, name):
+        monkeypatch.setenv("LOSS_WEIGHT", "1")
+        trainer = make_trainer(loss=weighted, checkpoint=tmp_path / name)
+        for epoch in range(trainer.step // 2, epochs):
+            trainer.fit(2 * epoch + 2)
+            os.environ["LOSS_WEIGHT"] = str(0.5 ** (epoch + 1))
+        return trainer.losses
+
+    script(1, "run")
+    with pytest.raises(fp.SetupError, match="edit the environment"):
+        script(2, "run")
+
+
+def test_a_script_that_skips_a_stage_with_an_edit_is_refused(make_trainer, tmp_path):
+    def script(steps, name):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        if trainer.step < 2:
+            trainer.fit(2)
+            for each in optimizers:
+                each.param_groups[0]["lr"] = 0.001
+        trainer.fit(steps)
+        return trainer.losses
+
+    script(2, "run")
+    with pytest.raises(fp.SetupError, match="an edit could be lost"):
+        script(4, "run")
+
+
+@pytest.mark.parametrize("has_stage", [False, True])
+def test_branches_that_lose_no_edit_resume(make_trainer, tmp_path, has_stage):
+    def staged(steps, name):
+        trainer = make_trainer(checkpoint=tmp_path / name)
+        if trainer.step < 2:
+            trainer.fit(2)
+        trainer.fit(steps)
+        return trainer.losses
+
+    def logging(steps, name):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        if trainer.step:
+            print(len(optimizers))
+        trainer.fit(steps)
+        return trainer.losses
+
+    script = staged if has_stage else logging
+    script(2, "run")
+    assert script(4, "run") == script(4, "whole")
+
+
+class Experiment:
+    """Its loop leads to the class of the loss, by way of `make`, but not to the loss itself."""
+
+    def __init__(self, make_trainer, keeps_loss):
+        self.make_trainer, self.keeps_loss = make_trainer, keeps_loss
+
+    def make(self, checkpoint):
+        counting = Swelling()
+        self.kept = counting if self.keeps_loss else None
+        self.trainer = self.make_trainer(loss=counting, checkpoint=checkpoint)
+
+    def run(self, steps, checkpoint):
+        self.make(checkpoint)
+        while self.trainer.step < steps:
+            self.trainer.fit(self.trainer.step + 2)
+        return self.trainer.losses
+
+
+class Swelling:
+    def __init__(self):
+        self.calls = 0
+
+    def __call__(self, model, batch):
+        self.calls += 1
+        return loss(model, batch) * self.calls
+
+
+@pytest.mark.parametrize("keeps_loss", [False, True])
+def test_a_loop_that_cannot_get_at_its_loss_resumes(make_trainer, tmp_path, keeps_loss):
+    run = Experiment(make_trainer, keeps_loss).run
+    run(2, tmp_path / "run")
+    if keeps_loss:
+        with pytest.raises(fp.SetupError, match=r"may edit loss\.calls"):
+            run(4, tmp_path / "run")
+    else:
+        assert run(4, tmp_path / "run") == run(4, None)

@@ -1,5 +1,7 @@
 """Sites die and return. Afterwards, the reported events are played on one machine."""
 
+import contextlib
+
 import pytest
 import torch
 
@@ -254,3 +256,32 @@ def test_a_failed_operation_is_not_taken_for_a_lost_site(sites):
         trainer = trainer_on(session, on_site_loss="continue", loss=out_of_range)
         trainer.fit(5)
     assert trainer.events == []
+
+
+def test_a_resumed_run_outlives_the_site_that_a_newcomer_is_copying(make_cluster):
+    cluster = make_cluster(sites=3, rtt_ms=0)
+    first, second, newcomer = cluster.site_names
+    for site in cluster.site_names:
+        cluster.add_dataset(site, "d", {"x": torch.arange(200.0).view(100, 2) / 200})
+        cluster.grant(site, "d", release="aggregates")
+
+    def trainer_at(session, sites):
+        torch.manual_seed(0)
+        return fp.Trainer(
+            *(session, torch.nn.Linear(2, 1), "d"),
+            loss=lambda model, batch: model(batch["x"]).square().mean(),
+            optimizer=lambda model: torch.optim.SGD(model.parameters(), 0.1),
+            sites=sites,
+            checkpoint="run",
+            checkpoint_at="sites",
+            on_site_loss="continue",
+        )
+
+    with cluster.connect() as session:
+        trainer_at(session, [first, second]).fit(5)
+    with contextlib.closing(cluster.connect()) as session:
+        cluster.cut(first, newcomer)
+        resumed = trainer_at(session, cluster.site_names)
+        cluster.kill(first)
+        resumed.fit(10)
+        assert (resumed.step, resumed.sites) == (10, [second, newcomer])

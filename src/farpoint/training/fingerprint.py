@@ -7,9 +7,13 @@ see everything, so resuming also compares the operations of every step.
 import dis
 import enum
 import itertools
+import operator
 import sys
 import types
-from collections.abc import Callable, Mapping
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from decimal import Decimal
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
@@ -21,6 +25,7 @@ import farpoint as fp
 from farpoint.training import refusals
 from farpoint.training.reachable import (
     Edge,
+    Found,
     edges,
     is_own_function,
     is_plain,
@@ -33,6 +38,12 @@ _FETCHED_ELEMENTS_MAX = 4096
 
 
 UNKNOWN = "unknown"
+FURTHER = "+"
+"""Begins the paths of a metric that releases up to 0.3.0 did not compare."""
+_SHOWN = (slice, Fraction, Decimal, operator.itemgetter, operator.attrgetter, operator.methodcaller)
+"""Their `repr` has their value, unless it has an address."""
+_VARIABLES = ("LOAD_FAST", "LOAD_DEREF", "LOAD_GLOBAL")
+_WALKERS = ("sorted", "list", "tuple", "set", "enumerate", "zip", "reversed", "iter")
 
 
 class Fingerprint:
@@ -51,7 +62,7 @@ class Fingerprint:
             if isinstance(each, Tensor) and (not is_given or is_given(each)):
                 self._tensors[path] = digest = of_tensor(each)
                 if not digest.startswith("#") and fp.Witness.is_at_a_site(each):
-                    self._tensors[f"{path} (its sums)"] = _of_sums(each)
+                    self._tensors[f"{path} (its sums)"] = of_sums(each)
         self._others = _described(found)
 
     def at_start(self) -> dict[str, str]:
@@ -67,9 +78,18 @@ class Fingerprint:
         return self._relevant().keys() - self._paths
 
     def _relevant(self) -> dict[str, Any]:
-        found = reachable(
-            self._roots, _with_walked_dicts(self._roots) if self._is_of_metric else None
-        )
+        if not self._is_of_metric:
+            return self._mentioned(reachable(self._roots))
+        found = reachable(self._roots)
+        first = self._mentioned(reachable(self._roots, _with_walked_dicts(found, set())))
+        whole = first
+        if indexed := _indexed(found):
+            whole = self._mentioned(reachable(self._roots, _with_walked_dicts(found, indexed)))
+        further = {path: each for path, each in whole.items() if path not in first}
+        further |= {path: text for path, each in whole.items() if (text := _shown(each))}
+        return first | {FURTHER + path: each for path, each in further.items()}
+
+    def _mentioned(self, found: list[Found]) -> dict[str, Any]:
         mentioned = mentioned_by(found)
         return {
             path: value
@@ -78,20 +98,66 @@ class Fingerprint:
         }
 
 
-def _with_walked_dicts(roots: Mapping[str, Any]) -> Callable[[Any], list[Edge]]:
+def _with_walked_dicts(found: list[Found], indexed: set[int]) -> Callable[[Any], list[Edge]]:
     """All entries of a dict count if the code may loop over it, or spells none of its keys."""
-    mentioned = mentioned_by(found := reachable(roots))
+    mentioned = mentioned_by(found)
     codes = (each.value.__code__ for each in found if is_own_function(each.value))
     may_loop = "items" in mentioned or ("values" in mentioned and any(map(_calls_values, codes)))
 
     def edges_of(value: Any) -> list[Edge]:
         own = [] if is_plain(value) else list(edges(value))
         is_spelt = any(key in mentioned for _, _, key in own) and not may_loop
-        if isinstance(value, dict) and not is_spelt:
+        if isinstance(value, dict) and (not is_spelt or id(value) in indexed):
             return [(step, child, None) for step, child, _ in own]
         return own
 
     return edges_of
+
+
+def _indexed(found: list[Found]) -> set[int]:
+    """The ids of the dicts whose keys the code may compute. An argument may be any of them."""
+    mentioned = mentioned_by(found)
+    used = (x.value for x in found if is_own_function(x.value) and x.keys <= mentioned)
+    names = {name for each in used for name in _indexed_names(each.__code__)}
+    return {
+        id(child)
+        for _, value, _ in found
+        for step, child, _ in (() if is_plain(value) else edges(value))
+        if isinstance(child, dict) and (None in names or step.strip(".[]'") in names)
+    }
+
+
+def _indexed_names(code: types.CodeType) -> Iterator[str | None]:
+    """Those that it loops over, looks up a variable in, or unpacks. None stands for an argument."""
+    steps = [each for each in dis.get_instructions(code) if each.opname != "PUSH_NULL"]
+    for at, (first, second, third) in enumerate(zip(steps, steps[1:], steps[2:], strict=False)):
+        # The name of an entry, as in `config["weights"]`, comes before its subscript.
+        named = steps[at - 1] if first.opname == "BINARY_SUBSCR" else first
+        if not named.opname.startswith("LOAD") or not isinstance(named.argval, str):
+            continue
+        is_looked_up = second.opname.startswith(_VARIABLES) and third.opname == "BINARY_SUBSCR"
+        is_looked_up |= second.argval == "get" and third.opname.startswith(_VARIABLES)
+        is_walked = second.opname in ("GET_ITER", "DICT_MERGE", "DICT_UPDATE")
+        is_walked |= second.argval == "keys" or steps[at - 1].argval in _WALKERS
+        if is_looked_up or is_walked:
+            yield named.argval
+        if (
+            is_walked
+            and named.argval in code.co_varnames[: code.co_argcount]
+            and named.argval != ".0"
+        ):
+            yield None
+    for inner in (each for each in code.co_consts if isinstance(each, types.CodeType)):
+        yield from _indexed_names(inner)
+
+
+def _shown(value: Any) -> str | None:
+    if isinstance(value, _SHOWN) and " at 0x" not in repr(value):
+        return repr(value)
+    if isinstance(value, deque) and is_plain(list(value)):
+        return _text(list(value))
+    is_table = type(value).__module__.partition(".")[0] == "pandas" and hasattr(value, "to_csv")
+    return str(value.to_csv()) if is_table else None
 
 
 def _calls_values(code: types.CodeType) -> bool:
@@ -149,7 +215,7 @@ def of_tensor(tensor: Tensor) -> str:
     return f"{tensor.dtype} {list(tensor.shape)}"
 
 
-def _of_sums(tensor: Tensor) -> str:
+def of_sums(tensor: Tensor) -> str:
     """For one that is large or may not leave. The weights tell one order from another."""
     try:
         values = tensor.detach().abs() if tensor.is_complex() else tensor.detach()

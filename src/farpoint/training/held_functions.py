@@ -12,7 +12,7 @@ import types
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from torch import Tensor, nn
+from torch import nn
 from torch.optim import Optimizer
 
 from farpoint.training.kept_local import named_tensors
@@ -40,8 +40,8 @@ class Rebinding:
                 self._remake(each)
 
     def finish(self) -> None:
-        for old, new in self._cells.values():
-            new.cell_contents = self._in_the_copy(old.cell_contents)
+        for given, cell in self._cells.values():
+            cell.cell_contents = self._in_the_copy(given.cell_contents)
         for old in self._functions:
             new = self._copies[id(old)]
             new.__defaults__ = self._in_the_copy(old.__defaults__)
@@ -73,7 +73,8 @@ class Rebinding:
             return types.MethodType(*map(self._in_the_copy, (value.__func__, value.__self__)))
         if isinstance(value, functools.partial):
             keywords = {key: self._in_the_copy(each) for key, each in value.keywords.items()}
-            return functools.partial(*map(self._in_the_copy, (value.func, *value.args)), **keywords)
+            function, *arguments = map(self._in_the_copy, (value.func, *value.args))
+            return functools.partial(function, *arguments, **keywords)
         return tuple(map(self._in_the_copy, value))
 
     def _leads_to_a_part(self, value: Any) -> bool:
@@ -114,7 +115,8 @@ def hooks_of_tensors(module: nn.Module) -> list[Any]:
 
 def check_follows(made: nn.Module, given: nn.Module, copies: Mapping[int, Any]) -> None:
     """Raises if a function of the copy still names the given model, or a list that that fills."""
-    trained = {id(each) for each in (*given.modules(), *given.parameters()) if _has_weights(each)}
+    layers = [each for each in given.modules() if next(each.parameters(), None) is not None]
+    trained = {id(each) for each in (*layers, *given.parameters())}
     for path, value, _ in _named_by({"model": made, "hooks": hooks_of_tensors(made)}):
         if id(value) in trained or (_is_collector(value) and id(value) in copies):
             raise ValueError(
@@ -153,10 +155,6 @@ def _filled_by(hook: Any) -> list[Any]:
 def _is_collector(value: Any) -> bool:
     """One that has entries from the start is taken to hold settings."""
     return isinstance(value, list | dict) and not value
-
-
-def _has_weights(part: nn.Module | Tensor) -> bool:
-    return isinstance(part, Tensor) or next(part.parameters(), None) is not None
 
 
 def _parts_of(module: nn.Module) -> set[int]:

@@ -116,6 +116,9 @@ class Look(msgspec.Struct, array_like=True):
     """The name under which it is then kept beside the checkpoint."""
     same_as: int | None = None
     """The number of an earlier look that has its result."""
+    draws: dict[str, tuple[str, bool, str]] = {}
+    """For each generator of its own that the metric drew from: a digest of its state before,
+    whether it was unseeded, and its state after. Releases up to 0.3.0 kept none."""
 
 
 class Journal(msgspec.Struct, array_like=True):

@@ -5,7 +5,7 @@ The witness knows them from the operations that made or wrote them, wherever Pyt
 """
 
 import contextlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 
 import torch
 from torch import Tensor
@@ -13,6 +13,7 @@ from torch import Tensor
 import farpoint as fp
 from farpoint.training import refusals
 from farpoint.training.digests import Digest
+from farpoint.training.fingerprint import UNKNOWN, of_sums
 from farpoint.training.roster import LOSSES
 from farpoint.training.state import Frozen
 
@@ -100,6 +101,33 @@ def for_checkpoint(
         for site, own in values.items()
     }
     return parts, {name: each.value() for name, each in digests.items()}
+
+
+class Sums:
+    """Stand for the digests of tensors that the run only reads, and that may not leave."""
+
+    def __init__(self, witness: fp.Witness) -> None:
+        self._witness = witness
+        self._known: dict[str, tuple[int, str]] = {}
+        """With each tensor's version, since one may be as large as a dataset."""
+
+    def now(self, known: list[Tensor], named: Named, digested: Container[str]) -> dict[str, str]:
+        """Of those that variables hold, since a storage's bytes have no axis of records."""
+        read = (x for x in self._witness.kept(known) if not (x.is_made or x.is_written))
+        left = {each for each in read if not each.is_missing and each.name not in digested}
+        sums = {}
+        for each in named().values() if left else ():
+            if (kept := self._witness.kept_of(each)) and kept in left:
+                name = f"{kept.name} {list(each.shape)} {each.stride()} {each.storage_offset()}"
+                version = 0 if each.is_inference() else each._version
+                if self._known.get(name, (None,))[0] != version:
+                    self._known[name] = version, of_sums(each)
+                sums[name] = self._known[name][1]
+        return {name: each for name, each in sums.items() if each != UNKNOWN}
+
+    def differ(self, known: list[Tensor], named: Named, digests: Mapping[str, str]) -> bool:
+        now = self.now(known, named, digests) if any(" " in name for name in digests) else {}
+        return any(digests.get(name, each) != each for name, each in now.items())
 
 
 def has_made(witness: fp.Witness, known: list[Tensor]) -> bool:

@@ -17,10 +17,11 @@ from torch import Tensor, nn
 
 import farpoint as fp
 from farpoint.training.federation import Federation, parts_for
-from farpoint.training.fingerprint import UNKNOWN, Fingerprint
+from farpoint.training.fingerprint import FURTHER, UNKNOWN, Fingerprint
 from farpoint.training.journal import Look
 from farpoint.training.kept_local import named_tensors
 from farpoint.training.member import Member
+from farpoint.training.owned_generators import Draws
 from farpoint.training.replication import copy_on, loose_tensors, renaming
 from farpoint.training.roster import log
 from farpoint.training.shelves import Folder, Saves
@@ -47,15 +48,15 @@ class Looks:
         for each in looks:
             self._unasked.setdefault(each.step, []).append(each)
 
-    def recall(self, asked: Look, *, again: bool) -> Look | None:
+    def recall(self, asked: Look, draws: Draws, *, again: bool) -> Look | None:
         """The next such look of the saved run. With `again`, the last one serves twice."""
         waiting, done = self._unasked.get(asked.step, []), self._asked.setdefault(asked.step, [])
         for each in waiting:
-            if self._answers(each, asked):
+            if self._answers(each, asked, draws):
                 waiting.remove(each)
                 done.append(each)
                 return each
-        return next((x for x in reversed(done) if again and self._answers(x, asked)), None)
+        return next((x for x in reversed(done) if again and self._answers(x, asked, draws)), None)
 
     def keep(self, look: Look) -> None:
         size_bytes = len(look.result or b"")
@@ -93,10 +94,16 @@ class Looks:
         look = look if look.same_as is None else self._all[look.same_as]
         return self._shelf.take(look.beside) if look.beside and self._shelf else look.result
 
-    def _answers(self, saved: Look, asked: Look) -> bool:
+    def _answers(self, saved: Look, asked: Look, draws: Draws) -> bool:
         is_same = saved.call == asked.call and asked.line in ("", saved.line)
+        is_same = is_same and draws.could_be(saved.draws)
         codes = (
-            {k: x for k, x in code.items() if k.removesuffix(" (its sums)") not in self._of_metrics}
+            {
+                path: text
+                for path, text in code.items()
+                if path.removesuffix(" (its sums)") not in self._of_metrics
+                if FURTHER in saved.code or not path.startswith(FURTHER)
+            }
             for code in (saved.code, asked.code)
         )
         return is_same and _is_same_code(*codes)
@@ -105,7 +112,7 @@ class Looks:
 def code_of(fingerprint: Fingerprint) -> dict[str, str]:
     """After the call. Whatever that has changed matches any value."""
     return (
-        dict.fromkeys([_COMPLETE, *fingerprint.at_start(), *fingerprint.new_paths()], _ANY)
+        dict.fromkeys([_COMPLETE, FURTHER, *fingerprint.at_start(), *fingerprint.new_paths()], _ANY)
         | fingerprint.lasting()
     )
 
@@ -146,15 +153,26 @@ def encoded_model(model: nn.Module) -> bytes | None:
     tensors = [each for _, each in named_tensors(model)]
     if not all(x.is_cpu for x in tensors):
         return None
-    return encoded(tensors)
+    attributes = {
+        (name, key): value
+        for name, layer in model.named_modules()
+        for key, value in vars(layer).items()
+        if isinstance(value, Tensor) and value.is_cpu and value.layout is torch.strided
+    }
+    return encoded([*tensors, *([attributes] if attributes else [])])
 
 
 def decoded_model(data: bytes, member: Member) -> nn.Module:
     """A copy of the member's model, as Python has it now, with those values."""
     model = member.learner.model
     given = {id(each): each for each in loose_tensors(model) if not each.is_cpu}
-    pairs = zip(named_tensors(model), decoded(data), strict=True)
-    for (_, own), value in pairs:
+    values, layers = decoded(data), dict(model.named_modules())
+    # Such as the weight that pruning computes. Releases up to 0.3.0 kept none.
+    attributes = values.pop() if values and isinstance(values[-1], dict) else {}
+    for (name, key), value in attributes.items():
+        if name in layers and id(own := vars(layers[name]).get(key)) in given:
+            given[id(own)] = value
+    for (_, own), value in zip(named_tensors(model), values, strict=True):
         is_parameter = isinstance(own, nn.Parameter)
         given[id(own)] = nn.Parameter(value, own.requires_grad) if is_parameter else value
     return renaming(_CPU, copy_on(model, _CPU, given), member.site.device).eval()

@@ -2,7 +2,8 @@
 
 Such a loop makes its edits before the Trainer has caught up, or leaves out one that was due after
 the last fit. An edit that differs from the saved run's is found in the steps' digests. The others,
-such as resetting a counter, leave no trace, so the means to make one is enough.
+such as resetting a counter, leave no trace, so the means to make one is enough. The same holds for
+a stage that a script skips by `trainer.step`.
 """
 
 import dis
@@ -15,7 +16,14 @@ from typing import Any
 import numpy as np
 from torch import Tensor
 
-from farpoint.training.reachable import PLAIN, is_own_function, names_in, reachable
+from farpoint.training.reachable import (
+    PLAIN,
+    Found,
+    is_own_function,
+    mentioned_by,
+    names_in,
+    reachable,
+)
 from farpoint.training.timeline import Timeline
 from farpoint.training.untouched import found_from
 
@@ -24,6 +32,9 @@ Places = dict[tuple[int, types.CodeType], int]
 _LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF")
 _CONTAINERS = (dict, list, set, np.ndarray, Tensor)
 """Their entries can be edited under any name, unlike attributes."""
+_SETS_ENVIRONMENT, _READS_ENVIRONMENT = {"environ", "putenv"}, {"environ", "getenv"}
+
+Used = tuple[set[str], list[Found]]
 
 
 def places() -> Places:
@@ -31,9 +42,10 @@ def places() -> Places:
 
 
 def means_to_edit(timeline: Timeline, made_at: Places) -> str | None:
-    """What a loop around this `fit`, and not around the making of its Trainer, could edit."""
-    loops = [_used_in_loops(frame, made_at) for frame in _frames()]
+    """What a loop around this `fit`, or a stage that was skipped before it, could edit."""
+    loops = [_left_out(frame, made_at) for frame in _frames()]
     named = {name for names, _ in loops for name in names}
+    reached = [each.value for _, found in loops for each in found]
     if not named:
         return None
     recipe, members = timeline.recipe, timeline.members.values()
@@ -45,11 +57,15 @@ def means_to_edit(timeline: Timeline, made_at: Places) -> str | None:
     own += [tensor for each in learners for tensor in each.model.parameters()]
     makers = {"optimizer": recipe.optimizer, "outer_optimizer": recipe.settings.outer_optimizer}
     roots = {"loss": recipe.loss, "scheduler": recipe.scheduler, "model": recipe.model}
-    ids, held = set(map(id, own)), {id(each) for _, containers in loops for each in containers}
+    ids, held = set(map(id, own)), {id(x) for x in reached if isinstance(x, _CONTAINERS)}
     for path, value, _ in found_from(makers | roots):
         if id(value) in ids:
             return path
-    for path, value, _ in reachable(roots):
+    found = reachable(roots)
+    named |= _names_in_functions(reached, [each.value for each in found])
+    if named & _SETS_ENVIRONMENT and mentioned_by(found) & _READS_ENVIRONMENT:
+        return "the environment"
+    for path, value, _ in found:
         is_code = isinstance(value, type | types.ModuleType) or inspect.isroutine(value)
         is_named = "." in path and path.rpartition(".")[2].partition("[")[0] in named
         if id(value) in held or (is_named and not is_code):
@@ -65,21 +81,46 @@ def _frames() -> Iterator[types.FrameType]:
         frame = frame.f_back
 
 
-def _used_in_loops(frame: types.FrameType, made_at: Places) -> tuple[set[str], list[object]]:
-    """The names and containers of those that the frame is in, and of functions that they name."""
+def _left_out(frame: types.FrameType, made_at: Places) -> Used:
+    """The loops that the frame is in, and the branches with a `fit` that it has passed by."""
     code, before = list(dis.get_instructions(frame.f_code)), made_at.get((id(frame), frame.f_code))
     spans = [range(x.argval, x.offset + 1) for x in code if "JUMP_BACKWARD" in x.opname]
     spans = [each for each in spans if frame.f_lasti in each and before not in each]
-    code = [each for each in code if any(each.offset in span for span in spans)]
+    jumps = [x for x in code if x.opcode in dis.hasjrel and (before or -1) < x.offset < x.argval]
+    # The present call is the first, so no earlier one in these was made.
+    passed = [range(x.offset, x.argval) for x in jumps if x.argval <= frame.f_lasti]
+    stages = [span for span in passed if _may_fit(frame, [x for x in code if x.offset in span])]
+    return _used_in(frame, [x for x in code if any(x.offset in span for span in spans + stages)])
+
+
+def _may_fit(frame: types.FrameType, code: list[dis.Instruction]) -> bool:
+    names, scope = _names_of(code), frame.f_globals | dict(frame.f_locals)
+    return "fit" in mentioned_by(reachable({x: scope[x] for x in names if x in scope}), names)
+
+
+def _names_of(code: list[dis.Instruction]) -> set[str]:
+    given = (each.argval for each in code)
+    names = (x for each in given for x in (each if isinstance(each, tuple) else [each]))
+    return {each for each in names if isinstance(each, str)}
+
+
+def _used_in(frame: types.FrameType, code: list[dis.Instruction]) -> Used:
+    """The names in those instructions, and all that they lead to."""
     scope = frame.f_globals | dict(frame.f_locals) if code else {}
     reads = {at + x for at in range(len(code)) for x in range(_read_of(code[at : at + 3], scope))}
-    given = [each.argval for at, each in enumerate(code) if at not in reads]
-    names = {x for each in given for x in (each if isinstance(each, tuple) else [each])}
-    names = {each for each in names if isinstance(each, str)}
+    names = _names_of([each for at, each in enumerate(code) if at not in reads])
     found = reachable({name: scope[name] for name in names if name in scope})
-    codes = [each.value.__code__ for each in found if is_own_function(each.value)]
-    names.update(*map(names_in, codes), *(each.co_freevars for each in codes))
-    return names, [each.value for each in found if isinstance(each.value, _CONTAINERS)]
+    return names, found
+
+
+def _names_in_functions(reached: list[Any], of_training: list[Any]) -> set[str]:
+    """A loop that leads only to the class of training's object cannot call that object."""
+    kinds = {type(each) for each in of_training} - {
+        x for each in reached for x in type(each).__mro__
+    }
+    idle = {id(vars(kind).get(name)) for kind in kinds for name in ("__call__", "forward")}
+    codes = [x.__code__ for x in reached if is_own_function(x) and id(x) not in idle]
+    return {name for code in codes for name in (*names_in(code), *code.co_freevars)}
 
 
 def _read_of(code: list[dis.Instruction], scope: dict[str, Any]) -> int:

@@ -223,8 +223,8 @@ def _counts_labels(divisor: Tensor, makers: Mapping[int, _Traced]) -> bool:
     for name in ("sum", "bitwise_not", "eq"):
         if (call := makers.get(id(divisor))) is None or call.name != name:
             return False
-        divisor = call.operands[0]
-    return isinstance(label := call.arguments["other"], int) and label == _NO_LABEL
+        divisor, label = call.operands[0], call.arguments.get("other")
+    return isinstance(label, int) and label == _NO_LABEL
 
 
 def _follow(small: _Traced, large: _Traced, kinds: dict[int, _Kind], count: int) -> None:

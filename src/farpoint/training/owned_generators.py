@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 import torch
+import xxhash
 
 import farpoint as fp
 from farpoint.training.reachable import Found, is_own
@@ -19,6 +20,42 @@ from farpoint.training.unseeded import CHOSEN_SEED_MAX
 
 _ENTROPY_MIN = 1 << 96
 """NumPy draws 128 bits for a generator that is given no seed."""
+
+Made = dict[str, tuple[str, bool, str]]
+
+
+class Draws:
+    """Those of a metric. An answer from a checkpoint must leave them as the call did."""
+
+    def __init__(self, found: list[Found], of_training: list[Found]) -> None:
+        """`evaluate` sets back the generators that training uses, so they are left out."""
+        shared = set(map(id, _generators_in(of_training).values()))
+        self._own = {k: x for k, x in _generators_in(found).items() if id(x) not in shared}
+        self._before = {path: _state_of(each) for path, each in self._own.items()}
+        self._unseeded = unseeded_among(found).keys()
+
+    def made(self) -> Made:
+        """Since it was made."""
+        after = {path: _state_of(each) for path, each in self._own.items()}
+        return {
+            path: (self._digest(path), path in self._unseeded, state)
+            for path, state in after.items()
+            if state != self._before[path]
+        }
+
+    def could_be(self, made: Made) -> bool:
+        return all(
+            path in self._own
+            and (before == self._digest(path) or (was_unseeded and path in self._unseeded))
+            for path, (before, was_unseeded, _) in made.items()
+        )
+
+    def repeat(self, made: Made) -> None:
+        for path, (_, _, state) in made.items():
+            _load(self._own[path], json.loads(state))
+
+    def _digest(self, path: str) -> str:
+        return xxhash.xxh3_64_hexdigest(self._before[path].encode())
 
 
 def states_of(found: list[Found]) -> dict[str, str]:

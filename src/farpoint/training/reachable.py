@@ -69,10 +69,10 @@ def reachable(
     return found
 
 
-def mentioned_by(found: list[Found]) -> set[str]:
-    """The names in those of the researcher's functions that are themselves named."""
+def mentioned_by(found: list[Found], given: Iterable[str] = ()) -> set[str]:
+    """These names, and those in the researcher's functions that are themselves named."""
     functions = [each for each in found if is_own_function(each.value)]
-    mentioned: set[str] = set()
+    mentioned = set(given)
     while used := [each for each in functions if each.keys <= mentioned]:
         functions = [each for each in functions if not each.keys <= mentioned]
         mentioned.update(name for each in used for name in names_in(each.value.__code__))

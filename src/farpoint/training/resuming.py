@@ -7,6 +7,7 @@ checkpoint's tensors fill the hollow ones.
 
 import contextlib
 import dataclasses
+import itertools
 from collections.abc import Callable, Generator, Iterator
 from typing import Any
 
@@ -73,6 +74,7 @@ class Resumption:
             if name not in holders
         }
         self.start = dataclasses.replace(start, parts=start.parts | newcomers)
+        self._holders, self._newcomers = holders, list(newcomers)
         self._entries = list(timeline.journal.entries)
         self._wanted = {each.back_to for each in self._entries if isinstance(each, Regrouped)}
         with self._dry():
@@ -182,6 +184,7 @@ class Resumption:
         """The checkpoint, to go on from now. Raises if the script gave other tensors to read."""
         timeline = self._timeline
         self._compare(self.start.notes.get(READ_ONLY, {}))
+        self._copy_from_a_living_site()
         timeline.forget_first_round()
         if self._to_restore:
             with timeline.changing():
@@ -199,9 +202,20 @@ class Resumption:
         moment = Moment(len(timeline.journal.entries), -1, 0, has_settings=True)
         return dataclasses.replace(self.start, moment=moment)
 
+    def _copy_from_a_living_site(self) -> None:
+        """For a newcomer whose source was lost before its copy arrived."""
+        parts = self.start.parts
+        for name in self._newcomers:
+            for lost, holder in itertools.pairwise(self._holders):
+                if not (_are_lost(parts[name]) and _are_lost(parts[lost])):
+                    break
+                with contextlib.suppress(*LOSSES):
+                    parts[name] = _copied(parts[holder], self._session.sites[name].device)
+
     def _compare(self, digests: dict[str, str]) -> bool:
-        timeline = self._timeline
-        if differs := kept.differs(timeline.witness, timeline.known_tensors(), digests):
+        timeline, known = self._timeline, self._timeline.known_tensors()
+        differs = kept.differs(timeline.witness, known, digests)
+        if differs := differs or timeline.sums.differ(known, timeline.named_tensors, digests):
             with timeline.changing():
                 self._differs("the value of a tensor at a site that loss reads")
         return differs
@@ -396,6 +410,15 @@ def _lacks_writes(aside: fp.Witness.Aside) -> bool:
 
 def _state_in(parts: dict[str, Frozen], name: str) -> list[Any]:
     return parts[name].thawed(torch.device("cpu")) if name in parts else []
+
+
+def _are_lost(parts: dict[str, Frozen]) -> bool:
+    try:
+        probes = [fp.fetch(each[:1]) for part in parts.values() for each in part.at_site]
+    except LOSSES:
+        return True
+    failures = [each.exception() for each in probes]
+    return any(isinstance(each, LOSSES) for each in failures)
 
 
 def _copied(parts: dict[str, Frozen], device: torch.device) -> dict[str, Frozen]:

@@ -400,7 +400,9 @@ class Run:
         timeline.restore_point = RestorePoint(snapshot)
         self.timeline.reported.clear()
         sites = {each.site.device: each.site.name for each in members}
-        more, digests = kept.for_checkpoint(timeline.witness, timeline.known_tensors(), sites)
+        known = timeline.known_tensors()
+        more, digests = kept.for_checkpoint(timeline.witness, known, sites)
+        digests |= timeline.sums.now(known, timeline.named_tensors, digests)
         if digests:
             timeline.note(Compared(digests))
         notes: dict[str, Any] = {

@@ -37,9 +37,9 @@ class Script:
             is_next = self.has_asked_step and resumption.ends_a_fit_before(steps)
             if is_next and (path := loops.means_to_edit(self._timeline, self._made_at)):
                 raise fp.SetupError(
-                    f"this loop begins at the step of {resumption.title}, and may edit {path}, so "
-                    "an edit could be lost. Begin it at its first epoch, or call "
-                    "`trainer.fit(trainer.step)` before it"
+                    f"this script begins at the step of {resumption.title}, and what it leaves out "
+                    f"may edit {path}, so an edit could be lost. Begin it at its first epoch or "
+                    "stage, or call `trainer.fit(trainer.step)` before it"
                 )
         self._has_fitted = True
 

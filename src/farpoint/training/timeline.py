@@ -60,6 +60,7 @@ class Timeline:
         self.unreported: deque[Issued] = deque()
         self.rounds, self.restore_point = Rounds(), RestorePoint()
         self.journal, self.witness = Journal(), fp.Witness(READ_BYTES_MAX * is_saved, _HOLLOW)
+        self.sums = kept.Sums(self.witness)
         self.reported: dict[int, dict[str, Frozen]] = {}
         """The settings, as each report since the restore point left them."""
         self.members: dict[str, Member] = {}

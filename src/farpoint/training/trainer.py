@@ -35,6 +35,7 @@ from farpoint.training.kept_local import Choice, named_tensors, names_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.link_watch import LinkBound, LinkWatch
 from farpoint.training.opening import Opening
+from farpoint.training.owned_generators import Draws
 from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.reachable import Found
@@ -351,7 +352,8 @@ class Trainer(Generic[M]):
         code = Fingerprint(nn.Identity(), is_given, **functions) if self._saving else None
         look = self._look(call, code.at_start() if code else {})
         is_paid = self._recipe.settings.privacy is not None
-        if (saved := self._recalled(look, is_paid=is_paid)) is not None:
+        draws = Draws(found_from(functions), self._found()) if code else Draws([], [])
+        if (saved := self._recalled(look, draws, is_paid=is_paid)) is not None:
             answers: dict[str, Any] = msgspec.msgpack.decode(saved)
             return answers
 
@@ -371,6 +373,7 @@ class Trainer(Generic[M]):
         answers = self._run.looking(measure)
         if code and not self._run.resumption:
             look.code, look.result = looks.code_of(code), looks.encoded_numbers(answers)
+            look.draws = draws.made()
             self._looks.keep(look)
             if is_paid:
                 # So that a script which is run again does not pay again.
@@ -388,7 +391,7 @@ class Trainer(Generic[M]):
             raise ValueError(f"site is {name!r}: give one of {self.sites}")
         look = self._look(f"model({name!r})", {})
         model: Any
-        if (saved := self._recalled(look, is_paid=False)) is not None:
+        if (saved := self._recalled(look, Draws([], []), is_paid=False)) is not None:
             model = looks.decoded_model(saved, self._federation.members[0])
         else:
             model = self._fetched(name)
@@ -422,21 +425,24 @@ class Trainer(Generic[M]):
         is_first = self._saving and not self._has_fitted and not self._step
         return Look(self._step, call, code, looks.calling_line() if is_first else "")
 
-    def _recalled(self, look: Look, *, is_paid: bool) -> bytes | None:
+    def _recalled(self, look: Look, draws: Draws, *, is_paid: bool) -> bytes | None:
         """What the checkpoint's run was given. None if the sites are to be asked."""
         resumption = self._run.resumption
         if self._unbegun and not self._run.script.has_asked_step:
             # The very line that measured the untrained model does so again.
             first = Look(0, look.call, look.code, looks.calling_line())
-            if resumption and (saved := self._looks.recall(first, again=False)):
+            if resumption and (saved := self._looks.recall(first, draws, again=False)):
                 if result := self._looks.result_of(saved):
+                    draws.repeat(saved.draws)
                     return result
                 raise resumption.lack_of(first, is_known=True)
         if not resumption or self._unbegun:
-            saved = self._looks.recall(look, again=False) if is_paid else None
+            saved = self._looks.recall(look, draws, again=False) if is_paid else None
+            draws.repeat(saved.draws if saved and saved.result else {})
             return saved.result if saved else None
-        saved = self._looks.recall(look, again=not is_paid)
+        saved = self._looks.recall(look, draws, again=not is_paid)
         if saved and (result := self._looks.result_of(saved)):
+            draws.repeat(saved.draws)
             return result
         if resumption.is_at_end:
             return None
