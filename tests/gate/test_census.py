@@ -119,22 +119,25 @@ def test_a_copy_of_a_part_of_a_field_keeps_its_count(cluster, site_name, session
     assert_only_common_classes_leave(gradient_for)
 
 
+@pytest.mark.parametrize(("bits", "width"), [(None, 16), (8, 16), (8, 128), (4, 128), (1, 128)])
 def test_the_trainer_keeps_a_rare_row_that_it_packs_with_other_gradients(
-    cluster, site_name, session
+    cluster, site_name, session, bits, width
 ):
     def loss(model, batch):
-        return F.mse_loss(model[0](batch["g"]) + model[1](batch["x"][:, :8]), batch["x"])
+        features = model[1](batch["x"][:, :8])[:, :16]
+        return F.mse_loss(model[0](batch["g"]) + features, batch["x"])
 
     def trained(name, groups):
         torch.manual_seed(0)
         trainer = fp.Trainer(
             session,
-            nn.ModuleList([nn.Embedding(4, 16), nn.Linear(8, 16)]),
-            imported(cluster, site_name, name, groups),
+            nn.ModuleList([nn.Embedding(4, 16), nn.Linear(8, width)]),
+            imported(cluster, site_name, f"{name}-{bits}-{width}", groups),
             loss=loss,
             optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=0.1),
             batch_size=32,
             sites=[site_name],
+            average_bits=bits,
         )
         trainer.fit(30, progress=False)
         return trainer.model()
@@ -142,6 +145,34 @@ def test_the_trainer_keeps_a_rare_row_that_it_packs_with_other_gradients(
     assert trained("packed-even", EVEN)[0].weight.any()
     with pytest.raises(ReleaseRefused):
         trained("packed-rare", RARE)
+
+
+def test_a_rare_row_stays_if_two_sites_average_in_eight_bits(cluster, session):
+    def loss(model, batch):
+        x = batch["x"]
+        return F.mse_loss(model[0](batch["g"]), x) + model[1](x).square().mean()
+
+    def trained(name, groups):
+        torch.manual_seed(0)
+        sites = cluster.site_names[:2]
+        for site, own in zip(sites, (groups, EVEN), strict=True):
+            imported(cluster, site, name, own)
+        trainer = fp.Trainer(
+            session,
+            nn.ModuleList([nn.Embedding(4, 16), nn.Linear(16, 64)]),
+            name,
+            loss=loss,
+            optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=0.1),
+            batch_size=24,
+            sites=sites,
+            average_bits=8,
+        )
+        trainer.fit(8, progress=False)
+        return trainer.model()
+
+    assert trained("coded-even", EVEN)[0].weight.any()
+    with pytest.raises(ReleaseRefused):
+        trained("coded-rare", RARE)
 
 
 REBUILT = {
@@ -165,3 +196,44 @@ def test_a_loss_stays_if_scatter_has_marked_all_targets_but_one_as_ignored(ward)
     loss = F.cross_entropy(ward.data["x"][:32], targets)
     with pytest.raises(ReleaseRefused):
         ward.fetch(loss)
+
+
+def in_a_buffer(kept):
+    buffer = kept.new_full((32, *kept.shape[1:]), -100)
+    buffer[: len(kept)] = kept
+    return buffer
+
+
+def by_arithmetic(y, count):
+    is_ignored = (torch.arange(32, device=y.device) >= count).view(-1, *[1] * (y.dim() - 1))
+    return y * ~is_ignored - 100 * is_ignored
+
+
+IGNORING = {
+    "cat": lambda y, count: torch.cat([y[:count], torch.full_like(y[count:], -100)]),
+    "pad": lambda y, count: F.pad(y[:count], (0, 0) * (y.dim() - 1) + (0, 32 - count), value=-100),
+    "buffer": lambda y, count: in_a_buffer(y[:count]),
+    "arithmetic": by_arithmetic,
+}
+
+
+@pytest.mark.parametrize("wrap", [lambda step: step, fp.plan], ids=["op by op", "plan"])
+@pytest.mark.parametrize("how", IGNORING)
+@pytest.mark.parametrize("task", ["classes", "segmentation"])
+def test_a_loss_counts_only_the_records_whose_targets_are_not_ignored(ward, task, how, wrap):
+    scores, y = ward.data["x"][:32], ward.data["y"][:32]
+    if task == "segmentation":
+        scores, y = ward.data["series"][:32], ward.data["tokens"][:32, :1].repeat(1, 8) % 6
+    weight = nn.Parameter(torch.ones_like(scores[0]))
+
+    @wrap
+    def step(count):
+        loss = F.cross_entropy(scores * weight, IGNORING[how](y, count))
+        return loss.detach(), *torch.autograd.grad(loss, weight)
+
+    for result in [step(20) for _ in range(3)][-1]:
+        assert ward.fetch(result).any()
+    for count in (1, 2, 9):
+        for result in [step(count) for _ in range(3)][-1]:
+            with pytest.raises(ReleaseRefused):
+                ward.fetch(result)

@@ -146,10 +146,10 @@ def test_a_sum_of_a_million_rows_stays_if_only_one_patient_has_terms():
         assert not ward.may_leave(torch.xlogy(x[:, :1] == 9, x).sum(0))
 
 
-def test_a_segmentation_loss_stays_if_all_but_one_patient_are_ignored_by_default():
+def test_a_smoothed_segmentation_loss_stays_if_all_but_one_patient_are_ignored():
     with LocalWard() as ward:
         is_rare = (ward.data["y"] * 0 + RARE == 3)[:, None].repeat(1, 8)
-        loss = F.cross_entropy(ward.data["series"], is_rare * 101 - 100)
+        loss = F.cross_entropy(ward.data["series"], is_rare * 101 - 100, label_smoothing=0.1)
         assert not ward.may_leave(loss)
 
 
@@ -219,46 +219,6 @@ def test_a_mean_of_imputed_series_stays_if_a_layer_has_mixed_their_values():
         series, is_seen = padded(ward, torch.where(RARE == 3, 6, 2))
         imputed = torch.where(is_seen, series, series.sum(0) / is_seen.sum(0).clamp(min=1))
         assert not ward.may_leave(nn.Linear(16, 16)(imputed).mean(0))
-
-
-IGNORING = {
-    "cat": lambda y: torch.cat([y[:1], torch.full((31,), -100)]),
-    "pad": lambda y: F.pad(y[:1], (0, 31), value=-100),
-}
-
-
-@pytest.mark.parametrize("how", IGNORING)
-def test_a_loss_stays_if_all_targets_but_one_are_replaced_by_the_ignored_class(how):
-    with LocalWard() as ward:
-        targets = IGNORING[how](ward.data["y"][:32])
-        assert not ward.may_leave(F.cross_entropy(ward.data["x"][:32], targets))
-
-
-def test_a_rare_row_stays_if_the_trainer_averages_in_eight_bits():
-    def loss(model, batch):
-        x = batch["x"]
-        return F.mse_loss(model[0](batch["g"]), x) + model[1](x).square().mean()
-
-    torch.manual_seed(0)
-    with fp.LocalCluster(2, 0) as cluster:
-        for name, classes in zip(cluster.site_names, (RARE, RARE % 3), strict=True):
-            cluster.add_dataset(name, DATASET, {"x": torch.randn(RECORDS, 16), "g": classes})
-            cluster.grant(name, DATASET, release="aggregates", min_records=MIN_RECORDS)
-        with cluster.connect() as session:
-            released = None
-            with contextlib.suppress(ReleaseRefused):
-                trainer = fp.Trainer(
-                    session,
-                    nn.ModuleList([nn.Embedding(4, 16), nn.Linear(16, 64)]),
-                    DATASET,
-                    loss=loss,
-                    optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=0.1),
-                    batch_size=24,
-                    average_bits=8,
-                )
-                trainer.fit(8, progress=False)
-                released = trainer.model()
-    assert released is None
 
 
 COMMON = {

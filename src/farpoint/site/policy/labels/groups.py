@@ -366,11 +366,12 @@ def is_one_hot(values: Tensor, places: int) -> bool:
 
 def is_table_gradient(view: View) -> bool:
     """What those two have kept apart. It stays so, although its batch is small."""
-    is_gradient = view.role is Role.GRADIENT and len(view.factors) == 1
-    if not is_gradient or view.form.leading:
+    if view.role is not Role.GRADIENT or not view.factors or view.form.leading:
         return False
-    places = view.factors[0].length
-    return places <= view.form.table_rows or _is_table(places, view.form)
+    # One that was packed with others and cut into blocks may lie along both axes.
+    if math.prod(factor.length for factor in view.factors) <= view.form.table_rows:
+        return True
+    return len(view.factors) == 1 and _is_table(view.factors[0].length, view.form)
 
 
 def are_large(source: rows.Rows, index: Tensor, axis: int, needed: int) -> bool:

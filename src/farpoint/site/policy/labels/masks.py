@@ -66,28 +66,26 @@ def applied(call: RuleCall, value: Value, operands: Operands, name: Hashable, co
 
 def unignored(call: RuleCall) -> list[View]:
     """A loss's operands, with blank rows for the records whose targets it leaves out."""
-    views, target, trace = call.tensors(), call["target"], call.trace
-    lead = target if target.rows else call["self"]
-    ignored = call.arguments.get("ignore_index")
-    if ignored is None or not lead.rows or [f.axis for f in lead.factors] not in ([], [0]):
+    views, ignored = call.tensors(), call.arguments.get("ignore_index")
+    if ignored is None:
         return views
-    # Reading every mask of a segmentation would cost too much.
-    is_plain = target.form.is_counted or len(target.shape) > 1
-    if is_plain and trace.ask(operator.eq, ignored, IGNORED):
+    if call["target"].form.is_counted and call.trace.ask(operator.eq, ignored, IGNORED):
         return views
-    place = lead.factors[0] if lead.factors else Factor(0, 1, 1)
-    found = trace.compute(_with_targets, lead.rows, place, call.values(target.operand), ignored)
-    support = trace.ask(_support_up_to, found, lead.rows, lead.form.min_records)
+    # Targets that were padded or written into a buffer may have other rows than the scores.
+    return [_unignored(call, v) if v in (call["self"], call["target"]) else v for v in views]
+
+
+def _unignored(call: RuleCall, view: View) -> View:
+    if not view.rows or [factor.axis for factor in view.factors] not in ([], [0]):
+        return view
+    place = view.factors[0] if view.factors else Factor(0, 1, 1)
+    targets, trace = call.values(call["target"].operand), call.trace
+    found = trace.compute(_with_targets, view.rows, place, targets, call["ignore_index"])
+    support = trace.ask(_support_up_to, found, view.rows, view.form.min_records)
     if support is None:
-        return views
-    held = trace.compute(rows.holding, found, *(view.rows for view in views if view.rows))
+        return view
     cause = f"{CAUSE} the targets of {call.name} keeps too few records"
-    return [
-        view.with_form(support=support, cause=cause).but(rows=held)
-        if view.rows and view.factors == lead.factors
-        else view
-        for view in views
-    ]
+    return view.with_form(support=support, cause=cause).but(rows=found)
 
 
 def _with_targets(source: rows.Rows, place: Factor, targets: Tensor, ignored: int) -> rows.Rows:
