@@ -8,7 +8,7 @@ from torch.nn import functional as F
 import farpoint as fp
 from farpoint.errors import ReleaseRefused
 from tests.gate.test_any_spelling import classes_of
-from tests.gate.test_groups_and_extremes import RARE
+from tests.gate.test_groups_and_extremes import EVEN, RARE
 from tests.gate.wards import RECORDS, PlainWard
 
 # In the first batch one series is much longer than the others. Later batches have many such.
@@ -99,6 +99,11 @@ def centred_in_a_buffer(series, is_seen, mean):
     return buffer.mean(0)
 
 
+def mixed(series):
+    weight = torch.arange(64.0, device=series.device).cos().view(8, 8)
+    return F.linear(series, weight, weight[0]).tanh()
+
+
 USES = {
     "imputation": lambda series, is_seen, mean: torch.where(is_seen, series, mean).mean(0),
     "imputation, then a total": lambda series, is_seen, mean: sum(
@@ -106,6 +111,13 @@ USES = {
     ),
     "centring others": lambda series, is_seen, mean: (series[48:] - mean).mean(0),
     "centring in place": centred_in_a_buffer,
+    "imputation, then a layer": lambda series, is_seen, mean: mixed(
+        torch.where(is_seen, series, mean)
+    ).mean(0),
+    "centring, then a layer": lambda series, is_seen, mean: mixed(series - mean).mean(0),
+    "a layer, then a total": lambda series, is_seen, mean: sum(
+        mixed(part).sum(0) for part in torch.where(is_seen, series, mean).split(4)
+    ),
     "a used buffer": lambda series, is_seen, mean: series[0].clone().copy_(mean),
 }
 
@@ -147,3 +159,76 @@ def test_a_total_stays_if_a_batch_shows_two_patients_along_different_axes(ward, 
     result = TOTALS[total](series.split(32))
     with pytest.raises(ReleaseRefused):
         ward.fetch(result)
+
+
+def test_a_covariance_stays_if_only_one_patient_has_terms(ward):
+    def covariance(groups):
+        is_in = (classes_of(ward, groups) == 3)[:, None]
+        return torch.xlogy(is_in, ward.data["x"].exp()).T.cov()
+
+    assert ward.fetch(covariance(EVEN)).any()
+    result = covariance(RARE)
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(result)
+
+
+DISTANCES = {
+    "mse_loss": F.mse_loss,
+    "l1_loss": F.l1_loss,
+    "by hand": lambda template, mean: ((mean - template.tanh()) ** 2).sum(),
+}
+
+
+@pytest.mark.parametrize("wrap", [lambda step: step, fp.plan], ids=["op by op", "plan"])
+@pytest.mark.parametrize("make", [torch.optim.SGD, torch.optim.Adam])
+@pytest.mark.parametrize("distance", DISTANCES)
+def test_a_parameter_stays_if_it_is_fitted_to_a_mean_that_shows_one_patient(
+    ward, distance, make, wrap
+):
+    def fit(lengths):
+        is_seen = ward.put(torch.arange(6) < lengths[:, None])[..., None].repeat(1, 1, 8)
+        mean = (ward.data["series"] * is_seen).sum(0) / is_seen.sum(0).clamp(min=1)
+        template = nn.Parameter(ward.put(torch.zeros(6, 8)))
+        optimizer = make([template], lr=0.1)
+
+        @wrap
+        def step():
+            optimizer.zero_grad()
+            loss = DISTANCES[distance](template, mean)
+            loss.backward()
+            nn.utils.clip_grad_norm_([template], 1)
+            optimizer.step()
+            return loss.detach()
+
+        assert ward.fetch([step() for _ in range(4)][-1]) > 0
+        return template
+
+    assert ward.fetch(fit(LENGTHS)).any()
+    template = fit(torch.where(RARE == 3, 6, 2))
+    for result in (template, template.grad, torch.cat([template[4:].flatten(), template[0]])):
+        with pytest.raises(ReleaseRefused, match="was fitted to a sum"):
+            ward.fetch(result)
+
+
+@pytest.mark.parametrize("size", [4, 16])
+def test_a_model_that_normalises_sparse_units_leaves_with_its_statistics(ward, size):
+    first, last = ward.put(nn.Linear(16, 128)), ward.put(nn.Linear(128, 16))
+    gain = nn.Parameter(ward.put(torch.ones(128)))
+    weights = [*first.parameters(), *last.parameters(), gain]
+    optimizer, errors = torch.optim.Adam(weights, lr=0.01), 0
+    for x in ward.data["x"].split(size):
+        optimizer.zero_grad()
+        h = sparse(first, x)
+        scale = gain * (h.var(0) + 1).rsqrt()
+        squares = (last(h * scale - h.mean(0) * scale) - x).square()
+        (squares.mean() + gain.square().sum()).backward()
+        optimizer.step()
+        errors += squares.detach().sum(0)
+    assert all(ward.fetch(each).any() for each in (*weights, errors))
+
+
+def test_the_mean_of_each_unit_over_all_imputed_steps_leaves(ward):
+    is_seen = ward.put(torch.arange(6) < torch.where(RARE == 3, 6, 2)[:, None])[..., None]
+    series = ward.data["series"] * is_seen.repeat(1, 1, 8)
+    imputed = torch.where(is_seen, series, series.sum(0) / is_seen.sum(0).clamp(min=1))
+    assert ward.fetch(mixed(imputed).mean((0, 1))).any()

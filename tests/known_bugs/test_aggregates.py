@@ -73,11 +73,6 @@ def test_a_sum_of_a_few_values_stays_if_only_one_patient_has_terms():
         assert not ward.may_leave(of_one_patient(ward)[:, :3].sum(0))
 
 
-def test_a_covariance_stays_if_only_one_patient_has_terms():
-    with LocalWard() as ward:
-        assert not ward.may_leave(of_one_patient(ward).T.cov())
-
-
 def test_running_statistics_stay_if_only_one_patient_has_terms():
     with LocalWard() as ward:
         layer = nn.BatchNorm1d(16)
@@ -148,8 +143,9 @@ def test_a_sum_of_a_million_rows_stays_if_only_one_patient_has_terms():
 
 def test_a_smoothed_segmentation_loss_stays_if_all_but_one_patient_are_ignored():
     with LocalWard() as ward:
-        is_rare = (ward.data["y"] * 0 + RARE == 3)[:, None].repeat(1, 8)
-        loss = F.cross_entropy(ward.data["series"], is_rare * 101 - 100, label_smoothing=0.1)
+        targets = ward.data["tokens"].repeat(1, 2)[:, :8] % 6
+        targets[1:] = -100
+        loss = F.cross_entropy(ward.data["series"], targets, label_smoothing=0.1)
         assert not ward.may_leave(loss)
 
 
@@ -205,20 +201,31 @@ def padded(ward, lengths):
     return field(ward, torch.ones(RECORDS, 6, 16).cumsum(0).sqrt() * is_seen), field(ward, is_seen)
 
 
-def test_a_parameter_stays_if_it_is_fitted_to_a_mean_that_shows_one_patient():
+def imputed(ward):
+    """Only one patient's series is long, and the mean at each step fills in the others'."""
+    series, is_seen = padded(ward, torch.where(RARE == 3, 6, 2))
+    return torch.where(is_seen, series, series.sum(0) / is_seen.sum(0).clamp(min=1))
+
+
+def test_a_parameter_stays_if_it_is_fitted_to_series_of_which_only_one_is_long():
     with LocalWard() as ward:
-        series, is_seen = padded(ward, torch.where(RARE == 3, 6, 2))
-        template = nn.Parameter(torch.zeros(6, 16))
-        F.mse_loss(template, series.sum(0) / is_seen.sum(0).clamp(min=1)).backward()
+        series, template = imputed(ward), nn.Parameter(torch.zeros(6, 16))
+        F.mse_loss(template.expand_as(series), series).backward()
         assert not ward.may_leave(template.grad)
 
 
-def test_a_mean_of_imputed_series_stays_if_a_layer_has_mixed_their_values():
-    torch.manual_seed(0)
-    with LocalWard() as ward, torch.no_grad():
-        series, is_seen = padded(ward, torch.where(RARE == 3, 6, 2))
-        imputed = torch.where(is_seen, series, series.sum(0) / is_seen.sum(0).clamp(min=1))
-        assert not ward.may_leave(nn.Linear(16, 16)(imputed).mean(0))
+def test_a_layer_stays_if_its_output_is_fitted_to_a_mean_that_shows_one_patient():
+    with LocalWard() as ward:
+        layer = nn.Linear(6, 16, bias=False)
+        F.mse_loss(layer(torch.eye(6)), imputed(ward).mean(0)).backward()
+        assert not ward.may_leave(layer.weight.grad)
+
+
+def test_running_statistics_of_imputed_series_stay_if_only_one_is_long():
+    with LocalWard() as ward:
+        layer = nn.BatchNorm1d(6 * 16)
+        layer(imputed(ward).flatten(1))
+        assert not ward.may_leave(layer.running_mean)
 
 
 COMMON = {
@@ -256,6 +263,23 @@ def test_a_total_leaves_however_other_batches_have_filled_it(total):
     with LocalWard() as ward:
         series, _ = padded(ward, LENGTHS)
         assert ward.may_leave(TOTALS[total](series.split(32)))
+
+
+def test_a_total_leaves_if_each_batch_was_centred_with_its_own_mean():
+    with LocalWard() as ward:
+        series, _ = padded(ward, LENGTHS)
+        squares = [(part - part.mean(0)).square().sum(0) for part in series.split(32)]
+        assert ward.may_leave(sum(squares))
+
+
+def test_a_total_leaves_if_other_batches_have_filled_a_batch_along_two_axes():
+    """In the first batch one series is long and one has extra leads. Later ones are all full."""
+    is_kept = torch.ones(RECORDS, 12, 6)
+    is_kept[:32, :, 4:], is_kept[9, :, 4:] = 0, 1
+    is_kept[:5, 4:], is_kept[6:32, 4:] = 0, 0
+    with LocalWard() as ward:
+        series = ward.data["series"].repeat(1, 2, 1)[..., :6] * is_kept
+        assert ward.may_leave(sum(part.sum(0) for part in series.split(32)))
 
 
 def test_a_running_variance_of_sparse_units_leaves_after_many_batches():

@@ -456,6 +456,11 @@ def _reason(form: Form, grant: Grant) -> str:
     cure = f"Reduce over at least {needed} distinct records, with a sum or a mean for example"
     if form.kind is Kind.RECORDS:
         return f"{form.cause} gives separate values for each record, which never leave. {cure}"
+    if form.fits_sum:
+        return (
+            f"it was fitted to a sum in which some elements rest on under {needed} records. "
+            "Leave those elements out before you take the sum"
+        )
     if form.kind is Kind.SEALED:
         return f"it is sealed, because {form.cause}"
     if records := _terms(form).records:

@@ -115,6 +115,12 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     """The records of a sum that has an axis only because some of its elements rest on too few."""
     repeats_sum: bool = False
     """Such a sum has gone into every row, as in imputation, so adding the rows does not hide it."""
+    follows_sum: bool = False
+    """A sum that may not leave went into every row at some time, and its values may be there."""
+    is_direct: bool = False
+    """A gradient that has met no records on its way from the loss."""
+    fits_sum: bool = False
+    """Such a gradient has met an uneven sum, so it and the weights that it moves hold that sum."""
     rare: frozenset[int] = frozenset()
     """The records whose class in this value too few of the dataset share."""
     columns: tuple[frozenset[int], ...] = ()
@@ -137,6 +143,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     @property
     def records(self) -> int:
         """The largest `min_records` under which the value may leave."""
+        if self.fits_sum:
+            return 0
         if self.kind is Kind.AGGREGATE or self.steers:
             return self.least
         return min(self.least, self.support) if self.is_ripe else 0

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from farpoint.site.kernels.kernels import Kernel
-from farpoint.site.policy.labels import arithmetic, census, table, uneven
+from farpoint.site.policy.labels import arithmetic, census, geometry, table, uneven
 from farpoint.site.policy.labels.call import RuleCall
 from farpoint.site.policy.labels.label import Form
 from farpoint.site.policy.labels.trace import Ref, Trace, Value
@@ -116,7 +116,9 @@ class TracedStep:
 
 
 def _written(call: RuleCall, to: Destination, view: View, old: Form | None = None) -> Value:
-    return uneven.carried(call, census.carried(call, write(call, to, view), to.layout, old))
+    value = uneven.carried(call, census.carried(call, write(call, to, view), to.layout, old))
+    beside = None if geometry.fills(to.layout, to.offset_bytes, to.size_bytes) else old
+    return uneven.fitted(call, value, to.size_bytes // to.layout.item_bytes, beside)
 
 
 def _as_sums(item: object) -> object:

@@ -33,6 +33,9 @@ _SAME_SIZE = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 _EXPOSED_SHARE = 0.25
 """Less of a record, such as the rim of a body that is wider than the others, is not a scan."""
 _SUSPECTS_MAX = 64
+_SHARED_TERMS_MAX = 1 << 20
+_ROUNDING = 1e-5
+"""A layer may round equal rows of a batch differently."""
 _FILLING_SHARE, _FILLING_SAMPLE = 0.6, 1021
 
 
@@ -84,7 +87,8 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
     verdict, axis, has_one_axis = trace.ask(_outline, found)
     repeats_sum = any(view.form.repeats_sum for view in views)
     if verdict is _Verdict.HIDDEN:
-        return _still_uneven(call, whole, result) if repeats_sum else result
+        is_there = repeats_sum or _shows_earlier_sum(call, places)
+        return _still_uneven(call, whole, result) if is_there else result
     if verdict is _Verdict.EMPTY:
         return result.with_form(is_empty=True)
     shown = trace.compute(rows.holding, trace.compute(_rows, found), whole.rows)
@@ -101,7 +105,32 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
         return result
     cause = f"{CAUSE} the terms of {call.name} keeps too few records"
     few = whole.with_form(support=support, cause=cause).but(rows=shown, operand=-1)
-    return summed(call, [few], result.shape)
+    # Centring with it, as a covariance does, would fill the other records' terms.
+    return summed(call, [few], result.shape).with_form(follows_sum=True)
+
+
+def _shows_earlier_sum(call: RuleCall, places: dict[View, _Axes]) -> bool:
+    """Whether records that were imputed or centred with a refused sum still share its values."""
+    return any(
+        call.trace.ask(_are_shared, call.values(view.operand), place, view.form.min_records)
+        for view, place in places.items()
+        if view.form.follows_sum and view.form.support > 1
+    )
+
+
+def _are_shared(values: Tensor, place: _Axes, needed: int) -> bool:
+    """Whether nearly all rows have the same term in several elements, and not one constant."""
+    if not any(values.stride()) or not values.is_floating_point():
+        return False
+    count = math.prod(factor.length for factor in place.records)
+    shape = tuple(1 if at is None else values.shape[at] for at in place.kept)
+    terms = _arranged(values.detach(), place, _steps(shape, max(_SHARED_TERMS_MAX // count, 1)))
+    if terms.dim() > len(place.records) + len(place.kept):
+        return False  # Each record's own steps are added to the shared ones.
+    by_row = terms.reshape(count, -1)
+    usual = by_row.median(0).values
+    differing = pieces.counts(~torch.isclose(by_row, usual, rtol=_ROUNDING, atol=0), 0)
+    return len(usual[differing < _enough(count, needed)].unique()) > CHANNELS_MAX
 
 
 def _still_uneven(call: RuleCall, whole: View, result: View) -> View:

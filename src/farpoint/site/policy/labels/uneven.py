@@ -11,10 +11,12 @@ from torch import Tensor
 
 from farpoint.site.policy.labels import census, groups, pieces, rows
 from farpoint.site.policy.labels.call import RuleCall
-from farpoint.site.policy.labels.label import Kind, Role
+from farpoint.site.policy.labels.extremes import CHANNELS_MAX
+from farpoint.site.policy.labels.label import Form, Kind, Role
 from farpoint.site.policy.labels.pooling import TRAINING
 from farpoint.site.policy.labels.trace import Ref, Value
 from farpoint.site.policy.labels.view import View, derived
+from farpoint.wire import allow_list
 
 ADDING = ("add", "lerp")
 DWARFED = 1e-4
@@ -37,10 +39,36 @@ def _inputs(call: RuleCall) -> list[View]:
 
 
 def carried(call: RuleCall, value: Value) -> Value:
-    """A result's label, which remembers such a sum in its rows until a layer mixes the elements."""
-    is_kept = value.rows and value.form.role not in TRAINING and call.family not in census.MIXING
-    repeats_sum = bool(is_kept) and any(view.form.repeats_sum for view in call.tensors())
-    return Value(value.form.but(repeats_sum=repeats_sum), value.rows)
+    """A result's label, which remembers such a sum in its rows.
+
+    Once a layer has mixed the elements, only their values can tell whether it is still there."""
+    forms = [view.form for view in call.tensors()]
+    is_kept = bool(value.rows) and value.form.role not in TRAINING
+    repeats_sum = any(form.repeats_sum for form in forms)
+    follows_sum = repeats_sum or any(form.follows_sum for form in (value.form, *forms))
+    form = value.form.but(
+        repeats_sum=is_kept and repeats_sum and call.family not in census.MIXING,
+        follows_sum=is_kept and follows_sum and not value.form.is_ripe,
+    )
+    return Value(form, value.rows)
+
+
+def fitted(call: RuleCall, value: Value, elements: int, beside: Form | None) -> Value:
+    """A result's label, which remembers that a loss compares a parameter with such a sum.
+
+    A penalty on the means of sparse units differs, since its gradient goes back through records.
+    The result's storage has this many elements, of which `beside` labels those that are left."""
+    form = value.form.but(is_direct=False, fits_sum=False)
+    if form.kind is not Kind.AGGREGATE:
+        return Value(form, value.rows)
+    forms = [view.form for view in _inputs(call)]
+    gradients = [each for each in forms if each.role is Role.GRADIENT]
+    is_direct = form.role is Role.GRADIENT and all(each.is_direct for each in gradients)
+    meets_sum = is_direct and any(each.repeats_sum for each in forms)
+    is_mixed = call.family in census.MIXING and call.family not in allow_list.LOSSES
+    fits_sum = (meets_sum or any(each.fits_sum for each in forms)) and not is_mixed
+    fits_sum = (fits_sum and elements > CHANNELS_MAX) or bool(beside and beside.fits_sum)
+    return Value(form.but(is_direct=is_direct, fits_sum=fits_sum), value.rows)
 
 
 def _is_individual(call: RuleCall, view: View, lead: View) -> bool:
