@@ -233,9 +233,11 @@ def test_a_long_table_stays_if_a_cohort_has_one_patient_of_each_common_class(war
 
 @pytest.mark.parametrize("size", [4, 12])
 @pytest.mark.parametrize("starts", [(0, 4), (4, 0)])
-def test_columns_of_categories_may_share_a_table_if_none_is_rare(ward, size, starts):
+@pytest.mark.parametrize("is_bag", [False, True])
+def test_columns_of_categories_may_share_a_table_if_none_is_rare(ward, size, starts, is_bag):
     def lookup(table, codes):
-        return F.embedding(codes + ward.put(torch.tensor(starts)), table).sum(1)
+        index = codes + ward.put(torch.tensor(starts))
+        return F.embedding_bag(index, table) if is_bag else F.embedding(index, table).sum(1)
 
     def table_for(groups):
         codes = torch.stack([ward.data["y"], classes_of(ward, groups)], 1)

@@ -30,9 +30,6 @@ LOOKUPS = {
         F.one_hot(torch.stack([g, g * 0], 1)[:32], 4).flatten(1).float()
         @ F.pad(table, (0, 0, 0, 4))
     ),
-    "a rare category in a bag": lambda table, x, g: F.embedding_bag(
-        torch.stack([g * 0, g.clamp(min=1)], 1)[:32], table
-    ),
     "a unit that one patient turns on": lambda table, x, g: (
         (x[:32, :4] - x[:32, :4].amax(0) + 1e-3).relu() @ table
     ),
@@ -56,10 +53,11 @@ def test_a_parameter_times_a_rare_flag_stays_after_batches_of_one():
         assert not ward.may_leave(effect.grad)
 
 
-def test_the_maxima_of_all_columns_stay_if_they_are_taken_one_by_one():
+def test_the_maxima_of_all_columns_stay_if_each_is_taken_from_a_copy_of_its_column():
+    """So it is too if each column is a field of its own."""
     with LocalWard() as ward:
         table = ward.data["x"][:, :1] + torch.arange(16)
-        assert not all(ward.may_leave(column.max()) for column in table.T)
+        assert not all(ward.may_leave(column.abs().max()) for column in table.abs().T)
 
 
 def of_one_patient(ward):
@@ -154,13 +152,6 @@ def test_copies_of_one_patient_stay_if_a_write_by_index_has_put_them_side_by_sid
         x = ward.data["x"].clone()
         x[torch.arange(32)] = ward.data["x"][9]
         assert not ward.may_leave(x[:32].mean(0))
-
-
-def test_a_central_quantile_stays_if_all_columns_but_one_are_one_patients():
-    with LocalWard() as ward:
-        x = ward.data["x"]
-        table = torch.cat([x[:, :1] + torch.arange(15), x[:, 1:2]], 1)
-        assert not ward.may_leave(table.quantile(0.5, 0, interpolation="lower"))
 
 
 def test_a_total_stays_if_one_group_has_a_patient_in_each_of_two_batches():

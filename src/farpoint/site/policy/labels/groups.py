@@ -381,15 +381,22 @@ def are_large(source: rows.Rows, index: Tensor, axis: int, needed: int) -> bool:
 
 def has_rare_category(call: RuleCall, index: View) -> bool:
     """Whether a rare class is in one of several columns, each with its own range of rows."""
-    is_columns = len(index.shape) == len(index.varying) == 2 and index.shape[0] >= _COLUMN_MIN
-    if not (is_columns and index.form.rare and index.factors == (Factor(0, 1, index.shape[0]),)):
+    if not index.form.rare or len(index.factors) != 1:
         return False
-    facts = index.rows, call.values(index.operand), index.form.rare, index.form.min_records
+    [(axis, inner, count)] = index.factors
+    # A bag's columns come flattened.
+    is_columns = len(index.shape) == len(index.varying) == (2 if inner == 1 else 1)
+    if not is_columns or axis or inner * count != index.shape[0] or count < _COLUMN_MIN:
+        return False
+    facts = index.rows, call.values(index.operand), count, index.form.rare, index.form.min_records
     return call.trace.ask(_has_rare_column, *facts)
 
 
-def _has_rare_column(source: rows.Rows, index: Tensor, rare: frozenset[int], needed: int) -> bool:
+def _has_rare_column(
+    source: rows.Rows, index: Tensor, count: int, rare: frozenset[int], needed: int
+) -> bool:
     """Words are no categories: they turn up in any column, and some are always rare."""
+    index = index.reshape(count, -1)
     low, high = index.aminmax(dim=0)
     order = low.argsort()
     return bool((high[order][:-1] < low[order][1:]).all()) and any(
