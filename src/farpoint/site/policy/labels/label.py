@@ -115,8 +115,8 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     """The records of a sum that has an axis only because some of its elements rest on too few."""
     repeats_sum: bool = False
     """Such a sum has gone into every row, as in imputation, so adding the rows does not hide it."""
-    follows_sum: bool = False
-    """A sum that may not leave went into every row at some time, and its values may be there."""
+    may_repeat: bool = False
+    """A value that may not leave went into many rows at some time, and they may still share it."""
     is_direct: bool = False
     """A gradient that has met no records on its way from the loss."""
     fits_sum: bool = False

@@ -106,7 +106,7 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
     cause = f"{CAUSE} the terms of {call.name} keeps too few records"
     few = whole.with_form(support=support, cause=cause).but(rows=shown, operand=-1)
     # Centring with it, as a covariance does, would fill the other records' terms.
-    return summed(call, [few], result.shape).with_form(follows_sum=True)
+    return summed(call, [few], result.shape).with_form(may_repeat=True)
 
 
 def _shows_earlier_sum(call: RuleCall, places: dict[View, _Axes]) -> bool:
@@ -114,7 +114,7 @@ def _shows_earlier_sum(call: RuleCall, places: dict[View, _Axes]) -> bool:
     return any(
         call.trace.ask(_are_shared, call.values(view.operand), place, view.form.min_records)
         for view, place in places.items()
-        if view.form.follows_sum and view.form.support > 1
+        if view.form.may_repeat and view.form.support > 1
     )
 
 

@@ -45,10 +45,10 @@ def carried(call: RuleCall, value: Value) -> Value:
     forms = [view.form for view in call.tensors()]
     is_kept = bool(value.rows) and value.form.role not in TRAINING
     repeats_sum = any(form.repeats_sum for form in forms)
-    follows_sum = repeats_sum or any(form.follows_sum for form in (value.form, *forms))
+    may_repeat = repeats_sum or any(form.may_repeat for form in (value.form, *forms))
     form = value.form.but(
         repeats_sum=is_kept and repeats_sum and call.family not in census.MIXING,
-        follows_sum=is_kept and follows_sum and not value.form.is_ripe,
+        may_repeat=is_kept and may_repeat and not value.form.is_ripe,
     )
     return Value(form, value.rows)
 
