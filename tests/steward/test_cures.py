@@ -20,6 +20,7 @@ from farpoint.config import load_site_config, write_site_config
 from farpoint.site import folders
 from farpoint.site.memory.ledger import SLOTS
 from farpoint.site.policy import sweeps
+from farpoint.site.policy.steward import Steward
 from farpoint.site.store._copies import key_of
 from tests.catalogue.helpers import fail_in
 from tests.catalogue.test_unknown_age import zero_start
@@ -283,6 +284,66 @@ def restart_with_a_newer_backup(scene):
     if not scene.is_running:
         scene.stop()
     copy_in_newer_files(scene, Path(f"{scene.stores[0]}.current"))
+    scene.carry_on()
+    scene.expected = torch.cat([SCANS, SCANS])
+
+
+def bring_back(scene, earlier, later, error):
+    """The files of a change that a restore of the whole site undid. It gives the named ones."""
+    scene.stop()
+    back_up(every := [scene.state, *scene.stores], "old")
+    earlier(scene.cluster._steward(SITE))
+    back_up(scene.stores[:1], "undone")
+    restore(every, ["old"] * 3)
+    later(Steward(scene.cluster.config(SITE)))
+    copied = f"{scene.stores[0]}.undone/format-2"
+    subprocess.run(["cp", "-a", copied, scene.stores[0]], check=True)
+    scene.start()
+    if not scene.is_running:
+        scene.stop()
+    refusal = scene.command("grant", "chest", "other")
+    assert error in refusal
+    return list(scene.stores[0].glob(re.search(r"format-\S+\*", refusal)[0]))
+
+
+def bring_back_an_import(scene):
+    scene.expected = SCANS[1:]
+    return bring_back(
+        scene,
+        lambda steward: steward.add_dataset("chest", {"scans": SCANS}, overwrite=True),
+        lambda steward: steward.withdraw("chest", [0]),
+        "an import of this name from before a restore",
+    )
+
+
+@cures('"A store holds an import of this name from before a restore ..."')
+def remove_an_import_from_before_a_restore(scene):
+    for path in bring_back_an_import(scene):
+        path.unlink()
+    scene.carry_on()
+
+
+@cures('"A store holds an import of this name from before a restore ..."')
+def claim_an_import_from_before_a_restore(scene):
+    bring_back_an_import(scene)
+    scene.do("claim", scene.stores[0])
+    scene.carry_on()
+    scene.do("withdraw", "chest", "--id", 0, "--yes")
+    scene.do("grant", "chest", "researcher", "--release", "aggregates")
+
+
+@cures('"A store holds other records than the site has appended ..."')
+def remove_an_append_from_before_a_restore(scene):
+    def append_with_the_clock_set_back(steward):
+        with scene.patch.context() as patch:
+            patch.setattr("time.time_ns", lambda: 0)
+            steward.append("chest", {"scans": SCANS})
+
+    def append(steward):
+        steward.append("chest", {"scans": -SCANS})
+
+    for path in bring_back(scene, append, append_with_the_clock_set_back, "other records"):
+        path.unlink()
     scene.carry_on()
     scene.expected = torch.cat([SCANS, SCANS])
 

@@ -395,7 +395,7 @@ class Store:
             manifest, entry = copies.settle(), copies.entry()
             if (manifest and manifest.description.version) != (entry and entry.version):
                 raise OperationFailed(
-                    f"the site cannot write its catalogue, so saves may still hold records of "
+                    f"a disk is full or has failed, so saves may still hold records of "
                     f"{name!r}: free space or mend the disk, and run this again"
                 )
 
