@@ -209,3 +209,14 @@ def test_a_copy_that_is_removed_during_a_change_does_not_fail_it(folders, monkey
         monkeypatch.setattr(mirror_module.Mirror, call, removing)
         act()
     assert [Embedded([folder]).get("x") for folder in folders] == [b"11"] * 3
+
+
+def test_a_change_that_no_copy_could_sync_is_taken_back(tmp_path, monkeypatch):
+    folders = [tmp_path / "state", tmp_path / "store"]
+    (catalogue := Embedded(folders)).update(lambda transaction: transaction.put("x", b"old"))
+    with monkeypatch.context() as patch, pytest.raises(OperationFailed):
+        fail_in(patch, "fsync", folders)
+        catalogue.update(lambda transaction: transaction.put("x", b"new"))
+    assert Embedded(folders).get("x") == catalogue.get("x") == b"old"
+    catalogue.update(lambda transaction: transaction.put("x", b"later"))
+    assert [Embedded([each]).get("x") for each in folders] == [b"later"] * 2

@@ -5,6 +5,7 @@ has to be repaired before the answer is right. A writer first brings the others 
 """
 
 import contextlib
+import errno
 import itertools
 import logging
 import os
@@ -404,7 +405,7 @@ class Embedded:
         self._require(failures, any_copy)
         self._append(changes, failures, has_caught_up or starts_epoch)
         if failures and not any_copy:
-            self._append(undo, failures, starts_epoch=True)
+            self._take_back(undo, failures)
         self._require(failures, any_copy)
         for mirror in failures.keys() - self._reported:
             cause = failures[mirror].strerror
@@ -413,6 +414,17 @@ class Embedded:
             )
         self._reported = set(failures)
         self._compact(failures)
+
+    def _take_back(self, undo: Changes, failures: _Failures) -> None:
+        if not self._working(failures):
+            # Readers follow a record that was written, even if no copy could sync it.
+            with self._current() as state:
+                failures = {
+                    mirror: error
+                    for mirror, error in failures.items()
+                    if mirror.id != state.id or error.errno == errno.ETIMEDOUT
+                }
+        self._append(undo, failures, starts_epoch=True)
 
     def _reserve(self, size_bytes: int, failures: _Failures, urgent: bool) -> None:
         for mirror in self._working(failures):
