@@ -31,6 +31,7 @@ def facts_of(found: ScanField, sources: Sources) -> dict[str, str]:
         if is_measured:
             said["units"] = {_unit(scan.meaning.units) for scan in scans}
             said["modality"] = {scan.meaning.modality for scan in scans}
+            said["b-values"] = {_b_values(scans, sources.frames, found.name)}
         if patterns or not found.is_mask:
             # Two channels may both be T1, before and after contrast.
             is_shared = patterns and sources_of.count(sources_of[at]) > 1
@@ -76,7 +77,7 @@ def require_agreement(field: str, old: Facts, new: Facts, has_names: bool) -> No
         else:
             is_wrong = bool(before)
             mixture = f", or give --units {field}=arbitrary if the mixture is meant"
-            cure = "convert them" + (mixture if topic in ("units", "modality") else "")
+            cure = "convert them" + (mixture if topic in ("units", "modality", "b-values") else "")
         if is_wrong:
             had = f"it has {before}" if before else f"it has that as the {moved[0]}"
             raise SetupError(
@@ -116,6 +117,18 @@ def _directions(scans: Sequence[Scan]) -> str | None:
                 "mirrored: save them alike"
             )
     return None if scans[0].grid.is_volume else ",".join(map(str, scans[0].directions))
+
+
+def _b_values(scans: Sequence[Scan], frames: int | None, field: str) -> str | None:
+    stated = {",".join(map(str, e.b_values[:frames])): e.path for e in scans if e.b_values}
+    if len(stated) > 1:
+        (one, path), (other, other_path), *_ = stated.items()
+        raise SetupError(
+            f"the channels of {path} have the b-values {one}, but those of {other_path} have "
+            f"{other}: import them as separate datasets, or give --units {field}=arbitrary if the "
+            "mixture is meant"
+        )
+    return next(iter(stated), None)
 
 
 def _class_names(scans: Sequence[Scan]) -> dict[str, str]:

@@ -56,6 +56,11 @@ class Fit:
 
 
 def channels_of(scan: Scan, colour: str | None, frames: int | None) -> int:
+    if colour and scan.may_be_colour:
+        raise SetupError(
+            f"{scan.path} could hold colours or three channels: leave --colour out, or save it as "
+            "PNG or TIFF"
+        )
     samples = 3 if scan.meaning.is_colour else 1
     if frames is not None and scan.channels < frames * samples:
         raise SetupError(

@@ -59,6 +59,10 @@ class Scan:
     """For a picture: the matrix that NRRD and MetaImage may state, rounded."""
     origin: tuple[float, ...] | None = None
     """For such a picture: its first pixel's place, in pixels."""
+    b_values: tuple[int, ...] = ()
+    """Those of its channels, rounded, if it has several."""
+    may_be_colour: bool = False
+    """Its three channels could be colours, though its header does not say so."""
 
     @property
     def shape(self) -> tuple[int, ...]:

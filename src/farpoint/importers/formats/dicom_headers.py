@@ -38,6 +38,8 @@ HEARTBEAT_TAGS = (8, 9)
 """Their values vary with the pulse."""
 CONTRAST_TAGS = (0, 1, 3, 4, 5, 6)
 """A whole series has the same values of these at every position."""
+ECHO_TIME_TAGS = (3, 4)
+B_VALUE_TAG = 6
 TIME_TAG = len(_REPEAT_TAGS) + _INDICES_MAX
 _DAY_S = 86_400
 _SCREENSHOT_TYPES = {"SCREEN SAVE", "SCREENSHOT", "DOSE_INFO", "CT_SOM5 PROT"}

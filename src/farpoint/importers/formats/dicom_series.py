@@ -14,7 +14,9 @@ import numpy as np
 
 from farpoint.errors import SetupError
 from farpoint.importers.formats.dicom_headers import (
+    B_VALUE_TAG,
     CONTRAST_TAGS,
+    ECHO_TIME_TAGS,
     HEARTBEAT_TAGS,
     TIME_TAG,
     Slice,
@@ -33,6 +35,10 @@ _SAME_POSITION_MM = 1e-3
 _SERIES_S_MAX = 12 * 3600
 """Times that lie further apart have passed midnight without a date."""
 _JITTER_MS_MAX = 15
+_CONTRAST_RATIO_MAX = 1.25
+"""The slabs of one volume may differ a little in their echo times."""
+_B_VALUE_STEP = 50
+"""Scanners state 5 for 0, and 995 for 1000."""
 _VOLUME_MODALITIES = ("CT", "MR", "PT")
 _UPRIGHT = ("FL", "FP", "PL")
 """Where the rows and the columns lead in a frontal, a lateral and an axial picture."""
@@ -98,6 +104,8 @@ def _volume(slices: Sequence[Slice]) -> Scan:
     if abs(np.linalg.norm(normal) - 1) > 0.05:
         raise SetupError(f"{first.path} has a degenerate orientation: export it again")
     stacks = _stacks(slices, normal)
+    for stack in stacks:
+        _require_one_contrast(stack)
     origin, step = _even_steps(stacks, normal)
     spacing = first.spacing or (1.0, 1.0)
     affine = np.eye(4)
@@ -106,7 +114,27 @@ def _volume(slices: Sequence[Slice]) -> Scan:
     read = functools.partial(_read_volume, _places(stacks), first.shape)
     channels = len(stacks) * first.shape[0]
     scan = Scan(first.path, channels, grid, read, first.meaning, first.frame_of_reference)
-    return towards_ras(dataclasses.replace(scan, is_lossy=any(each.is_lossy for each in slices)))
+    is_lossy = any(each.is_lossy for each in slices)
+    return towards_ras(dataclasses.replace(scan, is_lossy=is_lossy, b_values=_b_values(stacks)))
+
+
+def _require_one_contrast(stack: Sequence[Slice]) -> None:
+    """An export that broke off may have one echo of some slices and another of the rest."""
+    for tag in (*ECHO_TIME_TAGS, B_VALUE_TAG):
+        stated = sorted((each.repeat[tag][0], each.path) for each in stack if each.repeat[tag])
+        slack = _B_VALUE_STEP / 2 if tag == B_VALUE_TAG else 0
+        if stated and stated[-1][0] > stated[0][0] * _CONTRAST_RATIO_MAX + slack:
+            raise SetupError(
+                f"{stated[0][1]} and {stated[-1][1]} differ in their echo time or b-value, so they "
+                "are not slices of one volume: add the missing slices, or convert it to NIfTI"
+            )
+
+
+def _b_values(stacks: Sequence[Sequence[Slice]]) -> tuple[int, ...]:
+    stated = [stack[0].repeat[B_VALUE_TAG] for stack in stacks]
+    if len(stated) < 2 or not all(stated):
+        return ()
+    return tuple(round(each[0] / _B_VALUE_STEP) * _B_VALUE_STEP for each in stated)
 
 
 def _difference(one: Slice, other: Slice) -> str | None:

@@ -58,6 +58,8 @@ def read_itk(path: Path) -> Scan:
             class_names=_segment_names(header),
         )
         read = functools.partial(_read, path, header, header_bytes)
+        is_rgb = reader.GetPixelID() == _itk.sitkVectorUInt8 and channels == 3
+        made = functools.partial(Scan, may_be_colour=is_rgb and not meaning.is_colour)
         spacing = np.array(reader.GetSpacing()[:3]) * _unit_mm(header, path)
         if dimensions == 2:
             stated = {"elementspacing", "elementsize", "spacings", "space directions"} & {*header}
@@ -67,13 +69,13 @@ def read_itk(path: Path) -> Scan:
             origin = (
                 tuple(np.divide(reader.GetOrigin(), reader.GetSpacing())) if has_origin else None
             )
-            return Scan(path, channels, grid, read, meaning, directions=directions, origin=origin)
+            return made(path, channels, grid, read, meaning, directions=directions, origin=origin)
         _check_orientation(reader, header, path)
         affine = np.eye(4)
         affine[:3, :3] = np.reshape(reader.GetDirection(), (dimensions, -1))[:3, :3] * spacing
         affine[:3, 3] = np.array(reader.GetOrigin()[:3]) * _unit_mm(header, path)
         grid = Grid(size[2::-1], LPS_TO_RAS @ affine[:, [2, 1, 0, 3]])
-        return towards_ras(Scan(path, channels, grid, read, meaning))
+        return towards_ras(made(path, channels, grid, read, meaning))
 
 
 def data_file(path: Path) -> Path | None:
