@@ -219,6 +219,14 @@ def test_saved_views_follow_their_base_and_a_later_save_has_later_values(matches
     matches(program)
 
 
+def test_a_deep_copy_that_meets_a_mask_first_keeps_its_base_s_bytes(matches):
+    def program(device):
+        labels = torch.tensor([0, 2, 3, 255], dtype=torch.uint8, device=device)
+        return copy.deepcopy([labels.view(torch.bool), labels, labels[1:]])[1:]
+
+    matches(program)
+
+
 def test_a_closed_session_s_device_reaches_no_other_site(cluster, monkeypatch):
     monkeypatch.setattr(devices, "_tenants", {})
     with cluster.connect() as session:

@@ -170,7 +170,12 @@ class Pointer(torch.Tensor):
         key = ("farpoint", id(storage))
         if key not in memo:
             # The whole storage, as on the CPU, so that views of one tensor stay views of one.
-            memo[key] = storage, _copy_of_storage(storage, layout)
+            memo[key] = storage, _copy_of_storage(storage, layout), layout.dtype
+        elif memo[key][2] == "bool" != layout.dtype:
+            # That copy made each byte 0 or 1.
+            whole = Layout.contiguous("uint8", (storage.size_bytes,))
+            point_at(memo[key][1], packed(whole)).copy_(point_at(storage, packed(whole)))
+            memo[key] = *memo[key][:2], layout.dtype
         result = point_at(memo[key][1], layout, offset).resolve_conj().resolve_neg()
         memo[id(self)] = result.requires_grad_(self.requires_grad)
         result.grad = copy.deepcopy(self.grad, memo)
