@@ -3,6 +3,8 @@
 import importlib
 from typing import TYPE_CHECKING, Any
 
+import wrapt
+
 from farpoint.errors import (
     AccessDenied,
     BuildWarning,
@@ -111,6 +113,8 @@ _MODULES = {
     "section": "farpoint.client.witness",
     "share": "farpoint.client.session",
 }
+
+wrapt.register_post_import_hook("farpoint.client.early_state:watch", "torch")
 
 if not TYPE_CHECKING:
 

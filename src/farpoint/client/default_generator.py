@@ -11,12 +11,14 @@ from typing import Any
 
 import torch
 
-from farpoint.client import generators, patching
+from farpoint.client import early_state, generators, patching
 
 _SEEDING_SITES_ITSELF = "torch.random"
 
 
 def cover_the_sites() -> None:
+    if (state := early_state.stop()) is not None:
+        generators.restore(state)
     _cover("manual_seed", _seed)
     _cover("seed", _seed)
     _cover("get_state", _get_state)

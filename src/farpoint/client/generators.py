@@ -12,15 +12,16 @@ import contextlib
 import hashlib
 import threading
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Any, SupportsIndex, TypeVar
+from typing import Any, NamedTuple, SupportsIndex, TypeVar
 
 import torch
 import wrapt
 
 from farpoint import errors
 from farpoint.client import pytorch
+from farpoint.client.early_state import PICKLED
 from farpoint.client.site_streams import SiteStreams
 from farpoint.client.transport import futures, issue
 from farpoint.client.transport.courier import is_dry
@@ -32,14 +33,20 @@ from farpoint.wire.limits import GENERATOR_STATE_BYTES
 from farpoint.wire.tensors import interned
 
 STATE_LAYOUT = interned(Layout.contiguous("uint8", (GENERATOR_STATE_BYTES,)))
-_PICKLED = "farpoint_sites"
-"""The attribute of a pickled state that lists each site's name, with its seed or its state."""
 _PICKLED_COMMON = "farpoint_common"
-"""Another, that names those of them which had no seed or state of their own."""
+"""The attribute of a pickled state that names the sites with no seed or state of their own."""
 
 T = TypeVar("T")
 Saved = Storage | int | None
 """A state at its site, or the seed of a site that is not dialled. None is an unknown state."""
+
+
+class _Part(NamedTuple):
+    """What a state has for a site that it knows only by name."""
+
+    name: str
+    state: torch.Tensor | int | None
+    is_common: bool
 
 
 @dataclass
@@ -47,6 +54,8 @@ class _Seeding:
     seed: int | None
     sessions: int = 0
     """How many have had their numbers from this seed."""
+    waiting: list[_Part] = field(default_factory=list)
+    """Those of a restored state that no open session had a site for."""
 
 
 class _OwnSeed(int):
@@ -66,6 +75,22 @@ class _Snapshot:
     """The other threads that have changed each."""
     seeding: _Seeding | None = None
     """The one that `seed_all` has replaced since."""
+    has_drawn: dict[SiteStreams, bool] = field(default_factory=dict)
+    """For each site that was open: whether its taker had drawn there."""
+
+    def closed(self) -> set[str]:
+        """The names of the sites whose part went with their session."""
+        return {it.name for it, has in self.has_drawn.items() if has and it.courier.is_stopped}
+
+    def successors(self) -> list[SiteStreams]:
+        """The same sites in later sessions."""
+        names = self.closed()
+        sites = _open_sites() if names else ()
+        return [it for it in sites if it.name in names and it not in self.has_drawn]
+
+    def waiting(self) -> list[_Part]:
+        names = self.closed() - {site.name for site in self.successors()}
+        return [_Part(name, None, True) for name in sorted(names)]
 
     def to_restore(self) -> dict[SiteStreams, Saved]:
         states = dict(self.sites)
@@ -73,7 +98,7 @@ class _Snapshot:
             threads = self.borrowers[site] - {threading.current_thread()}
             if all(each in self.family and not each.is_alive() for each in threads):
                 states[site] = saved
-        return states
+        return states | dict.fromkeys(self.successors())
 
 
 class _OfThread(threading.local):
@@ -106,7 +131,7 @@ def seed_for_a_session() -> int:
     global _seeding
     seed = torch.initial_seed()
     if _seeding.seed != seed:
-        _seeding = _Seeding(seed)
+        _seeding = _Seeding(seed, waiting=_seeding.waiting)
     earlier, _seeding.sessions = _seeding.sessions, _seeding.sessions + 1
     derived = hashlib.sha256(f"{seed}/session/{earlier}".encode()).digest()
     return int.from_bytes(derived[:8], "big") if earlier else seed
@@ -114,6 +139,12 @@ def seed_for_a_session() -> int:
 
 def add(sites: Iterable[SiteStreams]) -> None:
     _sites.update(dict.fromkeys(sites))
+
+
+def catch_up(sites: Iterable[SiteStreams]) -> None:
+    """Give a new session's sites their parts of a state that was restored before it."""
+    parts, _seeding.waiting = _seeding.waiting, []
+    _hand_out(parts, sites)
 
 
 def seed(site: SiteStreams, value: int, *, is_own: bool = True, is_afresh: bool = True) -> None:
@@ -207,10 +238,11 @@ class State(torch.Tensor):
         """It loads as a plain tensor, with no need of Farpoint."""
         listed = [(site.name, _fetched(site, self.snapshot)) for site in _open_sites()]
         common = [site.name for site in _open_sites() if _was_common(site, self.snapshot)]
+        listed += [(part.name, part.state) for part in self.snapshot.waiting()]
         with pytorch.no_function_overrides():
             plain = self.clone()
         if listed:
-            setattr(plain, _PICKLED, listed)
+            setattr(plain, PICKLED, listed)
             setattr(plain, _PICKLED_COMMON, common)
         return plain.__reduce_ex__(protocol)
 
@@ -230,6 +262,9 @@ def covering_the_sites(state: torch.Tensor) -> State:
         snapshot.family.add(threading.current_thread())
         unknown = [x for x in _thread.left_behind if _drawers.get(x) is threading.current_thread()]
         snapshot.sites = dict.fromkeys(filter(None, map(_site_of, unknown)))
+        for site in _open_sites():
+            place = site.current_place()
+            snapshot.has_drawn[site] = bool(place and place.stream in _thread.drawn_at)
         _snapshots[snapshot] = None
     return _state(state, snapshot)
 
@@ -237,23 +272,36 @@ def covering_the_sites(state: torch.Tensor) -> State:
 def restore(new_state: torch.Tensor) -> None:
     """For a state that the CPU's generator has just been given."""
     global _seeding
-    states: Mapping[SiteStreams, Saved | torch.Tensor]
     if isinstance(new_state, State):
-        states = new_state.snapshot.to_restore()
-        _seeding = new_state.snapshot.seeding or _seeding
-    else:
-        states = _by_site(getattr(new_state, _PICKLED, []))
-        _thread.left_behind |= _thread.drawn_at
-    for site, state in states.items():
-        try:
-            if not _is_lost(site):
-                _restore(site, state)
-                if not isinstance(new_state, State):
-                    is_common = site.name in getattr(new_state, _PICKLED_COMMON, ())
-                    (_apart.discard if is_common else _apart.add)(site)
-        except errors.FarpointError:
-            if not _is_lost(site):
-                raise
+        snapshot = new_state.snapshot
+        _seeding = snapshot.seeding or _seeding
+        _seeding.waiting = snapshot.waiting() or _seeding.waiting
+        for site, state in snapshot.to_restore().items():
+            _restore_unless_lost(site, state)
+        return
+    _thread.left_behind |= _thread.drawn_at
+    if listed := getattr(new_state, PICKLED, None):
+        common = getattr(new_state, _PICKLED_COMMON, ())
+        _hand_out([_Part(name, state, name in common) for name, state in listed], _open_sites())
+
+
+def _hand_out(parts: list[_Part], sites: Iterable[SiteStreams]) -> None:
+    """The parts that are left wait for a later session."""
+    for site in sites:
+        if site.name in (names := [part.name for part in parts]):
+            part = parts.pop(names.index(site.name))
+            _restore_unless_lost(site, part.state)
+            (_apart.discard if part.is_common else _apart.add)(site)
+    _seeding.waiting = parts
+
+
+def _restore_unless_lost(site: SiteStreams, state: Saved | torch.Tensor) -> None:
+    try:
+        if not _is_lost(site):
+            _restore(site, state)
+    except errors.FarpointError:
+        if not _is_lost(site):
+            raise
 
 
 def _is_lost(site: SiteStreams) -> bool:
@@ -272,14 +320,6 @@ def _restore(site: SiteStreams, state: Saved | torch.Tensor) -> None:
     else:
         _before_changing(site)
         site.set_seed(None)
-
-
-def _by_site(listed: list[tuple[str, Any]]) -> dict[SiteStreams, Saved | torch.Tensor]:
-    states, unused = {}, list(listed)
-    for site in _open_sites():
-        if site.name in (names := [name for name, _ in unused]):
-            states[site] = unused.pop(names.index(site.name))[1]
-    return states
 
 
 def _fetched(site: SiteStreams, snapshot: _Snapshot) -> torch.Tensor | int | None:

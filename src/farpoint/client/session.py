@@ -52,6 +52,7 @@ class Session:
         )
         generators.add(self._streams.values())
         open_sessions.add(self._courier, self._handle, list(self._streams.values()))
+        generators.catch_up(self._streams.values())
 
     def __enter__(self) -> "Session":
         return self
