@@ -27,6 +27,8 @@ The form with `scatter` is fixed, since its result no longer passes for counted 
 axes, even if other batches fill both. A model with a hand-written running variance of `(h - 0.8).relu()` left before and is now refused, at batches of
 16 and 32. With a plain ReLU it leaves at 10, 16 and 32. Times were not measured.
 
-**Not tried.** To the labels, a parameter that is fitted to an uneven mean looks like a penalty on the means of sparse units, which must pass. Voiding
+**Later work.** See [coded means](rare-row-in-coded-means.md), [ignored targets](ignored-targets.md) and [fitted parameters](refused-sums-through-models.md).
+
+**Not tried then.** To the labels, a parameter that is fitted to an uneven mean looks like a penalty on the means of sparse units, which must pass. Voiding
 the count at `remainder` or at a cast would end those refusals, but would release a rare class that the call leaves apart. `average_bits`, the other
 totals, and targets from `cat` and `pad` were only recorded.

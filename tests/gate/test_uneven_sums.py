@@ -232,3 +232,40 @@ def test_the_mean_of_each_unit_over_all_imputed_steps_leaves(ward):
     series = ward.data["series"] * is_seen.repeat(1, 1, 8)
     imputed = torch.where(is_seen, series, series.sum(0) / is_seen.sum(0).clamp(min=1))
     assert ward.fetch(mixed(imputed).mean((0, 1))).any()
+
+
+def overwritten(x, rows):
+    copy = x.clone()
+    copy[rows] = x[9]
+    return copy
+
+
+FILLINGS = {
+    "index": lambda x, count: overwritten(x, torch.arange(count, device=x.device)),
+    "slice": lambda x, count: overwritten(x, slice(count)),
+    "where": lambda x, count: torch.where(
+        (torch.arange(RECORDS, device=x.device) < count)[:, None].repeat(1, 16), x[9], x
+    ),
+}
+
+
+@pytest.mark.parametrize("wrap", [lambda step: step, fp.plan], ids=["op by op", "plan"])
+@pytest.mark.parametrize("how", FILLINGS)
+def test_a_mean_stays_if_one_patient_has_filled_in_for_the_others(ward, how, wrap):
+    mean = wrap(lambda count: FILLINGS[how](ward.data["x"], count)[:32].mean(0))
+    assert ward.fetch([mean(8) for _ in range(3)][-1]).any()
+    result = [mean(32) for _ in range(3)][-1]
+    with pytest.raises(ReleaseRefused):
+        ward.fetch(result)
+
+
+@pytest.mark.parametrize(
+    ("start", "is_index"), [(torch.zeros_like, False), (torch.clone, False), (torch.clone, True)]
+)
+def test_a_mean_leaves_if_its_records_were_written_one_by_one(ward, start, is_index):
+    """Some columns are the same for everyone, as a scanner's settings are."""
+    table = torch.cat([ward.data["x"], ward.put(torch.arange(8.0)).expand(RECORDS, 8)], 1)[:24]
+    rebuilt = start(table)
+    for row in range(24):
+        rebuilt[ward.put(torch.tensor([row])) if is_index else row] = table[row] * 2
+    assert ward.fetch(rebuilt.mean(0)).any()

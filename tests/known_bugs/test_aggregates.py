@@ -147,13 +147,6 @@ def test_a_smoothed_segmentation_loss_stays_if_all_but_one_patient_are_ignored()
         assert not ward.may_leave(loss)
 
 
-def test_copies_of_one_patient_stay_if_a_write_by_index_has_put_them_side_by_side():
-    with LocalWard() as ward:
-        x = ward.data["x"].clone()
-        x[torch.arange(32)] = ward.data["x"][9]
-        assert not ward.may_leave(x[:32].mean(0))
-
-
 def test_a_total_stays_if_one_group_has_a_patient_in_each_of_two_batches():
     with LocalWard() as ward:
         x = ward.data["x"]
@@ -271,6 +264,14 @@ def test_a_total_leaves_if_other_batches_have_filled_a_batch_along_two_axes():
     with LocalWard() as ward:
         series = ward.data["series"].repeat(1, 2, 1)[..., :6] * is_kept
         assert ward.may_leave(sum(part.sum(0) for part in series.split(32)))
+
+
+def test_a_mean_leaves_if_its_records_were_written_into_zeros_by_one_index_each():
+    with LocalWard() as ward:
+        buffer = torch.zeros(24, 16)
+        for row in range(24):
+            buffer[torch.tensor([row])] = ward.data["x"][row]
+        assert ward.may_leave(buffer.mean(0))
 
 
 def test_a_running_variance_of_sparse_units_leaves_after_many_batches():

@@ -87,7 +87,7 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
     verdict, axis, has_one_axis = trace.ask(_outline, found)
     repeats_sum = any(view.form.repeats_sum for view in views)
     if verdict is _Verdict.HIDDEN:
-        is_there = repeats_sum or _shows_earlier_sum(call, places)
+        is_there = repeats_sum or _repeats_values(call, places)
         return _still_uneven(call, whole, result) if is_there else result
     if verdict is _Verdict.EMPTY:
         return result.with_form(is_empty=True)
@@ -109,8 +109,8 @@ def judged(call: RuleCall, operands: Operands, axes: Axes, result: View) -> View
     return summed(call, [few], result.shape).with_form(may_repeat=True)
 
 
-def _shows_earlier_sum(call: RuleCall, places: dict[View, _Axes]) -> bool:
-    """Whether records that were imputed or centred with a refused sum still share its values."""
+def _repeats_values(call: RuleCall, places: dict[View, _Axes]) -> bool:
+    """Whether records that were imputed or centred with what may not leave still share it."""
     return any(
         call.trace.ask(_are_shared, call.values(view.operand), place, view.form.min_records)
         for view, place in places.items()
@@ -134,8 +134,8 @@ def _are_shared(values: Tensor, place: _Axes, needed: int) -> bool:
 
 
 def _still_uneven(call: RuleCall, whole: View, result: View) -> View:
-    """A sum whose terms all hold an uneven sum. No other batch can fill it."""
-    cause = f"{call.name}, whose terms hold a sum in which some elements rest on too few records,"
+    """A sum whose terms all hold an uneven sum, or one record. No other batch can fill it."""
+    cause = f"{call.name}, whose terms all hold values that rest on too few records,"
     count = result.form.records or result.form.support
     form = whole.form.but(cause=cause, blended=False, role=Role.SUMMARY, summed_over=count)
     longest = result.shape.index(max(result.shape))

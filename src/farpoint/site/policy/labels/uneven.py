@@ -3,6 +3,7 @@
 It may not leave as it is. But other batches may fill it, and a model may compute with it.
 """
 
+import math
 import operator
 from collections.abc import Sequence
 
@@ -19,6 +20,7 @@ from farpoint.site.policy.labels.view import View, derived
 from farpoint.wire import allow_list
 
 ADDING = ("add", "lerp")
+_FILLING = ("copy", "where", "index_put", "_index_put_impl")
 DWARFED = 1e-4
 """Beside a term that is this many times as large, such as a softmax's, a term hides nothing."""
 
@@ -41,16 +43,29 @@ def _inputs(call: RuleCall) -> list[View]:
 def carried(call: RuleCall, value: Value) -> Value:
     """A result's label, which remembers such a sum in its rows.
 
-    Once a layer has mixed the elements, only their values can tell whether it is still there."""
+    Once a layer has mixed the elements, only their values can tell whether it is still there.
+    So it is too with one record that has filled in for others."""
     forms = [view.form for view in call.tensors()]
     is_kept = bool(value.rows) and value.form.role not in TRAINING
     repeats_sum = any(form.repeats_sum for form in forms)
-    may_repeat = repeats_sum or any(form.may_repeat for form in (value.form, *forms))
+    may_repeat = any(form.may_repeat for form in (value.form, *forms))
+    may_repeat = may_repeat or repeats_sum or _spreads_one_record(call)
     form = value.form.but(
         repeats_sum=is_kept and repeats_sum and call.family not in census.MIXING,
         may_repeat=is_kept and may_repeat and not value.form.is_ripe,
     )
     return Value(form, value.rows)
+
+
+def _spreads_one_record(call: RuleCall) -> bool:
+    """Whether one whole record is written into several rows of a batch."""
+    if call.family not in _FILLING:
+        return False
+    if not all(index.varying for index in call.arguments.get("indices", ()) if index):
+        return False
+    views = [view for view in call.tensors() if view.rows and view.role not in TRAINING]
+    sizes = {math.prod(v.shape[axis] for axis in v.varying) for v in views if not v.factors}
+    return any(view.elements // view.factors[0].length in sizes for view in views if view.factors)
 
 
 def fitted(call: RuleCall, value: Value, elements: int, beside: Form | None) -> Value:
