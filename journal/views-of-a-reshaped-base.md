@@ -14,6 +14,7 @@ have refused those. The fuzzer now finds no wrong program in 2,200, where it had
 **Tests:** `tests/pointers/test_views.py`.
 
 **Costs.** PyTorch keeps no list of views, so a change of shape in place looks through all of Python's objects if the base has live ones. It misses a view without
-gradients that was taken out of the collector's sight, as happens above 50,000 pointers. `as_strided` takes one more Python call.
+gradients that was taken out of the collector's sight, as happens above 50,000 pointers. `as_strided` takes one more Python call. Of a view with gaps it
+is refused after a write even if it stays inside that view, which worked before.
 
 **Open.** A rebuilt view's gradient is contiguous, where the CPU's has its base's strides. Its values are equal. See `tests/known_bugs/test_pointers.py`.

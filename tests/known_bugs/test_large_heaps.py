@@ -32,3 +32,27 @@ def test_a_cycle_goes_within_5_s_however_large_the_clients_heap(make_cluster):
             assert within(5, lambda: cluster.stats("site-00").bytes < MB)
         finally:
             client.kill()
+
+
+KEEPING_THE_INTERPRETER = """
+    import ctypes
+    dropped = torch.ones(50 << 20, dtype=torch.uint8, device=site.device)
+    session.synchronize()
+    print("dropping", flush=True)
+    sys.setswitchinterval(60)
+    wait = ctypes.PyDLL(None).sleep
+    del dropped
+    wait(60)
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="frees and renewals need the interpreter's lock")
+@pytest.mark.timeout(300)
+def test_a_pointer_goes_within_5_s_during_a_call_that_keeps_the_interpreter(make_cluster):
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    with start_client(cluster, KEEPING_THE_INTERPRETER) as client:
+        try:
+            assert client.stdout.readline() == "dropping\n"
+            assert within(5, lambda: cluster.stats("site-00").bytes < MB)
+        finally:
+            client.kill()

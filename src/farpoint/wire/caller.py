@@ -21,6 +21,7 @@ from farpoint.wire.limits import (
     FRAME_BYTES_MAX,
     LEASE_S,
     MESSAGE_BYTES_MAX,
+    STALL_GRACE_S,
     VERSION,
 )
 from farpoint.wire.multiplexer import Multiplexer
@@ -271,7 +272,10 @@ class Caller:
         freeze = f"{self._name} was frozen or asleep for {self._frozen_s:.0f} s"
         if self._frozen_s < _SURVIVABLE_S:
             return replace(failure, message=f"{failure.message} ({freeze} of that time)")
-        message = f"{freeze}, so its lease of {LEASE_S:.0f} s at {self._site} ran out"
+        message = (
+            f"{freeze}, or in one call that kept Python's interpreter lock, so its lease of "
+            f"{LEASE_S:.0f} s at {self._site} ran out"
+        )
         return Failure.of(errors.LeaseExpired, message)
 
     def _handle(self, connection: Connection, frame: frames.SiteFrame, now: float) -> None:
@@ -300,8 +304,11 @@ class Caller:
         self._stamped_by = max(beat.stamp - self.clock_lead_s, now - _BEAT_WAIT_S_MAX)
         self._renew(now)
         self.activity, self.is_link_scarce = beat.activity, beat.is_link_scarce
-        # While dials are pending, a cut may have held this beat for most of the lease.
-        if not self._dials:
+        # While dials are pending, a cut may have held this beat for most of the lease. But it is
+        # younger than its connection, and a hurry that went on would fill a thin link with dials.
+        if self._dials:
+            self._renewed_at = max(self._renewed_at, self._opened_at + beat.lease_left_s - LEASE_S)
+        else:
             self._renewed_at = now + beat.lease_left_s - LEASE_S
         self._is_lagging = (
             beat.lease_left_s < LEASE_S - _RENEWAL_LAG_S_MAX and now - self._opened_at > _QUIET_S
@@ -332,7 +339,11 @@ class Caller:
             self._write(frames.Renew(self.stamp, self.flows.channel.received, age_s))
 
     def _redial(self, now: float) -> None:
-        has_time = now - self._renewed_at < _URGENT_AFTER_S and not self.is_in_a_hurry
+        renewed_at = self._renewed_at
+        if now - renewed_at > LEASE_S + 2 * STALL_GRACE_S:
+            # No dial can save that lease now. The last `Hello` may have brought a later one.
+            renewed_at = max(renewed_at, self._opened_at)
+        has_time = now - renewed_at < _URGENT_AFTER_S and not self.is_in_a_hurry
         is_patient = self._dials and has_time
         if now - self._dialled_at >= (_PATIENT_REDIAL_S if is_patient else _REDIAL_S):
             self._dialled_at = now
