@@ -11,5 +11,15 @@ The loop over a dict's keys was a known issue, and testers found the rest. Tests
 **Format.** A look has one further field, and its new paths begin with `+`. Earlier checkpoints lack both, and are compared as before. A state takes
 up to 10 KB a look.
 
-**Open.** A metric's counters and lists still stand still. Setting more of Python's state back was tried, and gave new wrong results. Refusing
-would stop every metric that logs. `test_a_metric_that_counts_its_calls_goes_on_counting` is the expected failure.
+A tester of the clients then found these. Their tests are in `test_same_run.py`, and each adds a field to a look or a path to its code.
+
+| Showed as | Fix |
+|---|---|
+| A metric that pools in a list or with `update` pooled nothing, and the script chose another best epoch | `metric_state.py` sees the change, and the saved answer is refused. Setting more of Python's state back was tried earlier, and gave new wrong results |
+| A look that was left out gave its answer to the next one, after an edit | A look knows the writes before it, and the lines that called it |
+| A distribution, `vars(args)`, the environment or autocast had changed | They are compared |
+
+**Costs.** A metric that only counts its calls now needs `check_code=False` to resume. With a checkpoint, `evaluate` searches the metric's objects several more times, which was not measured.
+
+**Open.** A setting that the script changes between fits, and that `loss` reads only in `evaluate()`. Comparing all of `loss` at each look would refuse its logs.
+A library's metric that is called, and whose total the script reads, is not seen either.

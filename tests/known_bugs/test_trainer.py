@@ -133,14 +133,36 @@ def test_a_report_that_only_prints_may_follow_a_look(make_trainer, tmp_path):
     assert resumed.step == 4
 
 
-@silent("an answer from a checkpoint does not call the metric")
-def test_a_metric_that_counts_its_calls_goes_on_counting(make_trainer, tmp_path):
-    def script(epochs, name):
-        trainer, metric = make_trainer(checkpoint=tmp_path / name), one_machine.Counting()
-        return [trainer.fit(epoch + 1) or trainer.evaluate(metric) for epoch in range(epochs)]
+@silent("the loss is compared only by its steps, and when the Trainer is made")
+def test_a_setting_that_loss_reads_only_in_evaluate_gets_its_own_answer(make_trainer, tmp_path):
+    def script(scale, name):
+        def scaled(model, batch):
+            return one_machine.loss(model, batch) * (1 if model.training else config.scale)
+
+        config = types.SimpleNamespace(scale=1)
+        (trainer := make_trainer(loss=scaled, checkpoint=tmp_path / name)).fit(1)
+        config.scale = scale
+        return trainer.evaluate(), trainer.fit(2)
 
     script(2, "run")
     assert_own_or_refused(script, 3)
+
+
+@pytest.mark.xfail(raises=fp.ObjectLost, strict=True, reason="no witness sees its tensors")
+def test_an_outer_optimizer_may_keep_tensors_in_an_attribute(make_trainer, tmp_path):
+    class Heavy(torch.optim.SGD):
+        velocity = 0
+
+        @torch.no_grad()
+        def step(self):
+            first = self.param_groups[0]["params"][0]
+            self.velocity = 0.9 * self.velocity + first.grad
+            first.sub_(self.velocity)
+
+    for steps in (2, 4):
+        trainer = make_trainer(outer_optimizer=lambda x: Heavy(x), checkpoint=tmp_path / "run")
+        trainer.fit(steps)
+    assert trainer.step == 4
 
 
 @pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="they are no scaled run of draws")

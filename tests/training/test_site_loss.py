@@ -1,6 +1,7 @@
 """Sites die and return. Afterwards, the reported events are played on one machine."""
 
 import contextlib
+import itertools
 
 import pytest
 import torch
@@ -285,3 +286,38 @@ def test_a_resumed_run_outlives_the_site_that_a_newcomer_is_copying(make_cluster
         cluster.kill(first)
         resumed.fit(10)
         assert (resumed.step, resumed.sites) == (10, [second, newcomer])
+
+
+def with_a_site_back(sites, trainer):
+    trainer.fit(4)
+    sites.kill("site-01")
+    trainer.fit(6)
+    sites.restart("site-01")
+    while len(trainer.sites) < 3:
+        trainer.fit(trainer.step + 2)
+
+
+def test_a_returned_site_whose_optimizer_lacks_state_is_an_error(sites):
+    def warming(model):
+        calls, made = itertools.count(1), one_machine.adamw(model)
+        made.register_step_pre_hook(lambda *_: made.param_groups[0].update(lr=next(calls) / 999))
+        return made
+
+    with sites.connect() as session, pytest.raises(fp.OperationFailed, match="site-01 has other"):
+        trainer = trainer_on(session, on_site_loss="continue", optimizer=warming, scheduler=None)
+        with_a_site_back(sites, trainer)
+        trainer.fit(trainer.step + 2)
+
+
+def test_a_rate_that_is_a_tensor_stays_the_script_s(sites):
+    def optimizer(model):
+        made.append(torch.optim.SGD(model.parameters(), rate))
+        return made[-1]
+
+    rate, made = torch.tensor(0.1), []
+    with sites.connect() as session:
+        trainer = trainer_on(session, on_site_loss="continue", optimizer=optimizer, scheduler=None)
+        with_a_site_back(sites, trainer)
+        assert all(each.param_groups[0]["lr"] is rate for each in made)
+        rate.fill_(0.01)
+        trainer.fit(trainer.step + 2)

@@ -2,7 +2,7 @@
 
 import functools
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager
 from typing import Any
@@ -16,6 +16,7 @@ import farpoint as fp
 from farpoint.training import packing, refusals, steps
 from farpoint.training.averaging import Weights
 from farpoint.training.batches import Batches
+from farpoint.training.digests import equal_to_first
 from farpoint.training.generators import SiteGenerators, derived_seed
 from farpoint.training.inner_training import InnerTraining
 from farpoint.training.kept_local import named_tensors
@@ -190,6 +191,23 @@ class Federation:
             raise fp.OperationFailed(
                 "an optimizer's parameters have changed: give it all of them when it is made, and "
                 "freeze with `requires_grad_(False)` those that are not to train yet"
+            )
+
+    def check_alike(self, newcomers: Collection[str]) -> None:
+        """Where no round sets weights to their mean, a newcomer that differs does so for good."""
+        is_open = self._settings.averages_gradients or self._settings.outer_optimizer
+        late = [name in newcomers for name in self.names]
+        if not (is_open and self._has_equal_parameters and any(late)) or len(late) < 2:
+            return
+        members = sorted(self.members, key=lambda each: each.site.name in newcomers)
+        (answers,) = equal_to_first([[each.averaged for each in members]])
+        others = [x.site.name for x, is_equal in zip(members, answers, strict=True) if not is_equal]
+        # If the others differ too, the researcher's code treats each site otherwise.
+        if others and all(name in newcomers for name in others):
+            raise fp.OperationFailed(
+                f"{others[0]} has other weights than the rest since it joined. It copied only the "
+                "`state_dict` of the optimizers, so keep all their state there, and give the new "
+                "one your script's edits too. Or leave that site out of `sites`"
             )
 
     def states(self) -> dict[str, dict[str, Any]]:

@@ -4,10 +4,12 @@ It lets a Trainer refuse another program's checkpoint at once, and name the diff
 see everything, so resuming also compares the operations of every step.
 """
 
+import argparse
 import dis
 import enum
 import itertools
 import operator
+import os
 import sys
 import types
 from collections import deque
@@ -86,7 +88,10 @@ class Fingerprint:
         if indexed := _indexed(found):
             whole = self._mentioned(reachable(self._roots, _with_walked_dicts(found, indexed)))
         further = {path: each for path, each in whole.items() if path not in first}
-        further |= {path: text for path, each in whole.items() if (text := _shown(each))}
+        mentioned = mentioned_by(found)
+        is_unpacked = bool(mentioned & {"vars", "__dict__"})
+        further |= {k: text for k, x in whole.items() if (text := _shown(x, is_unpacked))}
+        further |= _conditions(mentioned)
         return first | {FURTHER + path: each for path, each in further.items()}
 
     def _mentioned(self, found: list[Found]) -> dict[str, Any]:
@@ -151,9 +156,23 @@ def _indexed_names(code: types.CodeType) -> Iterator[str | None]:
         yield from _indexed_names(inner)
 
 
-def _shown(value: Any) -> str | None:
+def _conditions(mentioned: set[str]) -> dict[str, str]:
+    """What a metric may depend on, and does not hold."""
+    names = mentioned & os.environ.keys() if mentioned & {"environ", "getenv"} else ()
+    conditions = {f"os.environ[{name!r}]": os.environ[name] for name in names}
+    devices = ("cpu", torch._C._get_privateuse1_backend_name())
+    cast = [str(torch.get_autocast_dtype(x)) for x in devices if torch.is_autocast_enabled(x)]
+    return conditions | ({"autocast": str(cast)} if cast else {})
+
+
+def _shown(value: Any, is_unpacked: bool) -> str | None:
     if isinstance(value, _SHOWN) and " at 0x" not in repr(value):
         return repr(value)
+    if isinstance(value, argparse.Namespace | types.SimpleNamespace) and is_unpacked:
+        return _text([pair for pair in sorted(vars(value).items()) if is_plain(pair)])
+    if isinstance(value, torch.distributions.Distribution):
+        given = (getattr(value, name) for name in value.arg_constraints if name in vars(value))
+        return _text([type(value).__name__, *(of_tensor(x) for x in given if x.is_cpu)])
     if isinstance(value, deque) and is_plain(list(value)):
         return _text(list(value))
     is_table = type(value).__module__.partition(".")[0] == "pandas" and hasattr(value, "to_csv")

@@ -93,7 +93,7 @@ class Probed(_Entry, tag=7):
 
 
 class Compared(_Entry, tag=8):
-    """A checkpoint was begun. These are the digests of the tensors that steps only read."""
+    """Digests of the tensors that steps only read, or that the script has put into a model."""
 
     digests: dict[str, str]
 
@@ -119,6 +119,12 @@ class Look(msgspec.Struct, array_like=True):
     draws: dict[str, tuple[str, bool, str]] = {}
     """For each generator of its own that the metric drew from: a digest of its state before,
     whether it was unseeded, and its state after. Releases up to 0.3.0 kept none."""
+    edits: int | None = None
+    """A digest of what the script had written to the run's tensors since the step, if known."""
+    place: int | None = None
+    """A digest of the lines that led to the call. It only chooses among a step's like looks."""
+    changed: str | None = None
+    """The path of state that the metric changed."""
 
 
 class Journal(msgspec.Struct, array_like=True):

@@ -126,7 +126,7 @@ class Sums:
         return {name: each for name, each in sums.items() if each != UNKNOWN}
 
     def differ(self, known: list[Tensor], named: Named, digests: Mapping[str, str]) -> bool:
-        now = self.now(known, named, digests) if any(" " in name for name in digests) else {}
+        now = self.now(known, named, digests) if any("[" in name for name in digests) else {}
         return any(digests.get(name, each) != each for name, each in now.items())
 
 
@@ -166,6 +166,26 @@ def differs(witness: fp.Witness, known: list[Tensor], digests: Mapping[str, str]
     with contextlib.suppress(*LOSSES):
         now = {kept.name: Digest([whole]) for kept, whole in _leaving(read)}
         return any(each.value() != digests[name] for name, each in now.items())
+    return False
+
+
+def of_given(witness: fp.Witness, weights: Mapping[str, Tensor]) -> dict[str, str]:
+    """Digests of the parameters and buffers that the script has replaced, and no step has used."""
+    new = {k: x for k, x in weights.items() if not (witness.kept_of(x) or witness.is_missing(x))}
+    probes = {name: fp.fetch(witness.bytes_of(each)[:1]) for name, each in new.items()}
+    failures = {name: each.exception() for name, each in probes.items()}
+    for name, failure in failures.items():
+        refusals.raise_if_passing(failure, new[name])
+    digests = {name: Digest([each.detach()]) for name, each in new.items() if not failures[name]}
+    return {name: each.value() for name, each in digests.items()}
+
+
+def given_differ(
+    witness: fp.Witness, weights: Mapping[str, Tensor], digests: Mapping[str, str]
+) -> bool:
+    with contextlib.suppress(*LOSSES):
+        now = of_given(witness, {name: each for name, each in weights.items() if name in digests})
+        return any(digests[name] != each for name, each in now.items())
     return False
 
 

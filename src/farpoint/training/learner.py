@@ -9,6 +9,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
 import farpoint as fp
 from farpoint.training.kept_local import named_tensors
@@ -28,6 +29,8 @@ class Recipe:
     optimizer: Callable[[Any], Optimizer]
     scheduler: Callable[[Optimizer], LRScheduler] | None
     settings: Settings
+    marks_fields: bool = False
+    """Whether a step's digest shows which of several like fields the loss has used."""
 
     @functools.cached_property
     def names_with_nan(self) -> set[str]:
@@ -51,7 +54,7 @@ class Learner:
         """Whether the optimizer's groups say all about its update. Set before each step."""
         self.trained: list[Tensor] = []
         """Those of them that require a gradient, or did at any step so far."""
-        self._loss = recipe.loss
+        self._loss, self._marks_fields = recipe.loss, recipe.marks_fields
         self._micro_batch_size = recipe.settings.micro_batch_size
         self._max_grad_norm = recipe.settings.max_grad_norm
 
@@ -96,8 +99,18 @@ class Learner:
         loss = in_passes(self._backward, self.data, rows, self._micro_batch_size)["loss"]
         return loss, [parameter.grad for parameter in self.held]
 
-    def _backward(self, batch: Mapping[str, Tensor], share: float) -> dict[str, Tensor]:
+    def _begin_loss(self, batch: Mapping[str, Tensor]) -> None:
+        """A digest numbers tensors by their first use, so like fields are used in a fixed order."""
         fp.section(LOSS)
+        if self._marks_fields:
+            fields = [batch[name] for name in sorted(batch)]
+            forms = [(each.dtype, each.shape) for each in fields]
+            for each, form in zip(fields, forms, strict=True):
+                if forms.count(form) > 1:
+                    each.new_zeros(())
+
+    def _backward(self, batch: Mapping[str, Tensor], share: float) -> dict[str, Tensor]:
+        self._begin_loss(batch)
         loss = checked_loss(self._loss(self.model, batch))
         (loss if share == 1 else loss * share).backward()
         fp.section(None)
@@ -120,6 +133,7 @@ def is_stock(optimizer: Optimizer) -> bool:
     return (
         type(optimizer).__module__.startswith("torch.optim.")
         and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
+        and not (_global_optimizer_pre_hooks or _global_optimizer_post_hooks)
         and (step is None or hasattr(step, "_wrapped_by_lr_sched"))
     )
 

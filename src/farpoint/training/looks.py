@@ -6,6 +6,7 @@ import itertools
 import linecache
 import os
 import sys
+import traceback
 from collections.abc import Mapping
 from typing import Any
 
@@ -30,6 +31,8 @@ from farpoint.training.timeline import Timeline
 
 ROOM_BYTES_IN_A_FILE, ROOM_BYTES_AT_SITES = 256 << 20, 16 << 20
 _COMPLETE = _ANY = ""
+_FRAMES = 2
+"""The call, and that of a helper that it may be in."""
 _CPU = torch.device("cpu")
 
 
@@ -51,7 +54,7 @@ class Looks:
     def recall(self, asked: Look, draws: Draws, *, again: bool) -> Look | None:
         """The next such look of the saved run. With `again`, the last one serves twice."""
         waiting, done = self._unasked.get(asked.step, []), self._asked.setdefault(asked.step, [])
-        for each in waiting:
+        for each in sorted(waiting, key=lambda each: each.place != asked.place):
             if self._answers(each, asked, draws):
                 waiting.remove(each)
                 done.append(each)
@@ -96,6 +99,7 @@ class Looks:
 
     def _answers(self, saved: Look, asked: Look, draws: Draws) -> bool:
         is_same = saved.call == asked.call and asked.line in ("", saved.line)
+        is_same = is_same and (None in (saved.edits, asked.edits) or saved.edits == asked.edits)
         is_same = is_same and draws.could_be(saved.draws)
         codes = (
             {
@@ -134,6 +138,14 @@ def calling_line() -> str:
     file, number = frame.f_code.co_filename, frame.f_lineno
     text = f"{os.path.basename(file)} {linecache.getline(file, number).strip() or number}"
     return xxhash.xxh3_64_hexdigest(text.encode())
+
+
+def calling_place() -> int:
+    frames = traceback.walk_stack(sys._getframe())
+    lines = [
+        (x.f_code.co_name, at) for x, at in frames if x.f_globals.get("__package__") != __package__
+    ]
+    return xxhash.xxh3_64_intdigest(repr(lines[:_FRAMES]).encode())
 
 
 def rows_text(rows: Any) -> Any:
@@ -180,11 +192,16 @@ def decoded_model(data: bytes, member: Member) -> nn.Module:
 
 def view_of(start: Snapshot, timeline: Timeline) -> Federation:
     """The checkpoint's models at the sites, only to be looked at. It calls no optimizer's maker."""
-    learner = next(iter(timeline.members.values())).learner
+    learner = (member := next(iter(timeline.members.values()))).learner
     held = set(map(id, learner.held))
     is_held = [id(each) in held for each in learner.model.parameters()]
+    trained = set(map(id, member.first_trained))
+    is_trained = [id(each) in trained for each in learner.model.parameters()]
 
     def holder(model: nn.Module) -> torch.optim.Optimizer:
+        # The researcher's maker may have frozen some, which decides how coded means lie.
+        for each, flag in zip(model.parameters(), is_trained, strict=True):
+            each.requires_grad_(flag)
         pairs = zip(model.parameters(), is_held, strict=True)
         return torch.optim.SGD([each for each, is_chosen in pairs if is_chosen])
 

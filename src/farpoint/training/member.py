@@ -17,7 +17,13 @@ from farpoint.training.learner import Learner, Recipe
 from farpoint.training.private_steps import PrivateLearner
 from farpoint.training.replication import copy_on, leaving, loose_tensors, renaming, with_views
 from farpoint.training.shared_memory import TIES, Ties, check_apart
-from farpoint.training.state import Frozen, load_groups, load_moments, tensors_at_sites
+from farpoint.training.state import (
+    Frozen,
+    load_groups,
+    load_moments,
+    tensors_at_sites,
+    update_group,
+)
 
 _GRADIENTS = "gradients"
 
@@ -28,7 +34,7 @@ class Member:
         self._ties = Ties(model) if with_views(recipe.model) else None
         self.learner = (PrivateLearner if recipe.settings.privacy else Learner)(recipe, model)
         self._keep_local = recipe.settings.keep_local
-        self._first_trained = [each for each in self.learner.held if each.requires_grad]
+        self.first_trained = [each for each in self.learner.held if each.requires_grad]
         self.averaged: list[Tensor] = []
         """The parameters that a round averages."""
         self.kept: list[Tensor] = []
@@ -55,7 +61,7 @@ class Member:
     def begin(self, source: Any) -> None:
         """For a new federation, which then adds the parameters that were unfrozen."""
         self.learner.data, self.learner.trained, self.averaged, self.kept = source, [], [], []
-        self.add_trained(self._first_trained)
+        self.add_trained(self.first_trained)
 
     def add_trained(self, parameters: Sequence[Tensor]) -> None:
         if self._ties:
@@ -98,7 +104,7 @@ class Member:
     def adjust(self, settings: Frozen) -> None:
         groups, schedule = settings.thawed(self.site.device)
         for group, values in zip(self.learner.optimizer.param_groups, groups, strict=True):
-            group.update(values)
+            update_group(group, values)
         if self.scheduler:
             self.scheduler.load_state_dict(schedule)
 

@@ -4,6 +4,8 @@ import json
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from torch import nn
+
 from farpoint.training import kept, owned_generators, terms
 from farpoint.training.fingerprint import Fingerprint
 from farpoint.training.learner import Recipe
@@ -28,6 +30,8 @@ class Opening:
         self._code = Fingerprint(
             recipe.model, loss=recipe.loss, scheduler=recipe.scheduler, where=where
         )
+        # No digest of a step has the outer optimizer's operations.
+        self._outer = Fingerprint(nn.Identity(), outer_optimizer=recipe.settings.outer_optimizer)
         with untouched(found):
             self._terms = terms.terms_of(recipe, datasets, saved)
         if terms.GENERATORS in saved:
@@ -42,7 +46,7 @@ class Opening:
         json.dumps(self._terms)
 
     def terms(self) -> terms.Terms:
-        return self._terms | {terms.CODE: self._code.lasting()}
+        return self._terms | {terms.CODE: _of_outer(self._outer.lasting()) | self._code.lasting()}
 
     def loss_has_state(self) -> bool:
         """A checkpoint leaves out of its fingerprint whatever the run has changed."""
@@ -54,10 +58,15 @@ class Opening:
         """Raises for another run's checkpoint. Unseeded generators get that run's first states."""
         if not self._start:
             return
-        compared = {terms.CODE: self._code.at_start()} if is_strict else {terms.CONDITION: {}}
+        code = _of_outer(self._outer.at_start()) | self._code.at_start()
+        compared = {terms.CODE: code} if is_strict else {terms.CONDITION: {}}
         terms.check_same(self._saved, self._terms | compared, self._datasets, title)
         terms.check_same_records(pins, self._datasets, is_strict=is_strict)
         if is_strict:
             terms.check_same_start(self._start, self._recipe.model, title)
         draws, unseeded = self._terms[terms.GENERATORS], self._terms[terms.UNSEEDED]
         owned_generators.restore(self._found, draws, unseeded, title, is_strict=is_strict)
+
+
+def _of_outer(code: dict[str, str]) -> dict[str, str]:
+    return {path: text for path, text in code.items() if path.startswith("outer_optimizer")}

@@ -11,7 +11,7 @@ from torch import Tensor, nn
 import farpoint as fp
 from farpoint import accounting
 from farpoint.training.generators import drawing_afresh
-from farpoint.training.learner import LOSS, Learner, checked_loss
+from farpoint.training.learner import Learner, checked_loss
 from farpoint.training.privacy import Spending
 from farpoint.training.records import Records
 from farpoint.training.results import as_numbers, named
@@ -38,7 +38,7 @@ class PrivateLearner(Learner):
         return next(each for each in sums if each is not None).reshape(-1)[:1].sum(), means
 
     def _gradients_of(self, record: Batch) -> tuple[Tensor | None, ...]:
-        fp.section(LOSS)
+        self._begin_loss(record)
         loss = checked_loss(self._loss(self.model, _batch_of(record)))
         trainable = [each for each in self.held if each.requires_grad]
         gradients = iter(torch.autograd.grad(loss, trainable, allow_unused=True))

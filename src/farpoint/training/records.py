@@ -266,5 +266,9 @@ def _first(fields: Mapping[str, Tensor], count: int) -> dict[str, Tensor]:
 
 
 def _pin_of(info: Any) -> Pin:
-    pin = Pin(info.import_id, [list(span) for span in info.record_ids], info.appends)
+    spans = [list(span) for span in info.record_ids]
+    if info.owner is not None and info.import_id and not spans:
+        # A researcher's save has no ids, and is only ever replaced whole.
+        spans = [[0, next(iter(info.fields.values())).shape[0]]]
+    pin = Pin(info.import_id, spans, info.appends)
     return pin.with_appends_of(pin)

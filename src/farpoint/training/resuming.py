@@ -51,7 +51,7 @@ class Resumption:
         self.start, self.title = start, title
         self.has_begun = self.is_known = False
         """Whether the script has asked if it is catching up, and so may leave things out."""
-        self._session, self._timeline, self._is_strict = session, timeline, strict
+        self._session, self._timeline, self.is_strict = session, timeline, strict
         self._is_verified, self._runs_blind = bool(start.journal), False
         self._position, self._has_passed_over = 0, False
         self._to_restore: Restored | None = None
@@ -148,7 +148,7 @@ class Resumption:
 
     def check_aside(self, aside: fp.Witness.Aside, what: str, step: int) -> None:
         lacks_writes = _lacks_writes(aside) and not self.is_known
-        if self._is_strict and (aside.differs or lacks_writes):
+        if self.is_strict and (aside.differs or lacks_writes):
             self._refuse(what, step)
 
     def end_inside(self, aside: fp.Witness.Aside, step: int) -> None:
@@ -168,6 +168,15 @@ class Resumption:
             f"which is of step {self.start.step}, {reason}. Fit to that step first, or leave the "
             "call out while `trainer.is_catching_up`"
         )
+
+    def check_stateless(self, look: Look) -> None:
+        if look.changed and self.is_strict:
+            raise fp.SetupError(
+                f"evaluate changed {look.changed} at step {look.step}, and an answer from "
+                f"{self.title} would not call the metric. Use what evaluate gives instead, or "
+                "leave the call out while `trainer.is_catching_up`, or give check_code=False if "
+                "nothing depends on that value"
+            )
 
     def refusal_of(self, what: str, step: int) -> str:
         return (
@@ -215,9 +224,13 @@ class Resumption:
     def _compare(self, digests: dict[str, str]) -> bool:
         timeline, known = self._timeline, self._timeline.known_tensors()
         differs = kept.differs(timeline.witness, known, digests)
-        if differs := differs or timeline.sums.differ(known, timeline.named_tensors, digests):
+        differs = differs or timeline.sums.differ(known, timeline.named_tensors, digests)
+        if differs := differs or kept.given_differ(timeline.witness, timeline.weights(), digests):
             with timeline.changing():
-                self._differs("the value of a tensor at a site that loss reads")
+                self._differs(
+                    "the value of a tensor at a site that loss reads, or that the script put into "
+                    "the model"
+                )
         return differs
 
     def _objects(self) -> dict[str | None, dict[str, Any]]:
@@ -243,7 +256,7 @@ class Resumption:
         return witness.call(restore, past=None)
 
     def _refuse_without(self, name: str) -> None:
-        if self._is_strict:
+        if self.is_strict:
             raise fp.SetupError(
                 f"{self.title} is of an earlier release, and could not hold {name}, which its run "
                 "had changed. If your code only stores that, give check_code=False"
@@ -289,7 +302,7 @@ class Resumption:
                 entry, event = self._take_next()
                 if event:
                     show(event)
-                if isinstance(entry, Failed) and self._is_strict:
+                if isinstance(entry, Failed) and self.is_strict:
                     break
                 if isinstance(entry, Stepped | Told) and entry.is_reported:
                     return event
@@ -382,7 +395,7 @@ class Resumption:
             timeline.regroup(start, datasets, entry)
         except fp.Witness.CutShort:
             if entry.is_whole:
-                self._is_strict = True
+                self.is_strict = True
                 self._differs("the values that optimizer or scheduler reads when it is called")
         if any(entry.made[name].digest != digest for name, digest in digests.items()):
             self._differs("the operations that optimizer or scheduler issues when it is called")
@@ -391,7 +404,7 @@ class Resumption:
 
     def _differs(self, what: str) -> None:
         self._is_verified = False
-        if self._is_strict:
+        if self.is_strict:
             raise fp.SetupError(
                 f"{self.title} is of a run that differs in {what}. To resume it, run the same "
                 "script from its start, with the same reports and edits between fits, and begin "

@@ -273,6 +273,7 @@ class Run:
         if self._saving and self.step != self._saving.step:
             self.save()
         elif self._outlives_sites:
+            self.federation.check_alike(self.timeline.newcomers)
             self.timeline.confirm_now()
         self.federation.generators.put_away()
         self.roster.hang_up()
@@ -396,6 +397,7 @@ class Run:
         assert self._saving
         self._saving.finish()
         timeline, members = self.timeline, self.federation.members
+        self.federation.check_alike(timeline.newcomers)
         snapshot = timeline.confirm_now()
         timeline.restore_point = RestorePoint(snapshot)
         self.timeline.reported.clear()
@@ -411,7 +413,7 @@ class Run:
             MODEL_CHANGED: python_of(members[0].learner.model) != self._given_python,
         }
         parts = {site: own | more[site] for site, own in snapshot.parts.items()}
-        saved = Snapshot(snapshot.step, parts, notes, timeline.journal.encoded())
+        saved = Snapshot(snapshot.step, parts, notes, self.script.journal_so_far().encoded())
         averaged_bytes = sum(each.nbytes for each in members[0].averaged)
         self._saving.begin(saved, averaged_bytes / self._recipe.settings.average_every)
 

@@ -5,10 +5,12 @@ With a checkpoint, the journal keeps what each does with the run's tensors.
 
 from collections.abc import Callable
 
+import msgspec
+
 import farpoint as fp
 from farpoint.training import loops, refusals
 from farpoint.training.events import Event
-from farpoint.training.journal import FitBegan, Stepped, Told
+from farpoint.training.journal import FitBegan, Journal, Stepped, Told
 from farpoint.training.reporting import Reporter
 from farpoint.training.resuming import Resumption
 from farpoint.training.roster import LOSSES
@@ -25,6 +27,8 @@ class Script:
         self._made_at, self._has_fitted = loops.places() if resumption else {}, False
         self._aside: fp.Witness.Aside | None = None
         """That of the report which is running, or of the interval."""
+        self._reported: Stepped | Told | None = None
+        """The entry of the report that is running."""
         self._interval: fp.Witness.Interval | None = None
         self._account: fp.Witness.Account | None = None
         """Of the last interval, until the next fit is in the journal."""
@@ -46,6 +50,29 @@ class Script:
     def beginning_of(self, steps: int) -> FitBegan:
         account, self._account = self._account, None
         return FitBegan(steps, account)
+
+    def journal_so_far(self) -> Journal:
+        """With the turn that is under way, in which a private `evaluate` writes a checkpoint."""
+        journal, aside = self._timeline.journal, self._aside
+        if not (aside and aside.account.events):
+            return journal
+        entries = list(journal.entries)
+        account = msgspec.structs.replace(aside.account, digest=aside.hash.intdigest())
+        if self._reported:
+            at = max(at for at, each in enumerate(entries) if each is self._reported)
+            entries[at] = msgspec.structs.replace(self._reported, of_report=account)
+        elif account.writes:
+            entries.append(FitBegan(self._timeline.step, account))
+        return Journal(entries, journal.looks)
+
+    def edits_so_far(self, resumption: Resumption | None) -> int | None:
+        """A digest of this turn's writes to the run's tensors. None if any will do."""
+        aside = self._aside
+        if resumption and not resumption.is_strict:
+            return None
+        if aside and aside.account.writes:
+            return aside.hash.intdigest()
+        return None if resumption and (resumption.is_known or not resumption.has_begun) else 0
 
     def begin_interval(self, resumption: Resumption | None) -> None:
         """Once a `fit` has ended, unless that had nothing to do."""
@@ -93,14 +120,14 @@ class Script:
     def _tell_aside(self, event: Event, entry: Stepped | Told, aside: fp.Witness.Aside) -> None:
         outer = self._aside
         try:
-            self._aside = aside
+            self._aside, self._reported = aside, entry
             with self._timeline.witness.watching(aside):
                 self.reporter.tell(event)
         except LOSSES:
             aside.account.is_whole = False
             raise
         finally:
-            self._aside = outer
+            self._aside, self._reported = outer, None
             failures = [x.failure.error() for x in aside.account.readings if x and x.failure]
             self.has_read_a_stop = any(map(refusals.is_stop, failures))
             if not aside.is_dry and (aside.account.events or not aside.account.is_whole):

@@ -133,8 +133,23 @@ def _load_keeping_groups(optimizer: Optimizer, saved: dict[str, Any]) -> None:
     optimizer.load_state_dict(saved)
     for each, groups in earlier:
         for group, loaded in zip(groups, each.param_groups, strict=True):
-            group.update(loaded)
+            update_group(group, loaded)
         each.param_groups = groups
+
+
+@torch.no_grad()
+def update_group(group: dict[str, Any], values: Mapping[str, Any]) -> None:
+    """A setting that is a tensor stays the same object, since the script may write to it."""
+    for key, value in values.items():
+        own = group.get(key)
+        if _is_a_local_number(own) and _is_a_local_number(value):
+            group[key].copy_(value)
+        else:
+            group[key] = value
+
+
+def _is_a_local_number(value: Any) -> bool:
+    return isinstance(value, Tensor) and value.is_cpu and value.numel() == 1
 
 
 def _with_wrapped(optimizer: Optimizer) -> list[Optimizer]:

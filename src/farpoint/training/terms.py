@@ -28,6 +28,7 @@ _PINS = "pins"
 CODE, CONDITION = "code", "what where computes"
 _INITIAL, GENERATORS = "initial values", "initial states of generators"
 UNSEEDED = "generators that were unseeded"
+_MARKS = "like fields are marked"
 _SEED = "seed of the initial values"
 _DRAWN = "laws of the unseeded initial values"
 _BY_COUNT = ("records", "batch sizes")
@@ -47,7 +48,7 @@ def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> T
     tensors = (*model.named_parameters(), *model.named_buffers())
     # Copying a function's object could fail, and `_optimization` describes this one.
     terms = dataclasses.asdict(dataclasses.replace(recipe.settings, outer_optimizer=None))
-    terms["keep_local"] = list(recipe.settings.keep_local)
+    terms["keep_local"], terms[_MARKS] = list(recipe.settings.keep_local), recipe.marks_fields
     terms["model"] = [f"{name} {t.dtype} {list(t.shape)} {t.requires_grad}" for name, t in tensors]
     terms |= _optimization(recipe)
     asked = recipe.settings.batch_size
@@ -67,6 +68,11 @@ def terms_of(recipe: Recipe, datasets: Mapping[str, Records], saved: Terms) -> T
     # None stands for a run that began in a release which did not look.
     terms[_DRAWN] = saved.get(_DRAWN) if _INITIAL in saved else unseeded.laws_of(dict(tensors))
     return terms
+
+
+def marks_fields(saved: Terms) -> bool:
+    """A run that release 0.3.0 or an earlier one began must issue what it issued then."""
+    return bool(saved.get(_MARKS, not saved))
 
 
 def pins_in(saved: Terms, selections: Mapping[str, Selection]) -> dict[str, Pin]:

@@ -20,7 +20,8 @@ import farpoint as fp
 from farpoint.training import kept, named
 from farpoint.training.federation import Federation, parts_for, sites_not_finite_in
 from farpoint.training.issued import Issued
-from farpoint.training.journal import Adjusted, Entry, Journal, Probed, Regrouped, Stepped
+from farpoint.training.journal import Adjusted, Compared, Entry, Journal, Probed, Regrouped, Stepped
+from farpoint.training.kept_local import named_tensors
 from farpoint.training.learner import LOSS, Recipe
 from farpoint.training.member import Member
 from farpoint.training.records import Records
@@ -64,6 +65,8 @@ class Timeline:
         self.reported: dict[int, dict[str, Frozen]] = {}
         """The settings, as each report since the restore point left them."""
         self.members: dict[str, Member] = {}
+        self.newcomers: set[str] = set()
+        """The sites that have joined since the first step."""
         self.names: list[str] = []
         """The sites that it was last to go on with, even if that failed."""
         self.finite_step = self.steps_issued = 0
@@ -101,6 +104,15 @@ class Timeline:
 
     def known_tensors(self) -> list[Tensor]:
         return [each for member in self.members.values() for each in member.tensors()]
+
+    def weights(self) -> dict[str, Tensor]:
+        """The members' parameters and buffers, by site and name."""
+        return {
+            f"{site}/{name}": each
+            for site, member in self.members.items()
+            for name, each in named_tensors(member.learner.model)
+            if fp.Witness.is_at_a_site(each)
+        }
 
     def roots(self) -> dict[str, Any]:
         """What leads to the variables that steps use."""
@@ -162,6 +174,8 @@ class Timeline:
         last = self.journal.entries[-1] if self._is_saved else None
         if last and (not isinstance(last, Stepped) or last.is_reported):
             entry.moments = self.federation.moments_digest()
+            if given := kept.of_given(self.witness, self.weights()):
+                self.note(Compared(given))
         calls = self.witness.calls
         with self.changing():
             try:
@@ -347,6 +361,7 @@ class Timeline:
             parts = parts_for(site.name, start, list(entry.cohorts))
             member.load(parts, self.witness, settings=True)
             member.load_flags(parts)
+            self.newcomers |= {site.name} if like and start.step else set()
         self.members[site.name] = member
         if like and not is_dry:
             kept.copy_over(self.witness, self.known_tensors(), like.site.device, site.device)

@@ -34,6 +34,7 @@ from farpoint.training.journal import Look
 from farpoint.training.kept_local import Choice, named_tensors, names_kept
 from farpoint.training.learner import Recipe
 from farpoint.training.link_watch import LinkBound, LinkWatch
+from farpoint.training.metric_state import MetricState
 from farpoint.training.opening import Opening
 from farpoint.training.owned_generators import Draws
 from farpoint.training.privacy import Spending
@@ -184,7 +185,6 @@ class Trainer(Generic[M]):
         held_functions.check_not_read(model, loss)
         template = first_copy_on(model, _CPU)
         template = template if template.training else template.train()
-        self._recipe = Recipe(template, loss, optimizer, scheduler, settings)
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
         start = keeper.read() if keeper else None
         if start and lineage.is_blank(start.step, start.notes):
@@ -193,6 +193,8 @@ class Trainer(Generic[M]):
             part_as_in(start.parts, template)
         spent = start.notes.get("spending") if start else None
         saved = start.notes["terms"] if start else {}
+        marks_fields = keeper is not None and terms.marks_fields(saved)
+        self._recipe = Recipe(template, loss, optimizer, scheduler, settings, marks_fields)
         pins = terms.pins_in(saved, selections)
         datasets = self._open(selections, pins)
         outlives_sites = on_site_loss == "continue"
@@ -370,10 +372,12 @@ class Trainer(Generic[M]):
                 self._run.roster.settle((fp.FarpointError,))
                 raise
 
+        state = MetricState(functions) if code and not is_paid else None
         answers = self._run.looking(measure)
         if code and not self._run.resumption:
             look.code, look.result = looks.code_of(code), looks.encoded_numbers(answers)
-            look.draws = draws.made()
+            look.draws, look.changed = draws.made(), state.changed() if state else None
+            look.edits = self._run.script.edits_so_far(None)
             self._looks.keep(look)
             if is_paid:
                 # So that a script which is run again does not pay again.
@@ -423,7 +427,11 @@ class Trainer(Generic[M]):
 
     def _look(self, call: str, code: dict[str, str]) -> Look:
         is_first = self._saving and not self._has_fitted and not self._step
-        return Look(self._step, call, code, looks.calling_line() if is_first else "")
+        look = Look(self._step, call, code, looks.calling_line() if is_first else "")
+        if self._saving:
+            look.edits = self._run.script.edits_so_far(self._run.resumption)
+            look.place = looks.calling_place()
+        return look
 
     def _recalled(self, look: Look, draws: Draws, *, is_paid: bool) -> bytes | None:
         """What the checkpoint's run was given. None if the sites are to be asked."""
@@ -433,6 +441,7 @@ class Trainer(Generic[M]):
             first = Look(0, look.call, look.code, looks.calling_line())
             if resumption and (saved := self._looks.recall(first, draws, again=False)):
                 if result := self._looks.result_of(saved):
+                    resumption.check_stateless(saved)
                     draws.repeat(saved.draws)
                     return result
                 raise resumption.lack_of(first, is_known=True)
@@ -441,7 +450,10 @@ class Trainer(Generic[M]):
             draws.repeat(saved.draws if saved and saved.result else {})
             return saved.result if saved else None
         saved = self._looks.recall(look, draws, again=not is_paid)
+        if saved and saved.changed and resumption.is_at_end:
+            return None
         if saved and (result := self._looks.result_of(saved)):
+            resumption.check_stateless(saved)
             draws.repeat(saved.draws)
             return result
         if resumption.is_at_end:

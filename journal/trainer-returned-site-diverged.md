@@ -1,0 +1,13 @@
+# A returned site trained other weights
+
+A tester of the clients found it, with `returned_site_diverges`. A newcomer's optimizer loads only a `state_dict`, so a count in an attribute or a
+hook began again. Means of gradients never bring weights together, and `model()` gave the first site's. Loading also replaced a learning rate that
+was the script's tensor with a copy.
+
+**Fix.** Such a rate is written in place. Once a site has joined, the weights' digests are compared before each checkpoint and at the end of each `fit`,
+and a newcomer that alone differs is an error. Copying the optimizer's Python was not tried, since setting Python back has given wrong results before.
+
+**Costs.** A pass over the weights and a round trip at those times. With two sites, an optimizer that adds noise of its own is refused after a return. With
+plain means of weights, nothing parts for good, so the state only starts afresh, as the manual says.
+
+Tests: the last two of `test_site_loss.py`.
