@@ -273,7 +273,9 @@ def test_a_saved_dataset_trains_until_it_is_replaced(session, saved):
         for steps in (3, 7):
             (trainer := saved(dataset="trainer-own")).fit(steps)
         assert_same(trainer, OneMachine(sites=[SITE]).fit(7))
-        site.save("trainer-own", {name: each.flip(0) for name, each in fields.items()})
+        site.save(
+            "trainer-own", {name: each.flip(0) for name, each in fields.items()}, overwrite=True
+        )
         with pytest.raises(fp.SetupError, match="imported again"):
             saved(dataset="trainer-own")
     finally:
