@@ -16,7 +16,13 @@ the restore were then copied back, and the import or a save served that record.
 
 **Not chosen.** Holding every save against all withdrawn ids. A label on two datasets mixes their ids, so sound saves would be erased.
 
-**Open.** Earlier releases noted no times. Against their withdrawals, a returning save is only checked by id, if it rests on one dataset and is not
+**Regressions,** which a tester of the store found and which were in no release. In `refused_import_kills_saves`, the saves of an import that
+waited for the steward were erased as those of a replaced one. They now wait with it, unserved. In `found_save_over_erased`, a repeated withdrawal
+made a save's ids look given out again. Only an append does that now.
+
+**Open.** A found save on two datasets is erased if it holds an id of the one that was withdrawn from the other, and one from 9045a69 that
+counts a withdrawal is erased whole, even if the steward repeated exactly the withdrawals that the restore undid.
+Earlier releases noted no times. Against their withdrawals, a returning save is only checked by id, if it rests on one dataset and is not
 from 9045a69, and a returning overwrite is believed.
 
 **Tests.** `tests/steward/test_other_histories.py`, which follows each cure that an error names.

@@ -199,11 +199,38 @@ def test_such_a_save_stays_if_it_holds_none(tmp_path):
     assert torch.equal(open_cohort(config), LONG[[0, 1, 2, 4, 5, 6, 7, 8]])
 
 
-def test_it_stays_if_it_comes_back_with_its_import(tmp_path):
-    config, left, _ = cohort_from_before_a_restore(tmp_path, ["append", 2039], slice(2000, 2008))
+@pytest.mark.parametrize("repeated", [[], [3]], ids=str)
+def test_it_stays_if_it_comes_back_with_its_import(tmp_path, repeated):
+    config, left, _ = cohort_from_before_a_restore(tmp_path, [3, "append"], slice(1999, 2007))
+    change(start(config), repeated, None)
     copy_back(left, config.stores[:1])
     start(config).withdraw("chest", [2020])
     assert torch.equal(open_cohort(config), MORE[:8])
+
+
+@pytest.mark.parametrize("cure", ["remove", "claim"])
+def test_it_waits_unserved_with_an_import_that_waits_for_the_steward(tmp_path, cure):
+    def work(site):
+        site.add_dataset("chest", {"x": LONG}, overwrite=True)
+        save(site, "cohort", slice(8))
+
+    start(config := site_in(tmp_path, values=LONG[100:])).grant("chest", "ada", "aggregates")
+    left = go_back(config, work)
+    start(config).withdraw("chest", [35])
+    copy_back(left, config.stores[:1])
+    with pytest.raises(ObjectLost, match="withdrawn"):
+        open_cohort(config)
+    with pytest.raises(ObjectLost) as refusal:
+        chest(config)
+    if cure == "claim":
+        Embedded.claim(config, config.stores[0])
+        start(config).grant("chest", "ada", "aggregates")
+        assert torch.equal(open_cohort(config), LONG[:8])
+    else:
+        remove_the_named(refusal, config.stores)
+        with pytest.raises(ObjectLost, match="withdrawn"):
+            open_cohort(config)
+        assert not files_holding(tmp_path, LONG[0])
 
 
 def fail_after_the_first_mark(monkeypatch, write):

@@ -111,7 +111,7 @@ class Acts:
         # Imported late, since labels need PyTorch.
         from farpoint.site.policy.withdrawals import Withdrawals
 
-        withdrawals = Withdrawals(self._store())
+        withdrawals = Withdrawals(self._store(), erases=True)
 
         def erase(save: "Description") -> None:
             if save.is_lost and self._store().has_data(save.name):

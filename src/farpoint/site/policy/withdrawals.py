@@ -27,7 +27,9 @@ def lost(what: str) -> ObjectLost:
 class Withdrawals:
     """Answers for one moment: it reads each dataset's entry in the catalogue once."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, *, erases: bool = False) -> None:
+        """One that `erases` spares what rests on an import that the steward may yet claim."""
+        self._waiting = store.waiting_versions if erases else lambda _: set()
         self._entry, self._as_at = functools.cache(store.entry), functools.cache(store.as_at)
         self._gone: dict[Source, frozenset[int] | None] = {}
 
@@ -95,7 +97,7 @@ class Withdrawals:
         if (entry := self._entry(source.dataset)) is None:
             return frozenset()
         if entry.version != source.version:
-            return None
+            return frozenset() if source.version in self._waiting(source.dataset) else None
         records = entry.records
         since = records.ids_withdrawn_since if source.by_id else records.rows_withdrawn_since
         return frozenset(since(source.withdrawals))

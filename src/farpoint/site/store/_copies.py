@@ -49,13 +49,13 @@ from farpoint.site.store._entries import (
     Attempt,
     Entry,
     all_entries,
+    as_at,
     attempts_at,
     is_superseded,
     keys_with_attempts,
     make_room_for,
     read_entry,
     set_superseded,
-    step_after,
     write_attempt,
     write_entry,
 )
@@ -222,6 +222,10 @@ class Copies(Files):
             if entry := _migration.entry_at(self.folders, self.key, generation):
                 return entry.as_lost()
         return None
+
+    def versions_ahead(self) -> set[str]:
+        found = (each for at in self._generations_ahead() for each in self._manifests_at(at))
+        return {each.description.version for each in found}
 
     def note_lost(self) -> None:
         """Needs the manifest lock."""
@@ -426,7 +430,8 @@ class Copies(Files):
                     "must copy that folder to a safe place, remove that file from every store, and "
                     "restart the site"
                 )
-        elif step := step_after(self._catalogue, entry, manifest.generation):
+        else:
+            step = as_at(self._catalogue, entry, manifest.generation)
             is_claimed = self._is_own(replace(manifest, signature=""))
             if step.withdrawals < len(entry.records.withdrawals) and not is_claimed:
                 raise ObjectLost(

@@ -54,10 +54,11 @@ class Step(msgspec.Struct, frozen=True):
 
     added: int
     withdrawals: int
+    is_append: bool = False
 
     @classmethod
-    def of(cls, entry: Entry) -> "Step":
-        return cls(entry.records.added, len(entry.records.withdrawals))
+    def of(cls, entry: Entry, is_append: bool = False) -> "Step":
+        return cls(entry.records.added, len(entry.records.withdrawals), is_append)
 
 
 _decode = msgspec.msgpack.Decoder(Entry).decode
@@ -76,7 +77,7 @@ def write_entry(
     def change(transaction: Transaction) -> None:
         old = read_entry(transaction, key) if is_new and entry.version else None
         if old and old.version == entry.version:
-            step = msgspec.msgpack.encode(Step.of(old))
+            step = msgspec.msgpack.encode(Step.of(old, entry.records.added > old.records.added))
             transaction.put(f"{_STEPS}{old.version}/{time.time_ns():020}", step)
         transaction.put(_PREFIX + key, msgspec.msgpack.encode(entry))
         for each in attempts_at(transaction, key):
@@ -86,11 +87,13 @@ def write_entry(
     catalogue.update(change, urgent=urgent)
 
 
-def step_after(view: View, entry: Entry, generation: int) -> Step | None:
-    """That import's first since the time of that generation. Earlier releases noted none."""
+def as_at(view: View, entry: Entry, generation: int) -> Step:
+    """That import without the ids and withdrawals that the site has made since that generation's
+    time. Earlier releases noted none."""
     found = view.scan(f"{_STEPS}{entry.version}/").items()
     later = (encoded for key, encoded in found if int(key[-20:]) > generation)
-    return next((msgspec.msgpack.decode(each, type=Step) for each in later), None)
+    steps = [*(msgspec.msgpack.decode(each, type=Step) for each in later), Step.of(entry, True)]
+    return Step(next(each.added for each in steps if each.is_append), steps[0].withdrawals)
 
 
 def keys_with_attempts(view: View) -> set[str]:

@@ -20,7 +20,7 @@ from farpoint.site.store._blocks import place_fields
 from farpoint.site.store._cache import Cache
 from farpoint.site.store._changes import Changes
 from farpoint.site.store._copies import Copies, Disks, key_of
-from farpoint.site.store._entries import Entry, Step, step_after
+from farpoint.site.store._entries import Entry, Step, as_at
 from farpoint.site.store._erasure import require_erased
 from farpoint.site.store._folder import Folder, Incoming, dated_segment
 from farpoint.site.store._index import Index
@@ -272,7 +272,7 @@ class Store:
 
     def as_at(self, entry: Entry, generation: int) -> Step:
         """The most that this import can have had at the time of another dataset's generation."""
-        return step_after(self._disks.catalogue, entry, generation) or Step.of(entry)
+        return as_at(self._disks.catalogue, entry, generation)
 
     def has_data(self, name: str) -> bool:
         """Whether any folder holds bytes of a dataset. One that is lost may have left none."""
@@ -403,6 +403,11 @@ class Store:
         """As a lost dataset, one that may be the site's own and waits for the steward's claim."""
         with _disk_errors("look up", name):
             return self._copies(name).unbelieved()
+
+    def waiting_versions(self, name: str) -> set[str]:
+        """Those that a store has beyond the catalogue, and that the steward may yet claim."""
+        with _disk_errors("look up", name):
+            return self._copies(name).versions_ahead()
 
     def require_all_known(self) -> None:
         """For an erasure, which cannot look into a dataset that the site does not believe."""
