@@ -18,7 +18,8 @@ the restore were then copied back, and the import or a save served that record.
 
 **Regressions,** which a tester of the store found and which were in no release. In `refused_import_kills_saves`, the saves of an import that
 waited for the steward were erased as those of a replaced one. They now wait with it, unserved. In `found_save_over_erased`, a repeated withdrawal
-made a save's ids look given out again. Only an append does that now.
+made a save's ids look given out again. Only an append does that now. The first script also showed that a site's first start vouched
+for the waiting import. Only a claim does that now.
 
 **Open.** A found save on two datasets is erased if it holds an id of the one that was withdrawn from the other, and one from 9045a69 that
 counts a withdrawal is erased whole, even if the steward repeated exactly the withdrawals that the restore undid.

@@ -13,8 +13,10 @@ from msgspec.structs import replace
 
 from farpoint.errors import AccessDenied, ObjectLost, OperationFailed
 from farpoint.site.catalogue import Embedded
+from farpoint.site.folders import Folders
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.recovery import recover_records
+from farpoint.site.policy.steward import Steward
 from farpoint.site.store import _copies
 from farpoint.site.store._files import Files
 from farpoint.site.store._folder import Incoming
@@ -135,6 +137,16 @@ def test_an_import_from_before_a_restore_undoes_no_later_withdrawal(tmp_path, cu
     else:
         Embedded.claim(config, config.stores[0])
         assert torch.equal(chest(config), OURS[2:])
+
+
+def test_a_sites_first_start_does_not_vouch_for_such_an_import(tmp_path):
+    Folders(config := config_in(tmp_path)).create()
+    Steward(config).add_dataset("chest", {"x": OURS})
+    left = go_back(config, lambda site: site.add_dataset("chest", {"x": OURS}, overwrite=True))
+    Steward(config).withdraw("chest", [15])
+    copy_back(left, config.stores)
+    with pytest.raises(ObjectLost, match="withdrawn"):
+        chest(config)
 
 
 def test_an_append_from_before_a_restore_replaces_no_confirmed_one(tmp_path, monkeypatch):

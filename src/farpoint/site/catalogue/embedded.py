@@ -114,10 +114,13 @@ class Embedded:
     def vouches_for(self, change: bytes, signature: str, attests: Callable[[], bool]) -> bool:
         if not self._site or signature == self.signature or self.get(_SIGNATURES + signature):
             return True
-        if self._site.has_claimed(change):
+        if self.is_claimed(change):
             return True
         unsigned = self.get(_UNSIGNED)
         return not signature and (attests() if unsigned is None else change in unsigned)
+
+    def is_claimed(self, change: bytes) -> bool:
+        return not self._site or self._site.has_claimed(change)
 
     def went_on_without(self, change: bytes) -> bool:
         if not self._site or self._site.has_claimed(change):

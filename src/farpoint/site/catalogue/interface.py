@@ -110,6 +110,9 @@ class Catalogue(View, Protocol):
     def vouches_for(self, change: bytes, signature: str, attests: Callable[[], bool]) -> bool:
         """Whether a change that a store has, and this does not, is the site's own."""
 
+    def is_claimed(self, change: bytes) -> bool:
+        """Whether the steward has claimed a store while it held that change."""
+
     def went_on_without(self, change: bytes) -> bool:
         """Whether a store brought that change back after an absence, and nobody has claimed it."""
 

@@ -432,7 +432,7 @@ class Copies(Files):
                 )
         else:
             step = as_at(self._catalogue, entry, manifest.generation)
-            is_claimed = self._is_own(replace(manifest, signature=""))
+            is_claimed = self._catalogue.is_claimed(change_name(self.key, manifest.generation))
             if step.withdrawals < len(entry.records.withdrawals) and not is_claimed:
                 raise ObjectLost(
                     f"a store holds an import of this name from before a restore, as {files}, and "
