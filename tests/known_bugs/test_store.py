@@ -9,7 +9,7 @@ import torch
 from farpoint.errors import ObjectLost
 from farpoint.site import locks
 from farpoint.site.store import _entries, _store
-from tests.steward.helpers import steward_in
+from tests.steward.helpers import back_up, restore, steward_in
 from tests.steward.test_folders import OURS, released_site, site_in, start
 from tests.steward.test_other_histories import chest, copy_back, go_back
 from tests.steward.test_returning_disks import bring_data_without_its_manifest
@@ -56,3 +56,17 @@ def test_an_import_from_before_a_restore_undoes_no_earlier_releases_withdrawal(
     copy_back(left, config.stores)
     with contextlib.suppress(ObjectLost):
         assert torch.equal(chest(config), OURS[:15])
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, reason="a revocation that one folder confirmed looks the same")
+def test_a_backup_with_a_commit_that_was_never_confirmed_catches_up(tmp_path):
+    config = site_in(tmp_path)
+    back_up(config.stores, "before")
+    start(config).catalogue.update(lambda transaction: transaction.put("unconfirmed", b""))
+    restore(config.stores, ["before"] * 2)
+    back_up([config.state], "killed")
+    restore([config.state], ["empty"])
+    start(config)
+    restore([config.state], ["killed"])
+    start(config)
