@@ -10,4 +10,6 @@ and a newcomer that alone differs is an error. Copying the optimizer's Python wa
 **Costs.** A pass over the weights and a round trip at those times. With two sites, an optimizer that adds noise of its own is refused after a return. With
 plain means of weights, nothing parts for good, so the state only starts afresh, as the manual says.
 
-Tests: the last two of `test_site_loss.py`.
+Tests: `test_a_returned_site_whose_optimizer_lacks_state_is_an_error` and `test_a_rate_that_is_a_tensor_stays_the_script_s`.
+
+**Open.** The same tester saw that a lost site which rejoins when a script resumes gets no `SiteReturned`. The weights are right. No fix was tried, and it has an expected failure.

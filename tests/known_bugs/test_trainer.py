@@ -13,6 +13,7 @@ from tests.training.conftest import as_a_new_process, make_trainer
 from tests.training.test_going_back import keeping
 from tests.training.test_resuming import Crash, outcome
 from tests.training.test_scripts import from_its_step, rate, weight_of
+from tests.training.test_site_loss import trainer_on
 
 __all__ = ["make_trainer"]
 pytestmark = pytest.mark.timeout(120)
@@ -175,3 +176,20 @@ def test_unseeded_orthogonal_or_truncated_weights_resume(make_trainer, tmp_path,
         draw((model := torch.nn.Linear(12, 2)).weight)
         (trainer := make_trainer(model, checkpoint=tmp_path / "run")).fit(2 * number)
     assert trainer.step == 4
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="resuming takes all sites in silence")
+def test_a_lost_site_that_rejoins_on_resuming_is_reported(make_cluster, tmp_path):
+    def script(steps, lost=None):
+        with contextlib.closing(cluster.connect()) as session:
+            trainer = trainer_on(session, on_site_loss="continue", checkpoint=tmp_path / "run")
+            trainer.fit(2)
+            if lost:
+                cluster.kill(lost)
+            trainer.fit(steps)
+            return [type(each) for each in trainer.events]
+
+    one_machine.add_wards(cluster := make_cluster(sites=2, rtt_ms=0))
+    script(4, "site-01")
+    cluster.restart("site-01")
+    assert script(6) == [fp.SiteLost, fp.SiteReturned]

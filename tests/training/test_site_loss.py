@@ -7,7 +7,7 @@ import pytest
 import torch
 
 import farpoint as fp
-from farpoint.training import run, saving, snapshots
+from farpoint.training import checkpoints, run, saving, snapshots
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, cosine
 from tests.training.test_trainer import modes
@@ -321,3 +321,21 @@ def test_a_rate_that_is_a_tensor_stays_the_script_s(sites):
         assert all(each.param_groups[0]["lr"] is rate for each in made)
         rate.fill_(0.01)
         trainer.fit(trainer.step + 2)
+
+
+def test_a_site_that_is_lost_while_its_part_is_opened_has_not_lost_it(sites, monkeypatch):
+    def listing(keeper, site, saves=checkpoints.AtSites._saves):
+        found = saves(keeper, site)
+        sites.restart(site)
+        return found
+
+    given = {"sites": ["site-01"], "checkpoint": "opened", "checkpoint_at": "sites"}
+    with sites.connect() as session:
+        trainer_on(session, **given).fit(2)
+    with contextlib.closing(sites.connect()) as session, monkeypatch.context() as patch:
+        patch.setattr(checkpoints.AtSites, "_saves", listing)
+        with pytest.raises(LOSSES) as caught:
+            trainer_on(session, **given)
+    assert "has lost its part" not in str(caught.value)
+    with sites.connect() as session:
+        assert trainer_on(session, **given).step == 2

@@ -169,6 +169,8 @@ class AtSites:
             fields = self._sites[site].dataset(save)
             return index_of(fields, self.title), fields
         except fp.ObjectLost as loss:
+            # Raises if it is the session that is lost, which says nothing about the part.
+            self._sites[site].datasets()
             raise fp.ObjectLost(
                 f"{site} has lost its part {save!r} of {self.title}: ask its steward to restore "
                 f"it, leave the site out of `sites`, or give another name to start afresh ({loss})"
