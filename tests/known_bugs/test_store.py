@@ -8,10 +8,13 @@ import torch
 
 from farpoint.errors import ObjectLost
 from farpoint.site import locks
+from farpoint.site.policy.gate import Gate
+from farpoint.site.policy.labels import Label, encoding
+from farpoint.site.policy.labels.label import interned
 from farpoint.site.store import _entries, _store
 from tests.steward.helpers import back_up, restore, steward_in
 from tests.steward.test_folders import OURS, released_site, site_in, start
-from tests.steward.test_other_histories import chest, copy_back, go_back
+from tests.steward.test_other_histories import chest, copy_back, go_back, open_cohort
 from tests.steward.test_returning_disks import bring_data_without_its_manifest
 from tests.steward.test_stopped_holders import frozen_in, in_a_process
 
@@ -70,3 +73,25 @@ def test_a_backup_with_a_commit_that_was_never_confirmed_catches_up(tmp_path):
     start(config)
     restore([config.state], ["killed"])
     start(config)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=ObjectLost, reason="its label mixes the datasets' ids")
+def test_a_save_on_two_datasets_outlasts_a_restore_and_a_repeated_withdrawal(tmp_path):
+    def work(site):
+        site.withdraw("chest", [3])
+        gate = Gate("north", "ada", "s", site.grants, site.budgets, site.audit, site.store)
+        ours, knee = (gate.open(name)[1]["x"] for name in ("chest", "knee"))
+        form = knee.form.but(sources=ours.sources | knee.sources, datasets=frozenset(names))
+        labels = encoding.encode({"x": Label(interned(form), knee.rows)})
+        site.store.save("cohort", {"x": -OURS}, owner="ada", provenance=labels)
+        open_cohort(config)
+
+    site, names = start(config := site_in(tmp_path)), ("chest", "knee")
+    site.add_dataset("knee", {"x": -OURS})
+    for name in names:
+        site.grant(name, "ada", "aggregates")
+    left = go_back(config, work)
+    start(config).withdraw("chest", [3])
+    copy_back(left, config.stores)
+    assert torch.equal(open_cohort(config), -OURS)
