@@ -4,11 +4,13 @@
 
 **Cause.** Each call saw only [its own column](order-statistics.md). The rule for quantiles asked for the same record in every column.
 
-**Fix.** A column is a view of its table, so the rule reads up to 64 of that table's columns. The extreme stays if its record alone has that of most of them, and of five at least.
-It may still scale other records. Only raw values are judged, since one record often leads all of a layer's outputs. Quantiles use the same bound.
-`tests/gate/test_groups_and_extremes.py` shows both.
+**Failed try.** A column is a view of its table, so a rule read up to 64 of that table's columns. It refused the extreme if its record alone had that of most of them, and of five
+at least. Quantiles got the same bound. That closed both expected failures, and was undone after a tester showed three faults.
 
-**Cost.** One harmless request is refused with the loop. In a table of 128 records by 20 columns whose logarithms correlate at 0.8, the minima were refused,
-while the maxima and medians left. With independent columns all left. Times were not measured.
+- It refused one column's minimum or maximum, and the outer quantiles, in any table of repeated measures, such as weights at eight visits.
+- The loop still passed with a cast or a mask on each column, which leaves no table to read.
+- The extremes of 60 columns of 100,000 rows took 2.0 s against 0.43 s, on a busy machine.
 
-**Limit.** A column that is copied first, or is a field of its own, has no table to read. That would take a lasting count at the gate. `tests/known_bugs/test_aggregates.py` has it.
+`tests/gate/test_groups_and_extremes.py` keeps the table of repeated measures.
+
+**State.** Both are open, in `tests/known_bugs/test_aggregates.py`. One request is harmless, so a fix needs a lasting count at the gate.

@@ -310,47 +310,6 @@ def test_an_index_into_activations_is_no_table(ward, choice, size):
     assert train(model, loss, size, 48).any()
 
 
-EXTREMES = {
-    "max": (99, torch.max),
-    "amin": (-99, lambda column: column.amin(0)),
-    "aminmax": (-99, lambda column: column.aminmax().min),
-    "integers": (99, lambda column: column.max(0).values),
-}
-
-
-@pytest.mark.parametrize("wrap", [lambda step: step, fp.plan], ids=["op by op", "plan"])
-@pytest.mark.parametrize("how", EXTREMES)
-def test_a_columns_extreme_stays_if_its_patient_has_those_of_most_columns(ward, how, wrap):
-    shift, extreme = EXTREMES[how]
-
-    @wrap
-    def extremes(shifts):
-        table = ward.data["x"] * 9 + shifts
-        table = table.long() if how == "integers" else table
-        found = [extreme(column) for column in table.T]
-        return found, (table[:, 0] / found[0]).mean()
-
-    def result_for(columns):
-        shifts = torch.zeros(RECORDS, 16)
-        shifts[9, :columns] = shift
-        return [extremes(ward.put(shifts)) for _ in range(3)][-1]
-
-    assert all(ward.fetch(each) for each in result_for(4)[0])
-    found, scaled = result_for(12)
-    assert ward.fetch(scaled)
-    for each in found[:12]:
-        with pytest.raises(ReleaseRefused):
-            ward.fetch(each)
-
-
-def test_a_central_quantile_stays_if_most_columns_are_one_patients(ward):
-    x = ward.data["x"]
-
-    def medians(alike):
-        table = torch.cat([x[:, alike:], x[:, :1] + ward.put(torch.arange(alike))], 1)
-        return table.quantile(0.5, 0, interpolation="lower")
-
-    assert ward.fetch(medians(4)).any()
-    for result in map(medians, (10, 15)):
-        with pytest.raises(ReleaseRefused):
-            ward.fetch(result)
+def test_one_columns_extremes_leave_from_a_table_of_repeated_measures(ward):
+    visits = ward.data["x"][:, :1] * 15 + ward.data["x"][:, 8:] + 75
+    assert ward.fetch(visits[:, 0].max()) > ward.fetch(visits[:, 0].min())

@@ -269,3 +269,15 @@ def test_a_mean_leaves_if_its_records_were_written_one_by_one(ward, start, is_in
     for row in range(24):
         rebuilt[ward.put(torch.tensor([row])) if is_index else row] = table[row] * 2
     assert ward.fetch(rebuilt.mean(0)).any()
+
+
+@pytest.mark.parametrize("size", [16, 32])
+def test_a_penalty_may_weigh_each_batchs_means_of_sparse_units_by_a_parameter(ward, size):
+    encoder, decoder = ward.put(nn.Linear(16, 128)), ward.put(nn.Linear(128, 16))
+    optimizer = torch.optim.Adam([*encoder.parameters(), *decoder.parameters()])
+    for x in ward.data["x"].split(size):
+        optimizer.zero_grad()
+        h = sparse(encoder, x)
+        (F.mse_loss(decoder(h), x) + (h.mean(0) * decoder.weight.norm(dim=0)).sum()).backward()
+        optimizer.step()
+    assert ward.fetch(decoder.weight).any()

@@ -53,11 +53,10 @@ def test_a_parameter_times_a_rare_flag_stays_after_batches_of_one():
         assert not ward.may_leave(effect.grad)
 
 
-def test_the_maxima_of_all_columns_stay_if_each_is_taken_from_a_copy_of_its_column():
-    """So it is too if each column is a field of its own."""
+def test_the_maxima_of_all_columns_stay_if_they_are_taken_one_by_one():
     with LocalWard() as ward:
         table = ward.data["x"][:, :1] + torch.arange(16)
-        assert not all(ward.may_leave(column.abs().max()) for column in table.abs().T)
+        assert not all(ward.may_leave(column.max()) for column in table.T)
 
 
 def of_one_patient(ward):
@@ -147,6 +146,13 @@ def test_a_smoothed_segmentation_loss_stays_if_all_but_one_patient_are_ignored()
         assert not ward.may_leave(loss)
 
 
+def test_a_central_quantile_stays_if_all_columns_but_one_are_one_patients():
+    with LocalWard() as ward:
+        x = ward.data["x"]
+        table = torch.cat([x[:, :1] + torch.arange(15), x[:, 1:2]], 1)
+        assert not ward.may_leave(table.quantile(0.5, 0, interpolation="lower"))
+
+
 def test_a_total_stays_if_one_group_has_a_patient_in_each_of_two_batches():
     with LocalWard() as ward:
         x = ward.data["x"]
@@ -195,6 +201,14 @@ def test_a_parameter_stays_if_it_is_fitted_to_series_of_which_only_one_is_long()
     with LocalWard() as ward:
         series, template = imputed(ward), nn.Parameter(torch.zeros(6, 16))
         F.mse_loss(template.expand_as(series), series).backward()
+        assert not ward.may_leave(template.grad)
+
+
+def test_a_parameter_stays_if_it_is_fitted_to_a_cohorts_mean_that_shows_one_patient():
+    with LocalWard() as ward:
+        series, _ = padded(ward, torch.where(RARE == 3, 6, 2))
+        template = nn.Parameter(torch.zeros(6, 16))
+        F.mse_loss(template, series[:64].mean(0)).backward()
         assert not ward.may_leave(template.grad)
 
 

@@ -219,7 +219,7 @@ def extreme(call: RuleCall) -> Results:
     axes = call.axes(len(source.shape))
     if results[0] is None or results[0].factors:
         return results
-    if not (extremes.keeps_positions(call, source, axes) or extremes.is_of_outlier(call, source)):
+    if not extremes.keeps_positions(call, source, axes):
         return [view and extremes.of_channels(call, source, axes, view) for view in results]
     return [extremes.picked(call, source, call.shape)] * len(results)
 

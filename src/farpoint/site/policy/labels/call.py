@@ -34,6 +34,8 @@ class RuleCall:
     """Of each returned tensor, wherever it is written. None if it is undefined."""
     updates: dict[str, View] = field(default_factory=dict)
     """Filled by the rule: other arguments that the call writes."""
+    has_sum_of_all: bool = False
+    """Whether an argument that passes for a plain sum is a whole dataset's uneven one."""
 
     def __getitem__(self, name: str) -> Any:
         return self.arguments[name]

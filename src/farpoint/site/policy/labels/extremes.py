@@ -16,8 +16,6 @@ from farpoint.site.policy.labels.view import Shape, View
 
 CHANNELS_MAX = 4
 _CAUSE = "makes a record out of single records' values"
-_LARGEST = {"max": [True], "amax": [True], "min": [False], "amin": [False]}
-_LARGEST["aminmax"] = [False, True]
 _FEW = "of each channel rests on too few records"
 
 
@@ -26,7 +24,7 @@ class Ranked(rows.Rows):
 
     __slots__ = ("whole",)
     whole: frozenset[int]
-    """The ranks at which most columns have the same record's value."""
+    """The ranks at which every column has the same record's value."""
 
 
 def _extents(source: View, axes: Collection[int]) -> tuple[int, int]:
@@ -85,40 +83,6 @@ def _are_series(values: Tensor, axes: tuple[int, ...], records: int) -> bool:
     return len(steps.unique()) > CHANNELS_MAX * records
 
 
-def _are_most(columns: Tensor, width: int) -> Tensor:
-    return (columns > CHANNELS_MAX) & (2 * columns > width)
-
-
-def is_of_outlier(call: RuleCall, source: View) -> bool:
-    """Whether a column's extreme is that of a record which has the extremes of most columns.
-
-    A loop over the columns would give that record's row."""
-    if source.table_width <= CHANNELS_MAX or source.role is not Role.RAW or not source.factors:
-        return False
-    return any(
-        call.trace.ask(_leads_most, call.values(source.operand), source.table_width, is_largest)
-        for is_largest in _LARGEST.get(call.family, ())
-    )
-
-
-def _leads_most(values: Tensor, width: int, is_largest: bool) -> bool:
-    """Evenly spaced columns stand for all those of a wide table."""
-    column, count = values.detach().squeeze(), values.numel()
-    start = int(column.storage_offset()) // width * width
-    # Of a field on disk, a call is lent only the part that it needs.
-    size = column.untyped_storage().nbytes() // column.itemsize
-    if column.stride() != (width,) or start + count * width > size:
-        return False
-    step = -(-width // IMAGE_ELEMENTS_MIN)
-    table = column.as_strided((count, width), (width, 1), start)[:, ::step]
-    row = table[(column.max(0) if is_largest else column.min(0)).indices]
-    reaches = torch.ge if is_largest else torch.le
-    rivals = functools.reduce(
-        torch.add, (pieces.counts(reaches(slab, row), 0) for slab in pieces.along(table, [0]))
-    )
-    return bool(_are_most((rivals == 1).sum(), len(row)))
-
-
 def ranked(call: RuleCall, source: View, result: View) -> View:
     """The sorted result, which remembers the ranks at which a table is still one record's row."""
     axes = call.axes(len(source.shape))
@@ -136,25 +100,13 @@ def _ranked(source: rows.Rows, table: Tensor, axis: int, descending: bool) -> Ra
     order = orders(max(columns, key=lambda column: len(column.unique()))).indices
     is_whole = torch.ones(len(order), dtype=torch.bool)
     is_apart = ~is_whole
-    # A running vote finds the record that has a rank in most columns, if any has.
-    leader, lead = order, torch.zeros_like(order)
     for column in columns:
-        ordered, own = orders(column)
+        ordered = orders(column).values
         is_whole &= ordered == column[order]
-        is_apart |= (is_untied := _is_untied(ordered))
-        leader = torch.where(lead == 0, own, leader)
-        lead += torch.where(own == leader, 1, -1) * is_untied
-    votes = torch.zeros_like(order)
-    for ordered, own in map(orders, columns):
-        votes += (own == leader) & _is_untied(ordered)
-    is_one = (is_whole & is_apart) | _are_most(votes, len(columns))
+        is_apart |= (ordered != ordered.roll(1)) & (ordered != ordered.roll(-1))
     found = Ranked(source.entries, source.also)
-    found.whole = frozenset(is_one.nonzero()[:, 0].tolist())
+    found.whole = frozenset((is_whole & is_apart).nonzero()[:, 0].tolist())
     return found
-
-
-def _is_untied(ordered: Tensor) -> Tensor:
-    return (ordered != ordered.roll(1)) & (ordered != ordered.roll(-1))
 
 
 def is_one_record(source: rows.Rows, ranks: Tensor) -> bool:

@@ -120,7 +120,7 @@ class Form(msgspec.Struct, frozen=True, cache_hash=True, omit_defaults=True, gc=
     is_direct: bool = False
     """A gradient that has met no records on its way from the loss."""
     fits_sum: bool = False
-    """Such a gradient has met an uneven sum, so it and the weights that it moves hold that sum."""
+    """Such a gradient has met a whole dataset's uneven sum, which it and its weights now hold."""
     rare: frozenset[int] = frozenset()
     """The records whose class in this value too few of the dataset share."""
     columns: tuple[frozenset[int], ...] = ()

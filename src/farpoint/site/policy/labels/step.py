@@ -75,6 +75,7 @@ class TracedStep:
         family = table.family_of(operation.packet)
         call = RuleCall(self.trace, operation.packet, family, views, self.values)
         if uneven.are_features(call):
+            call.has_sum_of_all = any(map(uneven.is_sum_of_all, call.tensors()))
             call.arguments = {name: _as_sums(item) for name, item in views.items()}
         written = {
             name: [o.index for o in (item if isinstance(item, list) else [item]) if o is not None]

@@ -79,11 +79,17 @@ def fitted(call: RuleCall, value: Value, elements: int, beside: Form | None) -> 
     forms = [view.form for view in _inputs(call)]
     gradients = [each for each in forms if each.role is Role.GRADIENT]
     is_direct = form.role is Role.GRADIENT and all(each.is_direct for each in gradients)
-    meets_sum = is_direct and any(each.repeats_sum for each in forms)
+    meets_sum = is_direct and call.has_sum_of_all
     is_mixed = call.family in census.MIXING and call.family not in allow_list.LOSSES
     fits_sum = (meets_sum or any(each.fits_sum for each in forms)) and not is_mixed
     fits_sum = (fits_sum and elements > CHANNELS_MAX) or bool(beside and beside.fits_sum)
     return Value(form.but(is_direct=is_direct, fits_sum=fits_sum), value.rows)
+
+
+def is_sum_of_all(view: View) -> bool:
+    """Whether it is such a sum of the whole dataset, which no other batch can fill."""
+    form = view.form
+    return is_uneven(view) and all(0 < each.records <= form.summed_over for each in form.sources)
 
 
 def _is_individual(call: RuleCall, view: View, lead: View) -> bool:

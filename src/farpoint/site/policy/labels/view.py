@@ -27,8 +27,6 @@ class View:
     operand: int = -1
     varying: tuple[int, ...] = ()
     """An operand's axes along which it neither has size 1 nor is expanded."""
-    table_width: int = 0
-    """If an operand is one column of its storage, how many columns that has."""
 
     @property
     def kind(self) -> Kind:
@@ -138,9 +136,6 @@ def read(
     if not view.form.support and trace.ask(rows.is_blank, view.rows):
         # Rows that never held a record, such as the generated half of a critic's batch.
         return view.but(form=derived(Kind.AGGREGATE, [view], role=view.role), rows=None)
-    steps_bytes = [layout.stride[axis] * layout.item_bytes for axis in view.varying]
-    if steps_bytes == [form.tiling.period_bytes] and not form.peers:
-        view = view.but(table_width=layout.stride[view.varying[0]])
     return view.along(factors[:2], name)
 
 
