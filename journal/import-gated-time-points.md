@@ -6,6 +6,10 @@
 
 **Fix.** Trigger times order images only if they span more than 15 ms at some position. If they then contradict the clock, the series is refused.
 
+**Regression.** The tester's script `impt` showed that this took phases 5 ms apart for jitter and shuffled them by the clock, and refused a
+recording that began in mid-beat. Trigger times that every position shares within one second are now phases, and the clock may be a
+rotation of their order. The script also showed jitter of 21 ms shuffling a series with no clock, so instance numbers stand in for it up to 100 ms.
+
 **Test.** `tests/importers/test_order_and_pose.py`.
 
 **Cost.** A real-time cine over several beats must be converted to NIfTI, as must a series that only jitter tells apart.

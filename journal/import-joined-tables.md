@@ -16,5 +16,13 @@ others, or that shares a word with another row, is a record.
 
 **Failed try.** Taking any full row of words among numbered ids for a header refused rows of absent scans whose ids had a rare pattern.
 
+**Regressions.** A tester's script `impt` showed that the first rule refused ordinary tables: a count beside 15,000 numbered ids, a patient's
+id beside an image's, `matched_control`, a last note that some rows leave out, and a row of words for an absent scan. A second column of ids must now
+be about as free of repeats as the first and have no title that refers to other records, and consecutive numbers count like small ones.
+A short row must end in what could be the last column's value. The script also showed that `id2` was not known as a title for ids.
+
+**Still open.** Pasted ids that skip over a tenth of the numbers look like patients' numbers beside a count of rows, and those under
+a title such as `control_id` look like references.
+
 **Cost.** A first record that has only a name, or only an id of a pattern that no other has, needs `NA` in its cells. Rows whose columns
 change places without a header are still not seen.

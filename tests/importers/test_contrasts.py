@@ -38,6 +38,19 @@ def test_records_have_the_same_b_values_as_channels(imported, scans):
     assert len(imported(scans, frames=1)["scans"]) == 3
 
 
+def test_a_channel_without_a_b_value_hides_no_other_s(imported, scans):
+    for name, value in (("a", 800), ("b", 2000)):
+        write_series(scans / name, Modality="MR")
+        write_diffusion(scans / name, value)
+    with pytest.raises(SetupError, match=r"0,800.*0,2000"):
+        imported(scans)
+
+
+def test_an_echo_time_of_zero_is_unstated(imported, scans):
+    write_series(scans / "p", changes={0: {"EchoTime": 0}}, Modality="MR", EchoTime=2.3)
+    assert imported(scans)["scans"].shape[:2] == (1, 1)
+
+
 def test_an_append_has_the_dataset_s_b_values(imported, steward, tmp_path):
     write_diffusion(tmp_path / "old/a", 0, 500)
     write_diffusion(tmp_path / "new/b", 0, 800)

@@ -1,5 +1,7 @@
 """A file that holds two tables, or rows that are no records, is refused. Ordinary ones are read."""
 
+import random
+
 import openpyxl
 import pytest
 
@@ -96,6 +98,8 @@ def test_a_first_table_is_no_title_of_the_second(read, text):
         ("id,label,file p1,1,p2.png p2,0,p1.png p3,1,p3.png", SCANS, "id"),
         ("id,file,label p1,x/p2.png,1 p2,x/p1.png,0 p3,x/p3.png,1", SCANS, "id"),
         ("id,age,id.1,label 1,50,2,0 2,61,1,1 3,47,3,1", NUMBERS, None),
+        ("id,age,,id2,label 1,50,,3,0 2,61,,2,1 3,47,,1,1", NUMBERS, None),
+        ("id,age,Akte,label 70011,50,70012,0 70012,61,70011,1", None, None),
         ("id,age,PatNr,label 2,61,1,1 1,50,2,0 3,47,3,1", NUMBERS, None),
         ("id,age,Akte,label 70011,50,70452,0 70452,61,70011,1", None, None),
         ("PatNr,age,PatNr,label 1,50,2,0 2,61,1,1 3,47,3,1", None, None),
@@ -131,8 +135,23 @@ def test_such_a_row_makes_up_for_no_missing_row_of_an_array(read):
         read("age,label years, 50,1 61,0", 3)
 
 
-def test_a_row_that_has_lost_a_cell_is_refused(tmp_path):
-    (tmp_path / "t.csv").write_text("id,age,label,site\np1,50,1,3\np2,0,3\np3,47,1,2\n")
+@pytest.mark.parametrize("title", ["wbc", "patient_id"])
+def test_numbers_that_equal_ids_by_chance_are_no_ids(tmp_path, title):
+    values = random.Random(0).choices(range(9900, 10200), k=300)
+    rows = [f"{at},F,{value},{at % 2}" for at, value in enumerate(values, 9900)]
+    (tmp_path / "t.csv").write_text("\n".join([f"id,sex,{title},label", *rows]))
+    field = read_labels(Labels(tmp_path / "t.csv", id_column="id"), None)["labels"]
+    assert next(field.pieces())[1].tolist() == [0, 1] * 150
+
+
+def test_a_row_of_words_for_an_absent_scan_is_no_header(read):
+    text = "id,label,note p1,ill,ok volunteer,control,healthy p2,well,ok p3,ill,ok"
+    assert read(text, SCANS, classes={"labels": ["well", "ill"]}) == [1, 0, 1]
+
+
+@pytest.mark.parametrize("rows", ["p1,50,1,3 p2,0,3 p3,47,1,2", "p1,50,1,a p2,0,b p3,47,1,a"])
+def test_a_row_that_has_lost_a_cell_is_refused(tmp_path, rows):
+    (tmp_path / "t.csv").write_text("\n".join(["id,age,label,site", *rows.split()]))
     with pytest.raises(SetupError, match=r"line 3.*fewer cells"):
         read_labels(Labels(tmp_path / "t.csv"), SCANS)
 
@@ -171,6 +190,12 @@ def test_a_row_that_has_lost_a_cell_is_refused(tmp_path):
         ("t1,age,t2,label 1,50,2,1 2,61,3,0 3,47,1,1", None, None),
         ("score,age,score.1,label 1,50,2,1 2,61,1,0 2,47,2,1", None, None),
         ("id,age,label,note p1,50,1 p2,61,0,seen p3,47,1", SCANS, None),
+        ("id,age,label,note p1,50,1 p2,61,0,seen p3,47,1,seen", SCANS, None),
+        ("case_id,patient_id,label p1,p1,1 p2,p1,0 p3,p2,1", SCANS, "case_id"),
+        ("id,file,label 10001,10002.nii,1 10002,10003.nii,0 10003,10004.nii,1", None, "file"),
+        ("id,sex,matched_control,label p1,F,p2,1 p2,F,p3,0 p3,F,p1,1", SCANS, None),
+        ("id,sex,twin_id,label p1,F,p2,1 p2,F,p1,0 p3,F,,1", SCANS, None),
+        ("id,sex,random_no,label 1,F,2,1 2,F,3,0 3,F,1,1", NUMBERS, None),
         ("age,label >89,1 61,0 47,1", None, None),
         ("age,label declined,1 61,0 47,1", None, None),
         ("id,age,bmi,label p1,declined,unmeasured,1 p2,61,20,0 p3,47,25,1", None, None),

@@ -518,11 +518,9 @@ def test_folders_of_series_and_those_asked_for_may_be_numbered(imported, scans, 
 @pytest.mark.parametrize(
     ("names", "patterns", "field"),
     [
-        ("ct autumn/mask", "", "masks"),
         ("ct baseline/mask", "", "masks"),
         ("ct 2019/mask", "", "masks"),
-        ("images/ct masks/Kontrolle/mask", "", "masks"),
-        ("spring/t1 flair", "", "scans"),
+        ("images/ct masks/visit_1/mask", "", "masks"),
         ("t1 baseline/flair", "", "scans"),
         ("t1_1 flair_2", "t1* flair*", "scans"),
         ("mri_1_t1 mri_2_flair", "*t1* *flair*", "scans"),
@@ -542,7 +540,12 @@ def test_a_folder_or_a_count_that_may_be_a_visit_is_refused(
     [
         ("ct lesion_outlines/mask", ""),
         ("ct p/mask", ""),
-        ("ct totalseg/mask", ""),
+        *(
+            (f"ct {each}/mask", "")
+            for each in ("totalseg", "aorta", "STAPLE", "final", "radiologist1", "msk", "v2")
+        ),
+        ("n4/t1 flair", ""),
+        ("1_t1 2_t2", "*t1* *t2*"),
         ("adrenal_ct adrenal/mask", ""),
         ("ktrans/image t2", "ktrans t2*"),
         ("t1_2 flair_3", "t1* flair*"),
@@ -563,7 +566,7 @@ def test_a_converter_s_json_file_shows_that_a_number_is_a_series(imported, scans
     assert corners(imported(scans, **scans_options("t1* flair*"))["scans"]) == [[1, 2]]
 
 
-@pytest.mark.parametrize("visits", ["baseline month6", "ses-1/anat ses-2/anat", "spring autumn"])
+@pytest.mark.parametrize("visits", ["baseline month6", "ses-1/anat ses-2/anat", "initial month6"])
 def test_a_mask_that_names_no_visit_could_be_of_one_that_was_not_picked(imported, scans, visits):
     picked, other = visits.split()
     write_all(scans / "p", f"{picked}/ct", "mask", f"{other}/ct")
@@ -574,9 +577,10 @@ def test_a_mask_that_names_no_visit_could_be_of_one_that_was_not_picked(imported
     assert corners(imported(*fields, patterns=patterns, same_visits=["masks"])["masks"]) == [[2]]
 
 
-def test_an_unprocessed_copy_is_no_other_visit(imported, scans):
-    write_all(scans / "p", "pre/t1", "mask", "orig/t1")
-    patterns = {"scans": ["*pre/t1*"], "masks": ["mask*"]}
+@pytest.mark.parametrize(("picked", "other"), [("pre", "orig"), ("OCT", "OCTA"), ("LGE", "cine")])
+def test_another_copy_or_sequence_is_no_other_visit(imported, scans, picked, other):
+    write_all(scans / "p", f"{picked}/t1", "mask", f"{other}/t1")
+    patterns = {"scans": [f"*{picked}/t1*"], "masks": ["mask*"]}
     assert corners(imported(("scans", scans), ("masks", scans), patterns=patterns)["masks"]) == [
         [2]
     ]
@@ -638,6 +642,8 @@ def test_a_short_name_is_a_record_s_where_the_other_records_show_it(imported, sc
         "01/ct_1 02/ct_2 03/ct_3",
         "p1_1/ct_1 p2_1/ct_1 p3_2/ct_1",
         "1/ct_a 2/ct_b",
+        "site1_001/img_1 site1_002/img_2 site2_001/img_3",
+        "1/t1_3 2/t1_2 3/t1_4 4/t1_7 5/t1_5 6/t1_6",
     ],
 )
 def test_series_numbers_are_no_records_names(imported, scans, names):

@@ -56,6 +56,35 @@ def test_gated_images_whose_order_is_in_doubt_are_refused(
         imported(scans)
 
 
+def write_phases(folder, step_ms, tags_of):
+    """Image n holds n, and has the nth trigger time."""
+    for at in range(4):
+        changes = {index: tags_of(at, index) for index in range(2)}
+        tags = {"Modality": "MR", "TriggerTime": step_ms * at}
+        write_series(folder / "p", (0, 1), PIXELS * 0 + at, f"{9 - at}-", changes, **tags)
+
+
+@pytest.mark.parametrize(
+    ("step_ms", "tags_of"),
+    [
+        (5, lambda at, index: {"AcquisitionTime": f"1200{index}0.{(at + index) % 4 * 2}"}),
+        (200, lambda at, index: {"AcquisitionTime": f"1200{index}0.{(at + index) % 4 * 2}"}),
+        (5, lambda at, index: {"AcquisitionTime": f"1200{index}0"}),
+        (7, lambda at, index: {"InstanceNumber": 1 + 2 * at + index}),
+        (200, lambda at, index: {"InstanceNumber": 9 - 2 * at - index}),
+    ],
+)
+def test_phases_of_one_beat_go_by_their_trigger_times(imported, scans, step_ms, tags_of):
+    write_phases(scans, step_ms, tags_of)
+    assert imported(scans)["scans"][0, :, 0, 0].tolist() == [[at, at] for at in range(4)]
+
+
+def test_without_a_clock_the_images_numbers_show_jitter(imported, scans):
+    write_phases(scans, 7, lambda at, index: {"InstanceNumber": (3 * at + index) % 4 * 2 + index})
+    with pytest.raises(SetupError, match=r"trigger times.*numbers"):
+        imported(scans)
+
+
 def write_view(path, modality, orientation, side="L"):
     tags = {"PatientOrientation": [*orientation], "ImageLaterality": side}
     kind = pydicom.uid.SecondaryCaptureImageStorage

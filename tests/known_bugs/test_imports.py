@@ -4,7 +4,9 @@ import pytest
 
 from farpoint.errors import SetupError
 from farpoint.importers.dataset import gather
-from farpoint.importers.options import Sources
+from farpoint.importers.labels import read_labels
+from farpoint.importers.options import Labels, Sources
+from tests.importers.test_contrasts import write_diffusion
 from tests.importers.test_record_doubts import scans_options, write_all
 
 pytestmark = pytest.mark.timeout(60)
@@ -16,12 +18,50 @@ accepted = pytest.mark.xfail(
 @accepted
 @pytest.mark.parametrize(
     ("names", "patterns"),
-    [("baseline/ct mask", ""), ("ct autumn_mask", ""), ("t1_2 flair_3", "t1* flair*")],
+    [
+        ("baseline/ct mask", ""),
+        ("ct autumn_mask", ""),
+        ("ct autumn/mask", ""),
+        ("images/ct masks/Kontrolle/mask", ""),
+        ("spring/t1 flair", ""),
+        ("t1_2 flair_3", "t1* flair*"),
+        ("1_t1 2_flair", "*t1* *flair*"),
+    ],
 )
 def test_two_visits_that_the_paths_do_not_set_against_each_other(tmp_path, names, patterns):
     write_all(tmp_path / "p", *names.split())
     with pytest.raises(SetupError, match="visit"):
         gather(Sources([(None, tmp_path)], **scans_options(patterns)))
+
+
+@accepted
+def test_a_mask_of_a_visit_that_has_an_unusual_name_and_was_not_picked(tmp_path):
+    write_all(tmp_path / "p", "spring/ct", "mask", "autumn/ct")
+    fields = [("scans", tmp_path), ("masks", tmp_path)]
+    with pytest.raises(SetupError, match="visit"):
+        gather(Sources(fields, patterns={"scans": ["*spring/ct*"], "masks": ["mask*"]}))
+
+
+@accepted
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,age,pid,label 1,50,1,0 2,61,3,1 3,47,4,1",
+        "id,age,control_id,label 1,50,2,0 2,61,1,1 3,47,3,1",
+    ],
+)
+def test_a_pasted_table_whose_ids_look_like_another_numbering(tmp_path, text):
+    (tmp_path / "t.csv").write_text(text.replace(" ", "\n"))
+    with pytest.raises(SetupError, match="side by side"):
+        read_labels(Labels(tmp_path / "t.csv"), ["1", "2", "3"])
+
+
+@accepted
+def test_records_with_one_b_value_each_that_differs(tmp_path):
+    write_diffusion(tmp_path / "a", 800)
+    write_diffusion(tmp_path / "b", 1400)
+    with pytest.raises(SetupError, match="b-values"):
+        gather(Sources([(None, tmp_path)]))
 
 
 @accepted

@@ -3,7 +3,7 @@
 import collections
 import itertools
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -215,18 +215,24 @@ def _doubt(member: Member, scan: Member) -> tuple[str, str] | None:
 
 def _lone_folder(member: Member, scan: Member) -> tuple[str, str] | None:
     """A mask that names no visit may lie above its scan's folder, but not the reverse."""
-    if own := _unexplained_folder(member, scan):
+    if own := next(filter(_names_a_visit, _unexplained_folders(member, scan)), None):
         return own, ""
-    other = "" if member.is_mask else _unexplained_folder(scan, member)
-    return ("", other) if other else None
+    other = next(filter(_names_a_visit, _unexplained_folders(scan, member)), None)
+    return ("", other) if other and not member.is_mask else None
 
 
-def _unexplained_folder(member: Member, other: Member) -> str:
-    """A folder of which neither a list, a pattern nor the other path knows a word."""
+def _names_a_visit(folder: str) -> bool:
+    """Any other word is more often an organ, a tool, a sequence or a step of the work."""
+    name = "-".join(path_words.tokens_of(folder))
+    return bool(_visit(Path("a", name, "a")).keys() - {*_WITHIN_A_VISIT, "sub", "version"})
+
+
+def _unexplained_folders(member: Member, other: Member) -> Iterator[str]:
+    """Those of which neither a list, a pattern nor the other path knows a word."""
     # What both paths say of their visits has been compared.
     shared = _visit(member.inside).keys() & _visit(other.inside).keys()
     if not _is_file(member) or member.study or shared - {"sub", "run"}:
-        return ""
+        return
     asked = _asked(member)
     known = {*_all_words(other, member), *_no_labels(member)}
     for tokens in _tokens(member, other)[:-2]:
@@ -235,8 +241,7 @@ def _unexplained_folder(member: Member, other: Member) -> str:
         # Exports number the folders of their series.
         is_series = not member.is_mask and all(map(str.isdigit, words))
         if words and unknown == words and not (is_series or _has_listed_word(tokens)):
-            return " ".join(tokens)
-    return ""
+            yield " ".join(tokens)
 
 
 def _has_listed_word(tokens: Sequence[str]) -> bool:
@@ -250,8 +255,9 @@ def _counted_visits(member: Member, scan: Member) -> tuple[str, str] | None:
     both = (member, scan)
     if member.is_mask or not all(map(_is_file, both)):
         return None
+    # A number in front sets the files' order.
     own, other = (
-        [e for e in _tokens(one, two)[-2] if len(e) == 1 and e.isdigit() and e not in _asked(one)]
+        [e for e in _tokens(one, two)[-2][1:] if re.fullmatch("[0-9]", e) and e not in _asked(one)]
         for one, two in (both, both[::-1])
     )
     if not (len(own) == len(other) == 1 and own != other and min(*own, *other) <= "1"):
@@ -273,6 +279,7 @@ def require_no_rival_visit(members: Sequence[Member]) -> None:
             for folder in sorted(scan.path.parents[len(rest)].iterdir()):
                 twin = folder.joinpath(*(each.replace(visit, folder.name) for each in rest))
                 is_visit = not _has_listed_word(path_words.tokens_of(folder.name))
+                is_visit &= _names_a_visit(visit) or _names_a_visit(folder.name)
                 if is_visit and twin not in paths and twin.is_file():
                     raise SetupError(
                         f"{mask.path} names no visit, so it could be the mask of {scan.path} or "
@@ -283,7 +290,7 @@ def require_no_rival_visit(members: Sequence[Member]) -> None:
 
 def _is_picked_visit(scan: Member, mask: Member) -> bool:
     is_nested = len(scan.inside.parts) > 2 and bool(scan.patterns)
-    return is_nested and bool(_unexplained_folder(scan._replace(patterns=()), mask))
+    return is_nested and any(_unexplained_folders(scan._replace(patterns=()), mask))
 
 
 def _unlike(member: Member, scan: Member, own: str, other: str) -> SetupError:

@@ -116,7 +116,7 @@ def _is_header(table: Table, row: Row, ids: int, usual: _Columns) -> bool:
     if table.header[ids] in cells or len(known & {*cells}) > 1:
         return True
     is_full = all(cell for cell, title in zip(cells, table.header, strict=True) if title)
-    is_odd = usual.usual_form(ids) is not None or usual.words_among_numbers(row) > 1
+    is_odd = usual.words_among_numbers(row) > (usual.usual_form(ids) is None)
     return is_full and is_odd and "0" not in form_of(cells[ids]) and not usual.shares_a_cell(row)
 
 

@@ -1,7 +1,9 @@
 """Which column of a table names the records, and whether another column contradicts it."""
 
+import itertools
 import re
-from collections.abc import Sequence
+import statistics
+from collections.abc import Collection, Sequence
 
 from farpoint.errors import SetupError
 from farpoint.importers.scan import scan_name
@@ -12,7 +14,12 @@ _ID_HEADER = re.compile(
     r"id|name|path|(file|folder|scan|image|series|study|case|subject|patient|participant|record)"
     r"[ _-]?(id|name|path)?"
 )
-_NUMBERING_HEADER = re.compile(r".*(id|nr|no|num|number|nummer|mrn|#)\.?")
+_NUMBERING_HEADER = re.compile(r".*(id[ _]?[0-9]?|nr|no|num|number|nummer|mrn|#)\.?")
+_REFERRING_HEADER = re.compile(
+    r"match|control|pair|twin|sibling|parent|mother|father|partner|spouse|donor|duplicate|prev"
+    r"|prior|next|baseline|follow|visit|rand|order|rank"
+)
+"""Such a column names another record than its row's, or a place in an order."""
 _COPY_ENDING = re.compile(r"(\.+[0-9]+|[._][xy]|_(left|right))$")
 """What pandas and R add to a title that is there twice."""
 _WHOLE = re.compile(r"0*([0-9]+?)([.,]0+)?")
@@ -20,6 +27,8 @@ _SMALL = re.compile(r"[+-]?[0-9]{0,4}([.,][0-9]+)?")
 """Counts and measurements equal such ids by chance."""
 _SAMPLE_ROWS = 200
 _SHARE_MIN = 0.9
+_DENSE_GAP_MAX = 10
+_DIGITS_MAX = 18
 
 
 def loose_key(name: str) -> str:
@@ -99,11 +108,23 @@ def _is_rival(
         return False
     if is_twin:
         return True
-    if all(map(_SMALL.fullmatch, shared)):
+    # A patient's id recurs in the rows of their images, and a measurement recurs by chance.
+    distinct_min = len(keys) * len(known) / sum(map(bool, own)) * (1 if is_next else _SHARE_MIN)
+    if len(distinct) < distinct_min or _REFERRING_HEADER.search(title):
+        return False
+    if all(map(_SMALL.fullmatch, shared)) or _are_dense(shared):
         numbers = [str(at) for at in range(len(keys) + 1)]
         counts_rows = other == 0 and keys in (numbers[:-1], numbers[1:])
         is_named = is_titled or bool(_NUMBERING_HEADER.fullmatch(title))
+        is_named |= not any(map(_SMALL.fullmatch, shared))
         is_same_set = len(shared) >= _SHARE_MIN * max(len(keys), len(known))
         return is_named and is_same_set and could_own and not (is_next or counts_rows)
-    # A column that refers to other records, as to a duplicate, is mostly empty or repeats itself.
+    # A column that refers to other records is often mostly empty.
     return is_titled or 2 * len(distinct) > len(known)
+
+
+def _are_dense(keys: Collection[str]) -> bool:
+    """Any number in their range is likely to be one of them."""
+    numbers = sorted(int(each) for each in keys if each.isdecimal() and len(each) <= _DIGITS_MAX)
+    gaps = [after - before for before, after in itertools.pairwise(numbers)]
+    return 2 * len(gaps) >= len(keys) and statistics.median(gaps) <= _DENSE_GAP_MAX

@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import functools
 import re
 import zlib
 from collections.abc import Callable, Sequence
@@ -12,7 +13,7 @@ from farpoint.importers.id_columns import likely_ids, loose_key, require_no_riva
 from farpoint.importers.records import Record
 from farpoint.importers.scan import scan_name
 from farpoint.importers.summaries import like_ids, summary_among, summary_by_value
-from farpoint.importers.table import Row, Table, fold
+from farpoint.importers.table import Row, Table, fold, is_numeral
 
 _PATIENT_HEADER = re.compile(r"(subject|patient|participant).*")
 
@@ -70,8 +71,15 @@ def _require_no_lost_cell(
     full = [row for row in table.rows if not row.is_short]
     may_shift = any(at != ids for at in range(max(columns)))
     if may_shift and 2 * len(full) > len(table.rows) and all(row.cells[-1] for row in full):
-        for row in rows:
-            if row.is_short and any(row.cells[at] for at in range(len(row.cells)) if at != ids):
+        texts = functools.cache(lambda at: {fold(row.cells[at]) for row in full})
+        has_numbers = any(map(is_numeral, texts(-1)))
+        for row in (each for each in rows if each.is_short):
+            end = max((at for at, cell in enumerate(row.cells) if cell and at != ids), default=None)
+            if end is None:
+                continue
+            # Had its cells shifted, it would end with a value of the last column.
+            text = fold(row.cells[end])
+            if has_numbers if is_numeral(text) else text not in texts(end) or text in texts(-1):
                 raise table.refuse(
                     row,
                     "there are fewer cells than the header has, so either the last is empty or "

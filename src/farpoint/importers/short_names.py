@@ -47,9 +47,20 @@ def require_own_short_names(records: Iterable[Sequence[Member]]) -> None:
 
 def _name_records(uses: Sequence[_Use]) -> bool:
     """Most are their own records' names, or they are the records' names in another order."""
+    words = {each.word for each in uses}
+    strangers = words - {each.record[-1] for each in uses}
+    counts = ({*map(str, range(first, first + len(uses)))} for first in (0, 1))
+    if strangers and words in counts:
+        # One count runs through all records, whatever their names.
+        return False
     own = [each.word for each in uses if each.word == each.record[-1]]
     if len({*own}) > 1 and 2 * len(own) > len(uses):
         return True
-    words = {each.word for each in uses}
-    strangers = words - {each.record[-1] for each in uses}
-    return len(words) == len(uses) > 1 and len(strangers) <= len(uses) // _RECORDS_A_STRANGER
+    strangers_max = len(uses) // _RECORDS_A_STRANGER if _are_shifted(uses) else 0
+    return len(words) == len(uses) > 1 and len(strangers) <= strangers_max
+
+
+def _are_shifted(uses: Sequence[_Use]) -> bool:
+    if not all(each.word.isdecimal() and each.record[-1].isdecimal() for each in uses):
+        return False
+    return len({int(each.word) - int(each.record[-1]) for each in uses} - {0}) == 1

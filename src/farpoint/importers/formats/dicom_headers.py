@@ -78,6 +78,7 @@ class Slice:
     orientation: tuple[str, ...]
     """For a picture: the letters of the directions along a row and down a column."""
     laterality: str
+    instance_number: tuple[float, ...]
     repeat: tuple[tuple[float, ...], ...]
 
 
@@ -153,6 +154,7 @@ def _frames(path: Path, header: pydicom.Dataset, kind: uid.UID | None) -> list[S
                 _hint(measures, "SpacingBetweenSlices") or _hint(measures, "SliceThickness"),
                 tuple(header.get("PatientOrientation") or ()),
                 str(header.get("ImageLaterality") or header.get("Laterality") or ""),
+                _hint(header, "InstanceNumber"),
                 _repeat(header, frame),
             )
         )

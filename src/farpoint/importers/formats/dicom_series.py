@@ -4,6 +4,7 @@ ITK's series reader is not used: it spreads the slices evenly over a gap, ignore
 rounds every slice to the first one's type.
 """
 
+import collections
 import dataclasses
 import functools
 import itertools
@@ -35,6 +36,9 @@ _SAME_POSITION_MM = 1e-3
 _SERIES_S_MAX = 12 * 3600
 """Times that lie further apart have passed midnight without a date."""
 _JITTER_MS_MAX = 15
+_DOUBTFUL_MS_MAX = 100
+"""Trigger times that span no more may be jitter too."""
+_HEARTBEAT_S = 1
 _CONTRAST_RATIO_MAX = 1.25
 """The slabs of one volume may differ a little in their echo times."""
 _B_VALUE_STEP = 50
@@ -122,6 +126,7 @@ def _require_one_contrast(stack: Sequence[Slice]) -> None:
     """An export that broke off may have one echo of some slices and another of the rest."""
     for tag in (*ECHO_TIME_TAGS, B_VALUE_TAG):
         stated = sorted((each.repeat[tag][0], each.path) for each in stack if each.repeat[tag])
+        stated = [each for each in stated if each[0] or tag == B_VALUE_TAG]
         slack = _B_VALUE_STEP / 2 if tag == B_VALUE_TAG else 0
         if stated and stated[-1][0] > stated[0][0] * _CONTRAST_RATIO_MAX + slack:
             raise SetupError(
@@ -132,9 +137,10 @@ def _require_one_contrast(stack: Sequence[Slice]) -> None:
 
 def _b_values(stacks: Sequence[Sequence[Slice]]) -> tuple[int, ...]:
     stated = [stack[0].repeat[B_VALUE_TAG] for stack in stacks]
-    if len(stated) < 2 or not all(stated):
+    if len(stated) < 2 or not any(stated):
         return ()
-    return tuple(round(each[0] / _B_VALUE_STEP) * _B_VALUE_STEP for each in stated)
+    # Some scanners leave the tag out where the value is zero.
+    return tuple(round(e[0] / _B_VALUE_STEP) * _B_VALUE_STEP if e else 0 for e in stated)
 
 
 def _difference(one: Slice, other: Slice) -> str | None:
@@ -167,24 +173,32 @@ def _stacks(slices: Sequence[Slice], normal: Array) -> list[Sequence[Slice]]:
             "slices, or convert it to NIfTI"
         )
     ordered = [[each[key] for key in sorted(each)] for each in keyed]
-    if TIME_TAG in usable:
+    if heartbeat_tags := [tag for tag in usable if tag in HEARTBEAT_TAGS]:
+        others = [tag for tag in usable if tag not in (*HEARTBEAT_TAGS, TIME_TAG)]
+        is_one_beat = any(_is_one_beat(groups, tag) for tag in heartbeat_tags)
         for group in ordered:
-            _require_one_order(group, [e for e in usable if e not in (*HEARTBEAT_TAGS, TIME_TAG)])
+            repeats = collections.defaultdict(list)
+            for each in group:
+                repeats[tuple(each.repeat[tag] for tag in others)].append(each)
+            for images in repeats.values():
+                _require_one_order(images, TIME_TAG in usable, is_one_beat)
     return list(zip(*ordered, strict=True))
 
 
-def _require_one_order(group: Sequence[Slice], tags: Sequence[int]) -> None:
-    """Images that agree in `tags` were sorted by their trigger times, and then by the clock."""
-    latest: dict[tuple[tuple[float, ...], ...], Slice] = {}
-    for each in group:
-        key = tuple(each.repeat[tag] for tag in tags)
-        if (before := latest.get(key, each)).repeat[TIME_TAG] > each.repeat[TIME_TAG]:
-            raise SetupError(
-                f"{before.path} comes before {each.path} by their trigger times, but after it by "
-                "their acquisition times, so the series could be phases of one heartbeat or of "
-                "several: convert it to NIfTI"
-            )
-        latest[key] = each
+def _require_one_order(images: Sequence[Slice], is_timed: bool, is_one_beat: bool) -> None:
+    """They were sorted by their trigger times, which the clock or their numbers may contradict."""
+    if not is_timed and max(_span(images, tag) for tag in HEARTBEAT_TAGS) > _DOUBTFUL_MS_MAX:
+        return
+    times = [each.repeat[TIME_TAG] if is_timed else each.instance_number for each in images]
+    falls = [at for at in range(1, len(times)) if times[at - 1] > times[at]]
+    # A recording may begin in the middle of a beat.
+    is_rotated = len(falls) == 1 and times[-1] < times[0] and len({*times}) == len(times) > 2
+    if falls and all(times) and not (is_one_beat and is_rotated):
+        raise SetupError(
+            f"{images[falls[0] - 1].path} comes before {images[falls[0]].path} by their trigger "
+            f"times, but after it by their {'acquisition times' if is_timed else 'numbers'}, so "
+            "the series could be phases of one heartbeat or of several: convert it to NIfTI"
+        )
 
 
 def _ordering_tags(groups: Sequence[Sequence[Slice]]) -> list[int]:
@@ -205,14 +219,25 @@ def _ordering_tags(groups: Sequence[Sequence[Slice]]) -> list[int]:
     usable.discard(TIME_TAG)
     if all(times) and not is_uneven and max(times)[0] - min(times)[0] < _SERIES_S_MAX:
         usable.add(TIME_TAG)
-    phases = {tag for tag in HEARTBEAT_TAGS if any(_are_phases(each, tag) for each in groups)}
+    phases = {
+        tag
+        for tag in HEARTBEAT_TAGS
+        if _is_one_beat(groups, tag) or any(_span(each, tag) > _JITTER_MS_MAX for each in groups)
+    }
     return sorted(usable - {*HEARTBEAT_TAGS} | phases)
 
 
-def _are_phases(group: Sequence[Slice], tag: int) -> bool:
-    """Images of one phase in several heartbeats differ in their trigger times only by jitter."""
-    delays_ms = [delay for each in group for delay in each.repeat[tag]]
-    return bool(delays_ms) and max(delays_ms) - min(delays_ms) > _JITTER_MS_MAX
+def _is_one_beat(groups: Sequence[Sequence[Slice]], tag: int) -> bool:
+    """Every position has the same trigger times, and took no longer than a heartbeat."""
+    delays = {tuple(sorted(each.repeat[tag] for each in group)) for group in groups}
+    is_timed = all(each.repeat[TIME_TAG] for group in groups for each in group)
+    is_brief = is_timed and all(_span(each, TIME_TAG) <= _HEARTBEAT_S for each in groups)
+    return len(delays) == 1 and is_brief and _span(groups[0], tag) > 0
+
+
+def _span(group: Sequence[Slice], tag: int) -> float:
+    values = [value for each in group for value in each.repeat[tag]]
+    return max(values, default=0) - min(values, default=0)
 
 
 def _even_steps(stacks: Sequence[Sequence[Slice]], normal: Array) -> tuple[Array, Array]:
