@@ -4,7 +4,7 @@
 
 | Wrong | Cause | Fix |
 |---|---|---|
-| Half of each of two echoes became one volume | Contrasts were compared only where a position repeats | A volume's echo times and b-values must agree to a quarter |
+| Half of each of two echoes became one volume | Contrasts were compared only where a position repeats | A volume's echo times must agree to a quarter, and its b-values to a tenth |
 | b = 0, 500, 1000 and b = 0, 800, 2000 became the same channels | Nothing compared them between records | They are a fact of the field, to the nearest 50, so appends compare them too |
 | `--colour grey` did nothing to an RGB MetaImage | The format cannot say that its components are colours | The option is refused there |
 

@@ -17,7 +17,12 @@ def write_diffusion(folder, *b_values):
 
 @pytest.mark.parametrize(
     ("tag", "first", "near", "far"),
-    [("EchoTime", 90, 93, 10), ("DiffusionBValue", 0, 5, 800), ("DiffusionBValue", 990, 1005, 0)],
+    [
+        ("EchoTime", 90, 93, 10),
+        ("DiffusionBValue", 0, 5, 800),
+        ("DiffusionBValue", 990, 1005, 0),
+        ("DiffusionBValue", 800, 810, 1000),
+    ],
 )
 def test_halves_of_two_contrasts_are_no_volume(imported, scans, tag, first, near, far):
     write_series(scans / "p", changes={2: {tag: float(near)}}, Modality="MR", **{tag: float(first)})

@@ -79,8 +79,12 @@ def test_phases_of_one_beat_go_by_their_trigger_times(imported, scans, step_ms, 
     assert imported(scans)["scans"][0, :, 0, 0].tolist() == [[at, at] for at in range(4)]
 
 
-def test_without_a_clock_the_images_numbers_show_jitter(imported, scans):
-    write_phases(scans, 7, lambda at, index: {"InstanceNumber": (3 * at + index) % 4 * 2 + index})
+@pytest.mark.parametrize(("step_ms", "time"), [(7, None), (7, "120000"), (2, "120000")])
+def test_without_a_running_clock_the_images_numbers_show_jitter(imported, scans, step_ms, time):
+    def tags_of(at, index):
+        return {"InstanceNumber": (3 * at + index) % 4 * 2 + index, "AcquisitionTime": time}
+
+    write_phases(scans, step_ms, tags_of)
     with pytest.raises(SetupError, match=r"trigger times.*numbers"):
         imported(scans)
 

@@ -41,6 +41,7 @@ _DOUBTFUL_MS_MAX = 100
 _HEARTBEAT_S = 1
 _CONTRAST_RATIO_MAX = 1.25
 """The slabs of one volume may differ a little in their echo times."""
+_B_VALUE_RATIO_MAX = 1.1
 _B_VALUE_STEP = 50
 """Scanners state 5 for 0, and 995 for 1000."""
 _VOLUME_MODALITIES = ("CT", "MR", "PT")
@@ -128,7 +129,8 @@ def _require_one_contrast(stack: Sequence[Slice]) -> None:
         stated = sorted((each.repeat[tag][0], each.path) for each in stack if each.repeat[tag])
         stated = [each for each in stated if each[0] or tag == B_VALUE_TAG]
         slack = _B_VALUE_STEP / 2 if tag == B_VALUE_TAG else 0
-        if stated and stated[-1][0] > stated[0][0] * _CONTRAST_RATIO_MAX + slack:
+        ratio_max = _B_VALUE_RATIO_MAX if tag == B_VALUE_TAG else _CONTRAST_RATIO_MAX
+        if stated and stated[-1][0] > stated[0][0] * ratio_max + slack:
             raise SetupError(
                 f"{stated[0][1]} and {stated[-1][1]} differ in their echo time or b-value, so they "
                 "are not slices of one volume: add the missing slices, or convert it to NIfTI"
@@ -181,7 +183,8 @@ def _stacks(slices: Sequence[Slice], normal: Array) -> list[Sequence[Slice]]:
             for each in group:
                 repeats[tuple(each.repeat[tag] for tag in others)].append(each)
             for images in repeats.values():
-                _require_one_order(images, TIME_TAG in usable, is_one_beat)
+                is_timed = TIME_TAG in usable and _span(images, TIME_TAG) > 0
+                _require_one_order(images, is_timed, is_one_beat and is_timed)
     return list(zip(*ordered, strict=True))
 
 
