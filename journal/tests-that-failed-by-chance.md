@@ -31,3 +31,13 @@ processes half a second later. Its limits, workload and seed are unchanged. Thre
 `test_a_fault_run_keeps_every_promise_and_no_forgery_of_it_passes` failed on a busy machine although the run broke no promise. One forgery needed a save,
 a read and another save of one name in a row, and that run's 21 saves had none, so nothing was forged. The test itself was wrong. That forgery and the lost save
 now add the calls that they need. The run, its seed, the checker and its rules are unchanged, and the failed run's record passes with all 16 forgeries caught.
+A tester showed that the first rewrite was weaker: it kept the earlier read, so a checker that lets an unreturned save land late passed (`mutant.py`). The forgery
+now drops the earlier reads, and that checker misses it again.
+
+`test_stewards_acts_and_faults_break_no_promise_and_no_forgery_passes` failed on a busy machine with no promise broken: no `fit` had finished between the faults,
+so there was none to forge. Another busy run had one. Nothing promises progress under those faults, so the test itself was wrong. After its last fault the run now
+goes on until one call of each kind has succeeded. The faults, their times, the seed and the checker are unchanged, and the added calls are judged too.
+
+Both cases of `test_fast_paths_side_by_side_are_right_or_lost` missed their 5 s in one whole run, at a load average of about 90 on 32 cores. Its programs leave
+pointers in cycles. At a load of about 60 one collection of a worker's heap took 0.8 to 2.7 s, and the frees 2.3 to 3.6 s. So the likely cause is
+[the time of a collection](large-heaps.md), which is open. The test is unchanged.

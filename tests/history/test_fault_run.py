@@ -84,6 +84,7 @@ def a_dead_clients_save_lands_last(history):
     """A save never returns, a later one is acknowledged, and then the earlier is read."""
     read = first(history, "load")
     other = first(history, "save", lambda call: call.ok and not is_of_one_dataset(call, read))
+    history.calls = [call for call in history.calls if call.op not in ("load", "delete")]
     for call in history.calls:
         if call.op == "save" and is_of_one_dataset(call, read):
             call.end = None
