@@ -410,6 +410,15 @@ def wait_until(condition, seconds):
         time.sleep(0.2)
 
 
+def wait_for_successes(records, ops):
+    """Faults may let no call of a kind succeed, so a run goes on after them until one has."""
+
+    def has_each():
+        return {call.op for call in history.load(records).calls if call.ok} >= ops
+
+    wait_until(has_each, PATIENCE_S)
+
+
 def run(folder, seed, seconds, schedule="leases", clients=3, sites=3):
     """Record `seconds` of faults under `folder`, and return the history."""
     records = Path(folder).resolve() / "history"

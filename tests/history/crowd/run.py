@@ -25,6 +25,7 @@ from tests.history.run import (
     Nemesis,
     is_empty,
     is_warm,
+    wait_for_successes,
     wait_until,
 )
 from tests.history.stops import send
@@ -221,6 +222,7 @@ def run(
             lane.result()
         for site in sites:
             print("under load,", _footprint(cluster, site), query(cluster.config(site)).link)
+        wait_for_successes(records, {"fit", "model", "sum"} if seats else set())
         crowd.finish()
         wait_until(lambda: all(is_empty(cluster, site) for site in sites), DRAIN_S)
         time.sleep(SETTLING_S)

@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 import farpoint as fp
-from tests.history import history, run, sampler
+from tests.history import run, sampler
 from tests.history.stewardship import check, client, records, steward
 from tests.steward.helpers import back_up, restore
 from tests.store.helpers import flip_byte
@@ -25,7 +25,6 @@ WORK = {
     "total", "recall", "fit", "count", "private_sum", "private_fit", "crowd", "append", "withdraw",
     "revoke",
 }  # fmt: skip
-"""Faults may let none of a kind succeed, so a run goes on after them until one of each has."""
 SCHEDULES = {
     "faults": {
         "links": (5.0, [("cut_client", 2), ("cut_sites", 1), ("cut_site", 3), ("cut_client", 0.3)]),
@@ -165,10 +164,6 @@ class Nemesis(run.Nemesis):
         return self._cluster.config(site).stores[records.SITES.index(site)]
 
 
-def has_every_kind_of_work(files):
-    return {call.op for call in history.load(files).calls if call.ok} >= WORK
-
-
 def record(folder, seed, seconds, schedule="faults"):
     """Record `seconds` of faults under `folder`, and return the history's folder."""
     files = Path(folder).resolve() / "history"
@@ -201,7 +196,7 @@ def record(folder, seed, seconds, schedule="faults"):
         ]
         for lane in lanes:
             lane.result()
-        run.wait_until(lambda: has_every_kind_of_work(files), run.PATIENCE_S)
+        run.wait_for_successes(files, WORK)
         team.finish()
         for site in sites:
             steward.Acts(cluster.config(site), files, seed).finish()
