@@ -141,3 +141,22 @@ A tester of the core ran these on 174b1c1, with every node its own process. `tes
 
 Reading the code and probing it gave far more than the runs: ten bugs in the core, 18 in the Trainer and ten in the steward's tools. Each has its
 own entry. The records did not check imports, equal shares, malformed frames, or most promises of the Trainer's checkpoints.
+
+## On 0.3.0 as released
+
+A tester of the core ran these on 158ee6e, with every node its own process, at a load average of 50 to 100 on 32 cores.
+
+| Scene, seed | Calls | Faults | Verdict |
+|---|---|---|---|
+| `stops`, 71 and 102 | 4,879; 5,102 | 54; 57 | Holds |
+| `disks`, 72 | 6,431 | 89 | Holds |
+| `thin`, 73 | 389 | 49 | Holds |
+| The tester's cuts of 24 to 33 s, 74 | 1,793 | 38 | Holds |
+| `losses`, 75; `rot`, 76 | 598; 4,530 | 263; 257 | Each took a lost session for a lost checkpoint once, which is fixed |
+| Stewards, 78 | 4,020 | 376 | Holds |
+| Stewards, 77 | | | Not judged. A restored `state` held a commit that was never confirmed, and the site refused to start. It is open |
+
+No run gave a wrong value, lost a save or freed early. `stops` 71 and `disks` 72 held only after the tester had changed the checker for three documented
+behaviours: a stopped lock holder is resumed, reports repeat, and a checkpoint goes if every store is emptied. It then still caught all 101 forgeries.
+Fuzzers and probes broke P1 and P10 (views' gradients, saved generator states, a deep copy), P5 and P33 (a call that keeps the interpreter lock), and P32 and P35
+(a cut at 16 kbit/s). Each has its own entry or expected failure. P27, P42, P45, P51, P56 to P58, P62, P67 and P71 were not exercised, nor was a loss of power.
