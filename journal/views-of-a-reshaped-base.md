@@ -8,7 +8,7 @@ lost their gradients after a write.
 view, on the base as that is now. PyTorch has no switch for this. Only a view that itself changed shape was guarded.
 
 **Fix.** Such views are marked, so that autograd raises when it would rebuild them: those of a base that changes its layout in place or through `data`, and
-`as_strided` of a view that has gaps or that it leaves. Views that need no gradient, or were used before, work as they did. Raising at the change itself would
+`as_strided` of a view that overlaps itself or that it leaves. Views that need no gradient, or were used before, work as they did. Raising at the change itself would
 have refused those. The fuzzer now finds no wrong program in 2,200, where it had found 10. It has 68 refused, with an error that is PyTorch's own.
 
 **Tests:** `tests/pointers/test_views.py`.
@@ -16,5 +16,11 @@ have refused those. The fuzzer now finds no wrong program in 2,200, where it had
 **Costs.** PyTorch keeps no list of views, so a change of shape in place looks through all of Python's objects if the base has live ones. It misses a view without
 gradients that was taken out of the collector's sight, as happens above 50,000 pointers. `as_strided` takes one more Python call. Of a view with gaps it
 is refused after a write even if it stays inside that view, which worked before.
+
+**Two regressions of the first form,** found by a tester with `find_fill` and `find_scan`. It refused every `as_strided` of a view with gaps, and so
+`fill_diagonal_` of a block. Now the strides are split along the view's axes to see whether they stay inside. It also searched for views when `data` was given
+the same layout in other memory, as `vector_to_parameters` does, and when an empty `out=` got its size. Neither can mislead a view, so neither searches.
+The search, of about 100 ms, stays for a base with live views, and where a dispatch mode or a composite kernel holds the base, as `matmul` of a vector does
+with `out=` or under `FlopCounterMode`. A flat view of a base that is then unsqueezed is refused, although 0.3.0 had its gradient right.
 
 **Open.** A rebuilt view's gradient is contiguous, where the CPU's has its base's strides. Its values are equal. See `tests/known_bugs/test_pointers.py`.

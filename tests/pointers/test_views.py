@@ -4,6 +4,7 @@ import pytest
 import torch
 
 import farpoint as fp
+from farpoint.client.transport import untracking
 
 
 def grid(device, *shape):
@@ -125,6 +126,38 @@ def test_as_strided_of_a_view_passes_gradients(matches):
         return torch.autograd.grad(windows.square().sum(), leaf)
 
     matches(program)
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        lambda x: x[:3, :3],
+        lambda x: x[:, 2:],
+        lambda x: x.t()[1::2],
+        lambda x: x.view(2, 2, 6)[:, 1],
+    ],
+    ids=["block", "columns", "transposed", "chunk"],
+)
+def test_the_diagonal_of_a_view_with_gaps_can_be_filled(matches, part):
+    def program(device):
+        leaf = grid(device).requires_grad_()
+        base = leaf * 2
+        part(base).fill_diagonal_(-9)
+        return base.detach(), torch.autograd.grad(base.square().sum(), leaf)
+
+    matches(program)
+
+
+def test_new_data_of_the_same_shape_and_a_first_size_need_no_search(device, monkeypatch):
+    searches = []
+    monkeypatch.setattr(untracking, "instances_of", lambda kind: searches.append(kind) or [])
+    weight = grid(device, 3, 3).requires_grad_()
+    row = weight[1]
+    weight.data = grid(device, 2, 9)[1].view(3, 3)
+    torch.randn(3, out=row.new_empty(0))
+    assert not searches
+    weight.data = weight.data.t()
+    assert searches
 
 
 def test_new_tensors_stay_at_their_models_site(session):

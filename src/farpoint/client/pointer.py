@@ -75,7 +75,7 @@ class Pointer(torch.Tensor):
         if self._location[1:] != value._location[1:]:
             if pytorch.is_view(self):
                 pytorch.stop_replaying_view(self)
-            elif pytorch.may_have_views(self):
+            elif _misleads_views(self._location, value._location) and pytorch.may_have_views(self):
                 _stop_replaying_views_of(self)
         self._location = value._location
         untracking.track(self)
@@ -224,7 +224,7 @@ def point_at_zeros(storage: Storage, layout: Layout, offset: int) -> Pointer:
 
 def relocate(pointer: Pointer, storage: Storage, layout: Layout, offset: int) -> None:
     """Make an existing pointer a different view, as `t_` or `resize_` does."""
-    is_reshaped = (layout, offset) != pointer._location[1:]
+    is_reshaped = _misleads_views(pointer._location, (storage, layout, offset))
     if pytorch.is_view(pointer) and (storage, layout, offset) != pointer._location:
         # Autograd rebuilds a subclass's view by repeating the call that first made it.
         if pointer.requires_grad and torch.is_grad_enabled():
@@ -239,6 +239,12 @@ def relocate(pointer: Pointer, storage: Storage, layout: Layout, offset: int) ->
     if storage is not pointer._location[0]:
         untracking.track(pointer)
     pointer._location = (storage, layout, offset)
+
+
+def _misleads_views(old: Location, new: Location) -> bool:
+    """Whether the calls that made a base's views would now pick other elements of it."""
+    is_shifted = old[0] is new[0] and old[2] != new[2]
+    return 0 not in old[1].shape and (is_shifted or old[1] != new[1])
 
 
 def _stop_replaying_views_of(base: Pointer) -> None:

@@ -9,6 +9,7 @@ from farpoint import errors
 from farpoint.client import pytorch
 from farpoint.client.device import facades
 from farpoint.wire import tensors
+from farpoint.wire.layout import Layout
 
 aten = torch.ops.aten
 
@@ -138,12 +139,27 @@ def _as_strided(tensor: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
     """After a write, autograd rebuilds it through `tensor`, and would miss any other elements."""
     result = pytorch.run_with_own_derivative(aten.as_strided.default, tensor, *args, **kwargs)
     if pytorch.is_view(tensor) and pytorch.is_view(result):
-        layout = tensors.layout_of(tensor)
-        start_bytes = (result.storage_offset() - tensor.storage_offset()) * layout.item_bytes
-        room_bytes = layout.span_bytes - tensors.layout_of(result).span_bytes
-        if not (layout.is_dense and 0 <= start_bytes <= room_bytes):
+        start = result.storage_offset() - tensor.storage_offset()
+        if not _lies_within(tensors.layout_of(result), start, tensors.layout_of(tensor)):
             pytorch.stop_replaying_view(result)
     return result
+
+
+def _lies_within(part: Layout, start: int, whole: Layout) -> bool:
+    """Whether each element of `part` is surely one of `whole`, and only one."""
+    if whole.is_dense:
+        return 0 <= start * whole.item_bytes <= whole.span_bytes - part.span_bytes
+    # Each move is split into steps along the axes of `whole`, the longest first.
+    moves = [(n - 1, step) for n, step in zip(part.shape, part.stride, strict=True) if n > 1]
+    moves.append((1, start))
+    axes = sorted((step, n) for n, step in zip(whole.shape, whole.stride, strict=True) if n != 1)
+    while axes:
+        stride, size = axes.pop()
+        overlaps = stride <= sum(step * (n - 1) for step, n in axes)
+        if stride == 0 or overlaps or sum(n * (step // stride) for n, step in moves) >= size:
+            return False
+        moves = [(n, step % stride) for n, step in moves]
+    return start >= 0 and not any(step for _, step in moves)
 
 
 def register_kernels() -> None:
