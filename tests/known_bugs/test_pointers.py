@@ -8,6 +8,7 @@ from torch import nn
 
 import farpoint as fp
 from tests.coverage.comparison import assert_matches
+from tests.pointers.test_generators import draw, through_a_file
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -181,3 +182,27 @@ def test_a_view_that_the_first_forward_keeps_is_tied_in_a_trainer_s_model(make_c
         model = trainer.model()
     nn.init.constant_(model.bias, 7)
     assert model.gain.item() == 7
+
+
+@pytest.mark.xfail(raises=fp.SiteUnreachable, strict=True, reason="a restore dials each site in it")
+def test_a_restored_state_needs_no_site_that_is_not_used():
+    with fp.LocalCluster(sites=2, rtt_ms=0) as cluster:
+        with cluster.connect() as session:
+            draw(session.sites["site-01"])
+            state = through_a_file(torch.get_rng_state())
+        cluster.kill("site-01")
+        torch.set_rng_state(state)
+        with cluster.connect() as session:
+            draw(session.sites["site-00"])
+            session.synchronize()
+
+
+@differs("a session's sites start from the seed, of which a state has no part")
+def test_a_state_that_is_taken_between_sessions_repeats_the_next_one_s_draws(cluster):
+    torch.manual_seed(1)
+    state, draws = torch.get_rng_state(), []
+    for _ in range(2):
+        torch.set_rng_state(state)
+        with cluster.connect() as session:
+            draws.append(draw(session.sites["site-00"]))
+    assert draws[0] == draws[1]

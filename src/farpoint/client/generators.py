@@ -77,6 +77,11 @@ class _Snapshot:
     """The one that `seed_all` has replaced since."""
     has_drawn: dict[SiteStreams, bool] = field(default_factory=dict)
     """For each site that was open: whether its taker had drawn there."""
+    parts: list[_Part] = field(default_factory=list)
+    """Those that waited for a session when it was taken."""
+
+    def later_sites(self) -> list[SiteStreams]:
+        return [site for site in _open_sites() if site not in self.has_drawn]
 
     def closed(self) -> set[str]:
         """The names of the sites whose part went with their session."""
@@ -85,8 +90,7 @@ class _Snapshot:
     def successors(self) -> list[SiteStreams]:
         """The same sites in later sessions."""
         names = self.closed()
-        sites = _open_sites() if names else ()
-        return [it for it in sites if it.name in names and it not in self.has_drawn]
+        return [site for site in self.later_sites() if site.name in names] if names else []
 
     def waiting(self) -> list[_Part]:
         names = self.closed() - {site.name for site in self.successors()}
@@ -236,9 +240,12 @@ class State(torch.Tensor):
 
     def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
         """It loads as a plain tensor, with no need of Farpoint."""
-        listed = [(site.name, _fetched(site, self.snapshot)) for site in _open_sites()]
-        common = [site.name for site in _open_sites() if _was_common(site, self.snapshot)]
-        listed += [(part.name, part.state) for part in self.snapshot.waiting()]
+        snapshot = self.snapshot
+        names = {part.name for part in snapshot.parts}
+        sites = [it for it in _open_sites() if it in snapshot.has_drawn or it.name not in names]
+        parts = [_Part(it.name, _fetched(it, snapshot), _was_common(it, snapshot)) for it in sites]
+        listed = [(part.name, part.state) for part in parts + snapshot.parts + snapshot.waiting()]
+        common = [part.name for part in parts + snapshot.parts if part.is_common]
         with pytorch.no_function_overrides():
             plain = self.clone()
         if listed:
@@ -265,6 +272,7 @@ def covering_the_sites(state: torch.Tensor) -> State:
         for site in _open_sites():
             place = site.current_place()
             snapshot.has_drawn[site] = bool(place and place.stream in _thread.drawn_at)
+        snapshot.parts = list(_seeding.waiting)
         _snapshots[snapshot] = None
     return _state(state, snapshot)
 
@@ -275,14 +283,14 @@ def restore(new_state: torch.Tensor) -> None:
     if isinstance(new_state, State):
         snapshot = new_state.snapshot
         _seeding = snapshot.seeding or _seeding
-        _seeding.waiting = snapshot.waiting() or _seeding.waiting
         for site, state in snapshot.to_restore().items():
             _restore_unless_lost(site, state)
+        if snapshot.diversion is None:
+            _hand_out(snapshot.parts + snapshot.waiting(), snapshot.later_sites())
         return
     _thread.left_behind |= _thread.drawn_at
-    if listed := getattr(new_state, PICKLED, None):
-        common = getattr(new_state, _PICKLED_COMMON, ())
-        _hand_out([_Part(name, state, name in common) for name, state in listed], _open_sites())
+    listed, common = getattr(new_state, PICKLED, ()), getattr(new_state, _PICKLED_COMMON, ())
+    _hand_out([_Part(name, state, name in common) for name, state in listed], _open_sites())
 
 
 def _hand_out(parts: list[_Part], sites: Iterable[SiteStreams]) -> None:

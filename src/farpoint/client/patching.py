@@ -7,11 +7,12 @@ import types
 from collections.abc import Callable
 from typing import Any
 
-import torch
-
 
 def replace_builtin(name: str, replacement: Callable[..., Any]) -> None:
     """Replace a function of `torch`. TorchScript goes on calling the operation of that name."""
+    # Importing PyTorch runs `early_state.watch`, which needs this module whole.
+    import torch
+
     setattr(torch, name, functools.wraps(getattr(torch, name))(replacement))
     torch.jit._builtins._register_builtin(replacement, f"aten::{name}")
 
