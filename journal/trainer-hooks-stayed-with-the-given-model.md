@@ -11,3 +11,17 @@ What it cannot rebind is refused. Globals are not rebound, since a function with
 Weak references to the model, and methods of its class that name a global model, are not looked at.
 
 Tests: `test_hooks.py`.
+
+## What the fix broke
+
+A tester compared it with 0.3.0. These had run rightly there.
+
+| Script | Cause | Now |
+|---|---|---|
+| `c_is_in` and `c_by_layer` trained as if without the hook. `c_masks` raised `KeyError` | The hook got the copy's parameter, and its set or dict had the given ones as keys | Refused |
+| `c_given_penalty` and `c_stale_dict` lost a term. `c_names` raised `KeyError` | The hook wrote to the copy, and `loss` read the given model | Refused, for a metric too |
+| `c_given_alpha` and `c_mask_buffer` ignored an edit | The script edited the given model, and the hook read the copy | Refused before and after each `fit`, and in `evaluate` |
+| `c_task` was refused | Any object of both a hook and `loss` counted | It runs if the object holds only constants |
+
+Undoing the fix would bring back the silent cases above, so the first three rows stay errors. Not seen: an edit that a report takes back within one `fit`,
+an edit of a setting that the hook also assigns, a report that reads the given model, and the second and third rows with `fp.replicate` alone.

@@ -23,3 +23,11 @@ A tester of the clients then found these. Their tests are in `test_same_run.py`,
 
 **Open.** A setting that the script changes between fits, and that `loss` reads only in `evaluate()`. Comparing all of `loss` at each look would refuse its logs.
 A library's metric that is called, and whose total the script reads, is not seen either.
+
+## What these fixes broke
+
+A tester compared them with 0.3.0.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| A new comment swapped two evaluations' answers (`swap`) | A look's place was a line's number, and came before order | It is the line's text, and counts only once the script has asked `is_catching_up` |

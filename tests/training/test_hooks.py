@@ -166,3 +166,76 @@ def test_hooks_still_share_the_script_s_variables(make_trainer, monkeypatch):
     model.body.register_forward_hook(hook)
     (trainer := make_trainer(model, loss=lambda *x: loss(*x) + found.pop())).fit(2)
     assert calls == 6 and trainer.model().scale != 1
+
+
+@pytest.mark.parametrize("table", [set, dict.fromkeys])
+def test_a_hook_that_looks_up_its_parameter_is_refused(make_trainer, table):
+    slow = table([(model := network())[0].weight])
+    for each in model.parameters():
+        each.register_hook(lambda gradient, own=each: gradient / 9 if own in slow else gradient)
+    with pytest.raises(ValueError, match="as keys"):
+        make_trainer(model)
+
+
+class Penalised(Scaled):
+    def __init__(self):
+        def hook(layer, inputs, output):
+            self.penalty = output.square().mean()
+            return output * self.alpha * self.config["beta"] * mask.to(output.device)
+
+        super().__init__()
+        self.penalty, self.alpha, self.config = 0.0, 1.0, {"beta": 1.0}
+        self.register_buffer("mask", mask := torch.ones(2))
+        self.body.register_forward_hook(hook)
+
+
+def test_a_loss_or_metric_that_reads_the_given_model_behind_a_hook_is_refused(make_trainer):
+    def penalised(*given):
+        return loss(*given) + model.penalty
+
+    model = Penalised()
+    with pytest.raises(ValueError, match="Let loss use"):
+        make_trainer(model, loss=penalised)
+    with pytest.raises(ValueError, match="Let metric use"):
+        make_trainer(model).evaluate(penalised)
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        lambda x: setattr(x, "alpha", 0.3),
+        lambda x: x.config.update(beta=2),
+        lambda x: x.mask.zero_(),
+    ],
+)
+def test_an_edit_of_the_given_model_that_a_hook_would_miss_is_refused(make_trainer, edit):
+    (trainer := make_trainer(model := Penalised())).fit(1)
+    model.load_state_dict(trainer.model().state_dict())
+    loss(model.eval(), one_machine.scans_of("site-01"))
+    trainer.fit(2)
+    edit(model)
+    for use in (trainer.evaluate, functools.partial(trainer.fit, 3)):
+        with pytest.raises(ValueError, match="has changed"):
+            use()
+    assert trainer.step == 2
+
+
+class Task:
+    def __init__(self):
+        self.limit = 0.01
+
+    def clip(self, gradient):
+        return gradient.clamp(-self.limit, self.limit)
+
+    def loss(self, model, batch):
+        return loss(model, batch)
+
+
+def test_a_hook_and_the_loss_may_share_an_object_of_constants(make_trainer):
+    def losses(hook, given_loss):
+        (model := network())[0].weight.register_hook(hook)
+        (trainer := make_trainer(model, loss=given_loss)).fit(3)
+        return trainer.losses
+
+    task = Task()
+    assert losses(task.clip, task.loss) == losses(lambda x: x.clamp(-0.01, 0.01), loss)

@@ -3,6 +3,7 @@
 import argparse
 import functools
 import os
+import runpy
 import types
 
 import pytest
@@ -13,6 +14,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 
 import farpoint as fp
 from farpoint.training import terms
+from farpoint.training.state import update_group
 from tests.training import one_machine
 from tests.training.one_machine import OneMachine, assert_same, loss, network
 from tests.training.test_going_back import keeping
@@ -280,3 +282,53 @@ def test_a_saved_dataset_trains_until_it_is_replaced(session, saved):
             saved(dataset="trainer-own")
     finally:
         site.delete("trainer-own")
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_newcomer_leaves_the_script_s_base_rate_alone(saved, is_written):
+    def script(steps, sites):
+        def optimizer(model):
+            made.append(torch.optim.SGD(model.parameters(), base))
+            return made[-1]
+
+        def report(event):
+            for each in made:
+                each.param_groups[0]["lr"] = base / (1 + event.step)
+
+        base, made = torch.tensor(0.25).mul_(0.5) if is_written else torch.tensor(0.125), []
+        saved(optimizer=optimizer, scheduler=None, sites=sites).fit(steps, report)
+        return base.item()
+
+    assert script(2, [SITE]) == script(4, [SITE, "site-01"]) == 0.125
+
+
+def test_going_back_writes_only_to_a_rate_that_is_edited_in_place():
+    table, base, edited = torch.ones(2).mul_(2), torch.tensor(2.0), torch.tensor(4.0).mul_(0.5)
+    group = {"entry": table[0], "base": base, "edited": edited}
+    update_group(group, {name: torch.tensor(3.0) for name in group})
+    assert [each.item() for each in group.values()] == [3, 3, 3]
+    assert (table[0], base, edited) == (2, 2, 3)
+
+
+TWO_LOOKS = """
+trainer.fit(1)
+asks and trainer.is_catching_up
+answers.append(config.update(scale=5) or trainer.evaluate())
+answers.append(config.update(scale=1) or trainer.evaluate())
+trainer.fit(2)
+"""
+
+
+@pytest.mark.parametrize("asks", [False, True])
+def test_a_comment_changes_no_answer(saved, tmp_path, asks):
+    def script(name, text):
+        (path := tmp_path / name).write_text(text)
+        config, answers = {"scale": 1}, []
+        trainer = saved(loss=lambda *given: loss(*given) * config["scale"])
+        runpy.run_path(
+            path, {"trainer": trainer, "config": config, "answers": answers, "asks": asks}
+        )
+        return answers
+
+    first = script("first.py", TWO_LOOKS)
+    assert first[0] != first[1] and script("second.py", "# A comment.\n" + TWO_LOOKS) == first

@@ -9,14 +9,17 @@ import copy
 import dis
 import functools
 import types
+import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from torch import nn
+from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from farpoint.training.fingerprint import of_tensor
 from farpoint.training.kept_local import named_tensors
 from farpoint.training.reachable import (
+    PLAIN,
     Edge,
     Found,
     edges,
@@ -25,6 +28,8 @@ from farpoint.training.reachable import (
     mentioned_by,
     reachable,
 )
+
+_KEYED = (dict, set, frozenset, weakref.WeakKeyDictionary, weakref.WeakSet)
 
 
 class Rebinding:
@@ -105,6 +110,51 @@ def _bound_to(value: Any) -> list[Any]:
     return list(value) if type(value) is tuple else []
 
 
+class Originals:
+    """What the researcher's rebound functions named in the given model, and no longer see."""
+
+    def __init__(self, given: nn.Module, held: Iterable[Any]) -> None:
+        parts, self._names, stored = _parts_of(given), set[str](), {"training"}
+        self._parts: dict[int, Any] = {}
+        for function in filter(is_own_function, held):
+            bound = list(_bound_by([function]))
+            if named := {id(each): each for each in bound if id(each) in parts}:
+                self._parts |= named
+                for code in (each.__code__ for each in bound if is_own_function(each)):
+                    self._names.update(_names_in(code, "LOAD_ATTR", "LOAD_CONST"))
+                    stored.update(_names_in(code, "STORE_ATTR"))
+        self._names -= stored
+        self._at_start = self._settings()
+
+    def check_not_read(self, function: Any, name: str) -> None:
+        for path, value, _ in _named_by({name: function}) if self._parts else ():
+            if id(value) in self._parts:
+                raise ValueError(
+                    f"{path} belongs to the given model, but a hook that names it uses each "
+                    f"site's copy. Let {name} use the model that it is called with"
+                )
+
+    def check_not_edited(self) -> None:
+        for path, value in self._settings().items():
+            if self._at_start.get(path, value) != value:
+                raise ValueError(
+                    f"the given {path} has changed, but the hook that reads it uses each site's "
+                    "copy. Keep that setting outside the model"
+                )
+
+    def _settings(self) -> dict[str, str]:
+        def read_of(value: Any) -> list[Edge]:
+            steps = ((each, each[0].strip(".[]'")) for each in edges(value))
+            return [each for each, name in steps if name in self._names or name.isdigit()]
+
+        roots = {f"{type(x).__name__} {at}": x for at, x in enumerate(self._parts.values(), 1)}
+        return {
+            path: of_tensor(value) if isinstance(value, Tensor) else repr(value)
+            for path, value, _ in reachable(roots, read_of)
+            if isinstance(value, PLAIN) or (type(value) is Tensor and value.is_cpu)
+        }
+
+
 def hooks_of_tensors(module: nn.Module) -> list[Any]:
     tensors = (each for _, each in named_tensors(module))
     tables = (
@@ -117,7 +167,15 @@ def check_follows(made: nn.Module, given: nn.Module, copies: Mapping[int, Any]) 
     """Raises if a function of the copy still names the given model, or a list that that fills."""
     layers = [each for each in given.modules() if next(each.parameters(), None) is not None]
     trained = {id(each) for each in (*layers, *given.parameters())}
-    for path, value, _ in _named_by({"model": made, "hooks": hooks_of_tensors(made)}):
+    found, parts = _named_by({"model": made, "hooks": hooks_of_tensors(made)}), _parts_of(given)
+    remade = {id(new) for old, new in copies.items() if id(new) != old}
+    is_rebound = any(is_own_function(x.value) and id(x.value) in remade for x in found)
+    for path, value, _ in found:
+        if is_rebound and isinstance(value, _KEYED) and parts & set(map(id, value)):
+            raise ValueError(
+                f"{path} has the given model's layers or tensors as keys, but a hook that names "
+                "one gets each site's copy. Use their names as keys, or give the hook its value"
+            )
         if id(value) in trained or (_is_collector(value) and id(value) in copies):
             raise ValueError(
                 f"{path} would stay with the given model, where the function that names it must "
@@ -147,9 +205,17 @@ def _filled_by(hook: Any) -> list[Any]:
         given = (*hook.args, *hook.keywords.values())
         return [*_filled_by(hook.func), *filter(_is_collector, given)]
     owner = hook.__self__ if isinstance(hook, types.MethodType) else hook
-    if isinstance(owner, type) or not is_own(type(owner)):
+    if isinstance(owner, type) or not is_own(type(owner)) or _is_constant(owner):
         return []
     return [owner, *filter(_is_collector, getattr(owner, "__dict__", {}).values())]
+
+
+def _is_constant(owner: Any) -> bool:
+    """Whether it has only numbers and text, which none of its methods sets."""
+    values = getattr(owner, "__dict__", {}).values()
+    codes = (x.value.__code__ for x in reachable({"": type(owner)}) if is_own_function(x.value))
+    is_set = any(any(_names_in(each, "STORE_ATTR")) for each in codes)
+    return bool(values) and all(isinstance(each, PLAIN) for each in values) and not is_set
 
 
 def _is_collector(value: Any) -> bool:

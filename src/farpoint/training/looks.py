@@ -51,10 +51,15 @@ class Looks:
         for each in looks:
             self._unasked.setdefault(each.step, []).append(each)
 
-    def recall(self, asked: Look, draws: Draws, *, again: bool) -> Look | None:
-        """The next such look of the saved run. With `again`, the last one serves twice."""
+    def recall(
+        self, asked: Look, draws: Draws, *, again: bool, may_skip: bool = False
+    ) -> Look | None:
+        """The next such look of the saved run. With `again`, the last one serves twice.
+
+        If the script may leave looks out, one from the same place goes first.
+        """
         waiting, done = self._unasked.get(asked.step, []), self._asked.setdefault(asked.step, [])
-        for each in sorted(waiting, key=lambda each: each.place != asked.place):
+        for each in sorted(waiting, key=lambda each: may_skip and each.place != asked.place):
             if self._answers(each, asked, draws):
                 waiting.remove(each)
                 done.append(each)
@@ -141,11 +146,14 @@ def calling_line() -> str:
 
 
 def calling_place() -> int:
+    """A line counts by its text and its rank among equal ones, which other edits leave alone."""
     frames = traceback.walk_stack(sys._getframe())
-    lines = [
-        (x.f_code.co_name, at) for x, at in frames if x.f_globals.get("__package__") != __package__
-    ]
-    return xxhash.xxh3_64_intdigest(repr(lines[:_FRAMES]).encode())
+    calls = ((x.f_code, at) for x, at in frames if x.f_globals.get("__package__") != __package__)
+    places = []
+    for code, at in itertools.islice(calls, _FRAMES):
+        lines = [each.strip() for each in linecache.getlines(code.co_filename)[:at]] or [str(at)]
+        places.append((code.co_name, lines[-1], lines.count(lines[-1])))
+    return xxhash.xxh3_64_intdigest(repr(places).encode())
 
 
 def rows_text(rows: Any) -> Any:

@@ -82,14 +82,18 @@ def _copy_with_memo(
     copies |= {**given, **views}
     for name, tensor in named.items():
         copies[id(tensor)] = _moved(name, tensor, device, views.get(id(tensor)))
-    held = _held_by([module, *held_functions.hooks_of_tensors(module)])
-    rebinding = held_functions.Rebinding(module, held, copies)
+    rebinding = held_functions.Rebinding(module, with_hooks(module), copies)
     result = copy.deepcopy(module, copies)
     for tensor in copied:
         vars(copies[id(tensor)]).update(copy.deepcopy(_attributes(tensor), copies))
         _carry_hooks(tensor, copies)
     rebinding.finish()
     return result, copies
+
+
+def with_hooks(module: nn.Module) -> Iterator[Any]:
+    """All that it holds, and its tensors' hooks."""
+    return _held_by([module, *held_functions.hooks_of_tensors(module)])
 
 
 def loose_tensors(module: nn.Module) -> list[Tensor]:

@@ -139,13 +139,24 @@ def _load_keeping_groups(optimizer: Optimizer, saved: dict[str, Any]) -> None:
 
 @torch.no_grad()
 def update_group(group: dict[str, Any], values: Mapping[str, Any]) -> None:
-    """A setting that is a tensor stays the same object, since the script may write to it."""
+    """A setting that is a tensor stays the same object, since the script may write to it.
+
+    If it differs and nothing writes to it, the script sets rates by assignment, and still needs it.
+    """
     for key, value in values.items():
-        own = group.get(key)
-        if _is_a_local_number(own) and _is_a_local_number(value):
-            group[key].copy_(value)
-        else:
+        own: Any = group.get(key)
+        if not (_is_a_local_number(own) and _is_a_local_number(value)):
             group[key] = value
+        elif own.item() != value.item():
+            group[key] = own.copy_(value) if own._version and own._base is None else value
+
+
+def part_from_script(newcomer: Optimizer, source: Optimizer) -> None:
+    """Before it loads the source's settings, it keeps only the tensors that both hold."""
+    for group, other in zip(newcomer.param_groups, source.param_groups, strict=False):
+        for key, own in group.items():
+            if _is_a_local_number(own) and own is not other.get(key):
+                group[key] = own.clone()
 
 
 def _is_a_local_number(value: Any) -> bool:

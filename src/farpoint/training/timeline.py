@@ -28,7 +28,7 @@ from farpoint.training.records import Records
 from farpoint.training.roster import LOSSES, Roster
 from farpoint.training.snapshots import Parts, RestorePoint, Rounds, States, Unconfirmed
 from farpoint.training.stand_ins import cohort_of
-from farpoint.training.state import Frozen, Moment, Snapshot, frozen
+from farpoint.training.state import Frozen, Moment, Snapshot, frozen, part_from_script
 from farpoint.training.untouched import found_from, undoing
 
 READ_BYTES_MAX = 256 << 20
@@ -359,6 +359,8 @@ class Timeline:
             entry.made[site.name] = self.witness.account
         if start:
             parts = parts_for(site.name, start, list(entry.cohorts))
+            if like:
+                part_from_script(member.learner.optimizer, like.learner.optimizer)
             member.load(parts, self.witness, settings=True)
             member.load_flags(parts)
             self.newcomers |= {site.name} if like and start.step else set()

@@ -41,7 +41,7 @@ from farpoint.training.privacy import Spending
 from farpoint.training.progress import progress_bar
 from farpoint.training.reachable import Found
 from farpoint.training.records import Pin, Records, Selection
-from farpoint.training.replication import first_copy_on, part_as_in
+from farpoint.training.replication import first_copy_on, part_as_in, with_hooks
 from farpoint.training.reporting import Stopped
 from farpoint.training.run import MODEL_CHANGED, Run
 from farpoint.training.saving import Saving
@@ -183,6 +183,8 @@ class Trainer(Generic[M]):
         self._may_differ = [may_differ] if isinstance(may_differ, str) else list(may_differ)
         selections = arguments.selections(self._sites, dataset, rows, where)
         held_functions.check_not_read(model, loss)
+        self._originals = held_functions.Originals(model, with_hooks(model))
+        self._originals.check_not_read(loss, "loss")
         template = first_copy_on(model, _CPU)
         template = template if template.training else template.train()
         keeper = checkpoints.keeper_for(checkpoint, checkpoint_at, self._sites)
@@ -302,6 +304,7 @@ class Trainer(Generic[M]):
                 f"a look at the model took this Trainer to step {self._skipped_to}, that of its "
                 "checkpoint, so its report cannot rebuild its state: look after the fits"
             )
+        self._originals.check_not_edited()
         self._has_fitted, self._skipped_to = True, 0
         with fp.Witness.pausing():
             self._looks.shelve()
@@ -322,6 +325,7 @@ class Trainer(Generic[M]):
 
             self._link_watch.restart()
             self._run.fit(steps, report, note)
+        self._originals.check_not_edited()
 
     @_unwatched
     def evaluate(
@@ -346,6 +350,8 @@ class Trainer(Generic[M]):
 
         With privacy, the result is the noised mean of each record's value, cut to ±`bound`.
         """
+        self._originals.check_not_edited()
+        self._originals.check_not_read(metric, "metric")
         names = dict(dataset) if isinstance(dataset, Mapping) else dataset
         call = f"evaluate{names, looks.rows_text(rows), local_statistics, bound}"
         functions = {"metric": metric, "summary": summary, "where": where}
@@ -449,7 +455,7 @@ class Trainer(Generic[M]):
             saved = self._looks.recall(look, draws, again=False) if is_paid else None
             draws.repeat(saved.draws if saved and saved.result else {})
             return saved.result if saved else None
-        saved = self._looks.recall(look, draws, again=not is_paid)
+        saved = self._looks.recall(look, draws, again=not is_paid, may_skip=resumption.is_known)
         if saved and saved.changed and resumption.is_at_end:
             return None
         if saved and (result := self._looks.result_of(saved)):
