@@ -1,6 +1,7 @@
 """A disk that comes back, or is new, changes no dataset and gets its copies."""
 
 import contextlib
+import errno
 import os
 import re
 import shutil
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 from farpoint.errors import AccessDenied, ObjectLost
 from farpoint.site.catalogue import Embedded
+from farpoint.site.catalogue.mirror import Mirror
 from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.steward import Steward
 from farpoint.site.store import _arrivals
@@ -128,6 +130,26 @@ def test_a_running_site_fills_a_new_disk(tmp_path, monkeypatch, is_listed_first)
         site.store.list()
     look()
     assert is_whole(replace(config, stores=[new]))
+
+
+def test_an_idle_site_commits_nothing_while_a_copy_cannot_catch_up(tmp_path, monkeypatch):
+    def idle():
+        for _ in range(3):
+            site.store.spread_catalogue()
+        return [Mirror(each).read()[-1].id for each in (config.state, *config.stores)]
+
+    def read_only(*_):
+        raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+
+    site = start(config := site_in(tmp_path))
+    back_up(config.stores[:1], "old")
+    site.block("eve")
+    restore(config.stores[:1], ["old"])
+    with monkeypatch.context() as patch:
+        patch.setattr(Mirror, "replace", read_only)
+        before = idle()
+        assert idle() == before and len(set(before)) == 2
+    assert len(set(idle())) == 1
 
 
 @pytest.mark.parametrize("age", ["empty", "old"])

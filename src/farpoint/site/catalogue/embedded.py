@@ -242,7 +242,8 @@ class Embedded:
         still_behind, self._behind = found & self._behind, found
         if any(mirror.folder.is_dir() for mirror, _ in still_behind):
             with self._writers_turn() as failures:
-                if self._catch_up(failures):
+                # A commit for a copy that stays behind would only use up the others' reserve.
+                if self._catch_up(failures) and any(each not in failures for each, _ in found):
                     self._commit({}, failures, any_copy=True, urgent=True, starts_epoch=True)
 
     def _notices(self) -> list[Notice]:
