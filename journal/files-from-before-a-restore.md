@@ -21,10 +21,17 @@ waited for the steward were erased as those of a replaced one. They now wait wit
 made a save's ids look given out again. Only an append does that now. The first script also showed that a site's first start vouched
 for the waiting import. Only a claim does that now.
 
+In `first_saves`, withdrawing an appended record erased saves of 0.1.0 on two datasets. Migrated saves count as found, and one dataset's rows looked like
+the other's appended ids. Labels of version 1 are now exempt, since that release had no appends and no withdrawals. In `other_records_cure`, the cure
+for a refused append removed the only manifest that said where a withdrawal had moved its neighbours. The site now takes in its withdrawals
+and those neighbours before it refuses, and sweeps no unnamed segment while a newer mark exists.
+
 **Open.** A found save on two datasets is erased if it holds an id of the one that was withdrawn from the other, and one from 9045a69 that
 counts a withdrawal is erased whole, even if the steward repeated exactly the withdrawals that the restore undid.
 Earlier releases noted no times. Against their withdrawals, a returning save is only checked by id, if it rests on one dataset and is not
 from 9045a69, and a returning overwrite is believed.
+The withdrawals in a losing manifest of 9045a69 do not count, as in 0.3.0 (a tester's `hist`). It has no signature to tell it from a rehearsal's, and no batches
+to tell its appended ids from the site's, so counting them could erase another patient's record.
 
 **Tests.** `tests/steward/test_other_histories.py`, which follows each cure that an error names.
 

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 import torch
+from msgspec.structs import replace
 
 from farpoint.errors import ObjectLost
 from farpoint.site import locks
@@ -12,10 +13,11 @@ from farpoint.site.policy.gate import Gate
 from farpoint.site.policy.labels import Label, encoding
 from farpoint.site.policy.labels.label import interned
 from farpoint.site.store import _entries, _store
+from farpoint.site.store._copies import Copies
 from tests.steward.helpers import back_up, restore, steward_in
 from tests.steward.test_folders import OURS, released_site, site_in, start
-from tests.steward.test_other_histories import chest, copy_back, go_back, open_cohort
-from tests.steward.test_returning_disks import bring_data_without_its_manifest
+from tests.steward.test_other_histories import change, chest, copy_back, go_back, open_cohort
+from tests.steward.test_returning_disks import LONG, bring_data_without_its_manifest
 from tests.steward.test_stopped_holders import frozen_in, in_a_process
 
 
@@ -59,6 +61,25 @@ def test_an_import_from_before_a_restore_undoes_no_earlier_releases_withdrawal(
     copy_back(left, config.stores)
     with contextlib.suppress(ObjectLost):
         assert torch.equal(chest(config), OURS[:15])
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rehearsal's files look the same")
+def test_a_withdrawal_in_unsigned_files_from_before_a_restore_counts(tmp_path, monkeypatch):
+    def unsigned(_, manifest, generation):
+        return replace(manifest, generation=generation, signature="")
+
+    def withdraw_unsigned(site):
+        with monkeypatch.context() as patch:
+            patch.setattr(Copies, "_signed", unsigned)
+            site.store.withdraw("chest", version, [3])
+
+    config = site_in(tmp_path, values=LONG)
+    version = start(config).store.describe("chest").version
+    left = go_back(config, withdraw_unsigned)
+    change(start(config), [500, 900], None)
+    copy_back(left, config.stores[:1])
+    assert start(config).store.describe("chest").records.withdrawn == [3, 500, 900]
 
 
 @pytest.mark.timeout(60)

@@ -7,6 +7,7 @@ import random
 import re
 import shutil
 
+import msgspec
 import pytest
 import torch
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from farpoint.errors import AccessDenied, ObjectLost, OperationFailed
 from farpoint.site.catalogue import Embedded
 from farpoint.site.folders import Folders
 from farpoint.site.policy.gate import Gate
+from farpoint.site.policy.labels.label import Kind
 from farpoint.site.policy.recovery import recover_records
 from farpoint.site.policy.steward import Steward
 from farpoint.site.store import _copies
@@ -161,6 +163,48 @@ def test_an_append_from_before_a_restore_replaces_no_confirmed_one(tmp_path, mon
         chest(config)
     remove_the_named(refusal, config.stores)
     check(config, torch.cat([LONG, MORE]), [])
+
+
+@pytest.mark.parametrize("stores", [1, 2])
+@pytest.mark.parametrize("own", [[], [5], [500]], ids=str)
+def test_the_withdrawals_that_come_with_such_an_append_count(tmp_path, monkeypatch, own, stores):
+    monkeypatch.setattr(_copies, "_ARRIVAL_S_MAX", -60)
+    config = site_in(tmp_path, values=LONG)
+    left = go_back(config, lambda site: change(site, [3, "append", 2030], MORE - 0.5))
+    site = start(config)
+    with monkeypatch.context() as patch:
+        patch.setattr(_copies.time, "time_ns", lambda: 0)
+        change(site, ["append", *own], MORE)
+    copy_back(left, config.stores[:stores])
+    for _ in range(2):
+        with pytest.raises(ObjectLost, match="other records") as refusal:
+            chest(config)
+    assert files_holding(config.stores[0], MORE[0] - 0.5)
+    assert all((config.stores[0] / name).exists() for name in left if name.suffix == ".data")
+    remove_the_named(refusal, config.stores)
+    check(config, torch.cat([LONG, MORE]), [3, *own])
+
+
+def test_a_save_of_the_first_release_outlasts_the_withdrawal_of_an_appended_record(tmp_path):
+    def labels(**rows):
+        sources = [[name, 2, site.store.describe(name).version] for name in ("chest", "knee")]
+        form = {"kind": Kind.RECORDS, "sources": sources}
+        found = {name: {"form": form, "rows": ids} for name, ids in rows.items()}
+        return msgspec.msgpack.encode({"version": 1, "labels": found})
+
+    def work(site):
+        provenance = labels(x=[*range(20, 36)], w=[*range(16)])
+        site.store.save("cohort", {"x": -OURS, "w": OURS}, owner="ada", provenance=provenance)
+
+    site = start(config := site_in(tmp_path))
+    site.add_dataset("knee", {"x": LONG})
+    # As after a migration, the catalogue has noted no commit of it.
+    copy_back(go_back(config, work), config.stores)
+    append(site := start(config), OURS + 0.5)
+    site.withdraw("chest", [17])
+    assert not site.store.describe("cohort").erased
+    site.withdraw("chest", [3])
+    assert site.store.describe("cohort").erased == ("w",)
 
 
 def cohort_from_before_a_restore(root, before, rows):

@@ -7,6 +7,7 @@ A save or share checks itself once it can be found, so none that is under way is
 import functools
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from farpoint.errors import ObjectLost, OperationFailed
@@ -22,6 +23,12 @@ def lost(what: str) -> ObjectLost:
         f"{what} held records that the steward has since withdrawn, deleted or replaced: "
         "open the dataset again and recompute it"
     )
+
+
+class _Versioned(msgspec.Struct):
+    """Any encoded labels. Version 1 is from a release that had no appends and no withdrawals."""
+
+    version: int
 
 
 class Withdrawals:
@@ -75,6 +82,8 @@ class Withdrawals:
         """A save from before a restore counts other withdrawals, and may have other ids."""
         saved = self._entry(save.name)
         if not (saved and saved.was_found and saved.version == save.version):
+            return False
+        if msgspec.msgpack.decode(save.provenance, type=_Versioned).version == 1:
             return False
         held = label.rows.held if label.rows else frozenset()
         for source in label.sources:

@@ -424,6 +424,7 @@ class Copies(Files):
         files = f"format-*/datasets/{self.key}/{manifest.generation:020}.*"
         if _is_of(entry, manifest):
             if _lacks_an_append(entry, manifest):
+                self._take_withdrawals_of(manifest, entry)
                 raise ObjectLost(
                     f"a store holds other records than the site has appended to this dataset, as "
                     f"{files}. They are from before a restore, or their append failed. The steward "
@@ -440,6 +441,13 @@ class Copies(Files):
                     "file to keep the dataset as it was, or name the store to `farpoint site "
                     "claim` to replace the dataset and then withdraw them again. Restart the site"
                 )
+
+    def _take_withdrawals_of(self, refused: Manifest, entry: Entry) -> None:
+        """Before the steward removes it, since only it says where their neighbours have moved."""
+        found = (each for each in self._losers_to(refused) if not _lacks_an_append(entry, each))
+        if own := max(found, key=lambda each: each.generation, default=None):
+            self._require_own(manifest_name(own.generation))
+            self._merged(own, self._with_lost_withdrawals(entry, own).records)
 
     def _require_own(self, mark: str | None) -> None:
         if mark and self._is_ahead(generation := generation_of(mark)):
@@ -666,7 +674,8 @@ class Copies(Files):
         """Whether nothing of the dataset can be still to come."""
         entry = self.entry()
         is_behind = entry is not None and entry.generation > manifest.generation
-        return not is_behind and self._is_whole(manifest)
+        is_newest = manifest.generation >= generation_of(self._newest_mark())
+        return is_newest and not is_behind and self._is_whole(manifest)
 
 
 def key_of(name: str) -> str:
