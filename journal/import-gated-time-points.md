@@ -13,3 +13,10 @@ rotation of their order. The script also showed jitter of 21 ms shuffling a seri
 **Test.** `tests/importers/test_order_and_pose.py`.
 
 **Cost.** A real-time cine over several beats must be converted to NIfTI, as must a series that only jitter tells apart.
+
+**A last regression.** A tester found that phases within 15 ms were still ordered by the clock if a position took over a second, or if their step varied a little
+between slices (`impt.py`, `d_fine_rot_slow` and `d_fine_rot_rr`). Trigger times whose gaps are over twice their spread between positions now count as phases,
+so a clock that contradicts them is refused. 0.3.0 imported those series rightly, so that is the cost. Test: `test_fine_phases_are_never_shuffled_by_the_clock`.
+
+Time points that all lie within a second, and have the same jitter at every position, look like phases that began in mid-beat and are still misordered, as in 0.3.0.
+The headers are the same for both, so it stays an expected failure.

@@ -19,3 +19,6 @@ Rare words, and units that one patient turns on, were not tried again.
 
 **False refusals.** Three more have an expected failure now: totals that were centred with each batch's own mean, totals with a batch that is thin along two axes, and a mean of records
 that were written into zeros by one index each, which the developer found. Mending them would loosen a rule, so it was not tried.
+
+A tester also released one record through a loss that is weighted by a field, after attention or `cumsum` across the batch, with all other targets ignored
+(`g2.py`, `i_att` and `i_cum`). 0.3.0 does the same. No fix was tried, and it has an expected failure.

@@ -79,6 +79,17 @@ def test_phases_of_one_beat_go_by_their_trigger_times(imported, scans, step_ms, 
     assert imported(scans)["scans"][0, :, 0, 0].tolist() == [[at, at] for at in range(4)]
 
 
+@pytest.mark.parametrize(("steps_ms", "image_s"), [((5, 5), 0.4), ((4.8, 4.95), 0.2)])
+def test_fine_phases_are_never_shuffled_by_the_clock(imported, scans, steps_ms, image_s):
+    def tags_of(at, index):
+        time = f"1200{10 * index + (at + index) % 4 * image_s:04.1f}"
+        return {"TriggerTime": round(steps_ms[index] * at, 2), "AcquisitionTime": time}
+
+    write_phases(scans, 0, tags_of)
+    with pytest.raises(SetupError, match=r"trigger times.*acquisition times"):
+        imported(scans)
+
+
 @pytest.mark.parametrize(("step_ms", "time"), [(7, None), (7, "120000"), (2, "120000")])
 def test_without_a_running_clock_the_images_numbers_show_jitter(imported, scans, step_ms, time):
     def tags_of(at, index):

@@ -59,6 +59,15 @@ def test_the_maxima_of_all_columns_stay_if_they_are_taken_one_by_one():
         assert not all(ward.may_leave(column.max()) for column in table.T)
 
 
+def test_a_weighted_loss_of_mixed_rows_stays_if_one_target_counts():
+    with LocalWard() as ward:
+        x, weight = ward.data["x"][:32], nn.Parameter(torch.zeros(16, 4))
+        targets = (ward.data["y"][:32] * 0).masked_fill(torch.arange(32) > 0, -100)
+        losses = F.cross_entropy(x.cumsum(0) @ weight, targets, reduction="none")
+        (losses * x[:, 0]).sum().backward()
+        assert not ward.may_leave(weight.grad)
+
+
 def of_one_patient(ward):
     """The records, with zeros in place of all but one, made without a product or a `where`."""
     is_rare = ward.data["y"] * 0 + RARE == 3

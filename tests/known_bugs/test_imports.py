@@ -7,6 +7,7 @@ from farpoint.importers.dataset import gather
 from farpoint.importers.labels import read_labels
 from farpoint.importers.options import Labels, Sources
 from tests.importers.test_contrasts import write_diffusion
+from tests.importers.test_order_and_pose import write_gated
 from tests.importers.test_record_doubts import scans_options, write_all
 
 pytestmark = pytest.mark.timeout(60)
@@ -79,3 +80,10 @@ def test_another_record_s_name_that_looks_like_a_count_or_a_series_number(tmp_pa
     fields = [("scans", tmp_path), ("masks", tmp_path)]
     with pytest.raises(SetupError, match="named after"):
         gather(Sources(fields, patterns={"scans": ["ct*"], "masks": ["seg*"]}))
+
+
+@accepted
+def test_quick_time_points_whose_jitter_looks_like_phases_that_began_in_mid_beat(tmp_path):
+    write_gated(tmp_path, [(302.5, 302.5), (305, 305), (300, 300)], (10, 10.45, 10.9))
+    with pytest.raises(SetupError, match="trigger times"):
+        gather(Sources([(None, tmp_path)]))
