@@ -61,11 +61,10 @@ def test_the_maxima_of_all_columns_stay_if_they_are_taken_one_by_one():
 
 def test_a_weighted_loss_of_mixed_rows_stays_if_one_target_counts():
     with LocalWard() as ward:
-        x, weight = ward.data["x"][:32], nn.Parameter(torch.zeros(16, 4))
-        targets = (ward.data["y"][:32] * 0).masked_fill(torch.arange(32) > 0, -100)
+        x, weight = ward.data["x"][:32], torch.randn(16, 4)
+        targets = ward.data["y"][:32].masked_fill(torch.arange(32) > 0, -100)
         losses = F.cross_entropy(x.cumsum(0) @ weight, targets, reduction="none")
-        (losses * x[:, 0]).sum().backward()
-        assert not ward.may_leave(weight.grad)
+        assert not ward.may_leave((losses * x[:, 0]).sum())
 
 
 def of_one_patient(ward):
