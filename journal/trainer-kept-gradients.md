@@ -11,3 +11,6 @@ Testers found the first three, and a developer the last. Tests: `test_kept_gradi
 
 **Costs.** A loss with an inner optimizer runs its Python at every step, which was not measured. A checkpoint has a further part, `gradients`, only for an
 optimizer that keeps some. An earlier checkpoint whose inner optimizer was skipped may need `check_code=False`, since its digests are those of other steps.
+
+A tester found that a teacher under `no_grad` passed for inner training (`c_speed`). A tensor now counts only if it has a gradient or an optimizer. On a loaded machine
+the client's CPU time for a step fell from the tester's 36.8 ms to 2.0 ms, against 1.6 ms without the teacher.

@@ -31,3 +31,8 @@ A tester compared them with 0.3.0.
 | Showed as | Cause | Fix |
 |---|---|---|
 | A new comment swapped two evaluations' answers (`swap`) | A look's place was a line's number, and came before order | It is the line's text, and counts only once the script has asked `is_catching_up` |
+| A longer run was refused, since a dict of settings had its length (`c_metric_cfg2`, `c_metric_cfg3`) | A loop over any argument made every dict count whole | Not one that the code uses only by keys that it spells |
+| A metric that moves its criterion to the site was refused (`c_metric_to`, `c_metric_alpha`) | A new tensor passed for a new value | Their values are compared, if they may leave |
+
+A getter that takes any key (`c_metric_cfg`), and `reset` and `update` in one call (`c_metric_reset`), stay refused, and 0.3.0 resumed them.
+Each looks like a case that got a wrong answer in silence. Both have expected failures.

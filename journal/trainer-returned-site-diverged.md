@@ -19,3 +19,5 @@ Tests: `test_a_returned_site_whose_optimizer_lacks_state_is_an_error` and `test_
 A tester found it, with `lr_base` and `c_newcomer_lr`. A script that assigned `base * factor` lost `base`, which the newcomer's optimizer still held. 0.3.0 was right.
 A newcomer now keeps only a tensor that its source holds too. Loading writes only to one that differs, has been written before and is no view, and otherwise assigns, as 0.3.0 did.
 Tests: `test_a_newcomer_leaves_the_script_s_base_rate_alone` and `test_going_back_writes_only_to_a_rate_that_is_edited_in_place`.
+
+The same tester confirmed the cost above for an optimizer that adds noise (`grad_noise`), which 0.3.0 ran. It stays an error, with an expected failure.

@@ -12,3 +12,9 @@ A tester of the clients found all but the last, which a developer found by compa
 | `model()` before the first `fit` was wrong with coded, overlapped means | Its view laid out parameters that the optimizer's maker had frozen | It takes the member's flags |
 
 An outer optimizer with a tensor in an attribute still cannot resume, which is an error and an expected failure.
+
+## What these fixes broke
+
+A tester compared them with 0.3.0. Its checkpoint of a script with a global optimizer hook was refused (`c_global_hook`), so such a run now ignores global hooks, as it did then.
+An unseeded script that puts new random weights into a site's model (`c_unseeded_head`) stays refused, since it looks like a sweep over them. So does a private script that
+writes, evaluates and then reads (`c_p_clamp`). 0.3.0 resumed both.

@@ -43,3 +43,6 @@ These were known issues. Their tests have moved to `test_scripts.py` and `test_r
 | Testers saw the crowd's `stateful` job refused for `loss.calls`, whenever its checkpoint was at the end of a fit | Its loop led to the class of the loss, whose `__call__` names `calls`. That method now counts only if the loop leads to an instance |
 
 Large seeds stay open: the Trainer is imported after a script has seeded, so it cannot see the seed that the process drew.
+
+A tester then found that `if verbose: fit(...) else: fit(...)` passed for a skipped stage (`c_branch`), which 0.3.0 had resumed. A branch with one `fit` no longer counts
+if the present call is in its `else`. A skipped stage that only prints the dict that `loss` reads (`c_branch3`) stays refused, as such a loop is.

@@ -6,12 +6,17 @@ import types
 
 import pytest
 import torch
+from torchmetrics import MeanMetric
 
 import farpoint as fp
+from farpoint.site.policy.steward import Steward
+from farpoint.training import terms
 from tests.training import one_machine
 from tests.training.conftest import as_a_new_process, make_trainer
 from tests.training.test_going_back import keeping
+from tests.training.test_recalled_metrics import curve
 from tests.training.test_resuming import Crash, outcome
+from tests.training.test_same_run import on_a_field
 from tests.training.test_scripts import from_its_step, rate, weight_of
 from tests.training.test_site_loss import trainer_on
 
@@ -193,3 +198,136 @@ def test_a_lost_site_that_rejoins_on_resuming_is_reported(make_cluster, tmp_path
     script(4, "site-01")
     cluster.restart("site-01")
     assert script(6) == [fp.SiteLost, fp.SiteReturned]
+
+
+@pytest.mark.xfail(raises=ValueError, strict=True, reason="the hook gets its copy's parameter")
+def test_a_hook_may_look_up_a_mask_by_its_parameter(make_trainer):
+    model = one_machine.network()
+    masks = {each: each > 0 for each in model.parameters()}
+    for each in model.parameters():
+        each.register_hook(lambda given, own=each: given * masks[own].to(given.device))
+    (trainer := make_trainer(model)).fit(2)
+    assert trainer.step == 2
+
+
+@pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="the key may be any")
+def test_a_longer_run_resumes_if_its_metric_gets_settings_by_name(make_trainer, tmp_path):
+    def script(epochs):
+        def setting(name):
+            return config[name]
+
+        config = {"scale": 2, "epochs": epochs}
+        return curve(
+            make_trainer,
+            tmp_path / "run",
+            lambda *x: one_machine.loss(*x) * setting("scale") * config["scale"],
+            epochs,
+        )
+
+    assert script(2) == script(3)[:2]
+
+
+@pytest.mark.xfail(
+    raises=fp.SetupError, strict=True, reason="it looks like a sweep over that tensor"
+)
+def test_an_unseeded_script_may_replace_a_layer_s_weights(make_trainer, tmp_path):
+    for number in (1, 2):
+        as_a_new_process(number)
+        optimizers, model = [], torch.nn.Linear(12, 2)
+        trainer = make_trainer(model, optimizer=keeping(optimizers), checkpoint=tmp_path / "run")
+        trainer.fit(2)
+        new = torch.nn.Linear(12, 2).weight.data
+        for weight in (each.param_groups[0]["params"][0] for each in optimizers[-3:]):
+            weight.data = new.to(weight.device)
+        trainer.fit(2 + 2 * number)
+    assert trainer.step == 6
+
+
+@silent("a library's metric may total its calls unasked, so that is not refused")
+def test_the_total_of_a_library_s_metric_goes_on(make_trainer, tmp_path):
+    def script(epochs, name):
+        total = MeanMetric()
+        curve(make_trainer, tmp_path / name, lambda *x: total(one_machine.loss(*x).cpu()), epochs)
+        return total.weight.item()
+
+    script(3, "run")
+    assert_own_or_refused(script, 3)
+
+
+@silent("its steps must issue what they issued then")
+def test_a_run_of_an_earlier_release_tells_like_fields_apart(
+    cluster, make_trainer, tmp_path, monkeypatch
+):
+    def script(target, name):
+        given = {
+            "dataset": "known-bugs-outcomes",
+            "sites": ["site-00"],
+            "checkpoint": tmp_path / name,
+        }
+        return on_a_field(functools.partial(make_trainer, **given), target)
+
+    fields = one_machine.scans_of("site-00")
+    cluster.add_dataset("site-00", "known-bugs-outcomes", fields | {"deaths": 1 - fields["labels"]})
+    cluster.grant("site-00", "known-bugs-outcomes", release="aggregates")
+    with monkeypatch.context() as patch:
+        patch.setattr(terms, "marks_fields", lambda _: False)
+        script("labels", "run")
+    assert_own_or_refused(script, "deaths")
+
+
+@pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="its `update` leaves a total behind")
+def test_a_metric_that_resets_its_own_total_resumes(make_trainer, tmp_path):
+    def script(epochs):
+        def metric(model, batch):
+            total.reset()
+            total.update(one_machine.loss(model, batch).cpu())
+            return total.compute().to(batch["scans"].device)
+
+        total = MeanMetric()
+        return curve(make_trainer, tmp_path / "run", metric, epochs)
+
+    assert script(2) == script(3)[:2]
+
+
+@pytest.mark.xfail(raises=fp.ReleaseRefused, strict=True, reason="a read is repeated as it went")
+def test_a_stop_that_a_report_caught_is_over_when_it_resumes(make_cluster, tmp_path):
+    def script(steps, report):
+        trainer = trainer_on(session, optimizer=keeping(optimizers), checkpoint=tmp_path / "run")
+        trainer.fit(steps, report)
+        return trainer.step
+
+    def read(_):
+        weight_of(optimizers[-1]).sum().item()
+
+    def read_in_a_stop(event):
+        steward.stop_releases(event.step == 1)
+        with contextlib.suppress(fp.ReleaseRefused):
+            read(event)
+        steward.stop_releases(False)
+
+    one_machine.add_wards(cluster := make_cluster(sites=1, rtt_ms=0))
+    optimizers, steward = [], Steward(cluster.config("site-00"))
+    with contextlib.closing(cluster.connect()) as session:
+        script(2, read_in_a_stop)
+        assert script(4, read) == 4
+
+
+@pytest.mark.xfail(raises=fp.OperationFailed, strict=True, reason="no third site shows it as usual")
+def test_an_optimizer_that_adds_noise_outlasts_a_return_to_one_site(make_cluster):
+    def noisy(model):
+        def shake(*_):
+            (weight := weight_of(made)).add_(torch.randn_like(weight), alpha=1e-3)
+
+        (made := one_machine.adamw(model)).register_step_post_hook(shake)
+        return made
+
+    one_machine.add_wards(cluster := make_cluster(sites=2, rtt_ms=0))
+    with contextlib.closing(cluster.connect()) as session:
+        (trainer := trainer_on(session, on_site_loss="continue", optimizer=noisy)).fit(2)
+        cluster.kill("site-01")
+        trainer.fit(4)
+        cluster.restart("site-01")
+        while len(trainer.sites) < 2:
+            trainer.fit(trainer.step + 2)
+        trainer.fit(trainer.step + 2)
+    assert [type(each) for each in trainer.events] == [fp.SiteLost, fp.SiteReturned]

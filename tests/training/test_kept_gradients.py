@@ -125,3 +125,15 @@ def test_gradients_that_a_report_leaves_are_no_part_of_the_next_step(make_traine
 
     script(2)
     assert_same(script(5), OneMachine().fit(5))
+
+
+def test_a_teacher_that_gets_no_gradients_leaves_the_loss_skipped(session, make_trainer):
+    def distilling(model, batch):
+        with torch.no_grad():
+            taught = teachers[batch["scans"].device](batch["scans"])
+        return (model(batch["scans"]) - taught).square().mean()
+
+    sites = {each.device: each for each in session.sites.values()}
+    teachers = fp.replicate(torch.nn.Linear(12, 2), sites)
+    (trainer := make_trainer(loss=distilling)).fit(40)
+    assert trainer._federation._shared_step.skips

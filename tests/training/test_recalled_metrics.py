@@ -96,3 +96,35 @@ def test_a_checkpoint_that_compared_less_still_answers(make_trainer, tmp_path, m
         patch.setattr(looks, "code_of", earlier)
         first = curve(make_trainer, tmp_path / "run", by_keys(2))
     assert curve(make_trainer, tmp_path / "run", by_keys(2)) == first
+
+
+def test_a_longer_run_resumes_if_its_metric_loops_over_the_batch(make_trainer, tmp_path):
+    def script(epochs, checkpoint):
+        def metric(model, batch):
+            return loss(model, batch) * config["scale"] * sum(1 for _ in batch)
+
+        config = {"scale": 2, "epochs": epochs}
+        return curve(make_trainer, checkpoint, metric, epochs)
+
+    script(2, tmp_path / "run")
+    assert script(3, tmp_path / "run") == script(3, None)
+
+
+def test_a_metric_may_move_its_criterion_to_the_site(make_trainer, tmp_path):
+    def script(epochs, checkpoint):
+        def metric(model, batch):
+            return criterion.to(batch["scans"].device)(model(batch["scans"]), batch["labels"])
+
+        criterion = Weighted()
+        return curve(make_trainer, checkpoint, metric, epochs)
+
+    class Weighted(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.register_buffer("weight", torch.tensor([1.0, 3.0]))
+
+        def forward(self, scores, labels):
+            return torch.nn.functional.cross_entropy(scores, labels, self.weight)
+
+    script(2, tmp_path / "run")
+    assert script(3, tmp_path / "run") == script(3, None)

@@ -332,3 +332,12 @@ def test_a_comment_changes_no_answer(saved, tmp_path, asks):
 
     first = script("first.py", TWO_LOOKS)
     assert first[0] != first[1] and script("second.py", "# A comment.\n" + TWO_LOOKS) == first
+
+
+def test_a_run_that_began_blind_to_global_hooks_goes_on_so(saved, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(terms, "marks_fields", lambda _: False)
+        saved().fit(2)
+    with register_optimizer_step_post_hook(lambda *_: None):
+        (resumed := saved()).fit(4)
+    assert_same(resumed, OneMachine(sites=[SITE]).fit(4))

@@ -465,3 +465,18 @@ def test_a_loop_that_cannot_get_at_its_loss_resumes(make_trainer, tmp_path, keep
             run(4, tmp_path / "run")
     else:
         assert run(4, tmp_path / "run") == run(4, None)
+
+
+def test_the_other_arm_of_a_condition_is_no_skipped_stage(make_trainer, tmp_path):
+    def script(steps, name, is_verbose=False):
+        optimizers = []
+        trainer = make_trainer(optimizer=keeping(optimizers), checkpoint=tmp_path / name)
+        print(trainer.step)
+        if is_verbose:
+            trainer.fit(steps, print)
+        else:
+            trainer.fit(steps)
+        return dict(trainer.losses)
+
+    script(2, "run")
+    assert script(4, "run") == script(4, "whole")

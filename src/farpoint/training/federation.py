@@ -82,6 +82,7 @@ class Federation:
         if start:
             self._load(start)
         learners = [member.learner for member in self.members]
+        self._ignores_global_hooks = recipe.ignores_global_hooks
         self._inner_training = InnerTraining(recipe.loss, learners)
         self._local_step = fp.plan(functools.partial(steps.local_step, learners))
         everyone = (learners, self.weights)
@@ -145,7 +146,9 @@ class Federation:
     def _differentiate_and_descend(self, past: fp.Witness.Account | None) -> list[Tensor]:
         settings, learners = self._settings, [member.learner for member in self.members]
         for learner in learners:
-            learner.is_stock = is_stock(learner.optimizer)
+            learner.is_stock = is_stock(
+                learner.optimizer, ignores_global_hooks=self._ignores_global_hooks
+            )
             learner.drop_stray_gradients()
         # A skipped call may have other numbers in its update, which only the groups must explain.
         may_skip = all(learner.is_stock for learner in learners)

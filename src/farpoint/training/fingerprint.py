@@ -120,16 +120,33 @@ def _with_walked_dicts(found: list[Found], indexed: set[int]) -> Callable[[Any],
 
 
 def _indexed(found: list[Found]) -> set[int]:
-    """The ids of the dicts whose keys the code may compute. An argument may be any of them."""
+    """The ids of the dicts whose keys the code may compute. An argument may be any it passes on."""
     mentioned = mentioned_by(found)
-    used = (x.value for x in found if is_own_function(x.value) and x.keys <= mentioned)
-    names = {name for each in used for name in _indexed_names(each.__code__)}
+    used = [x.value.__code__ for x in found if is_own_function(x.value) and x.keys <= mentioned]
+    names = {name for each in used for name in _indexed_names(each)}
+    uses = {use for each in used for use in _uses(each)}
+    by_key = {name for name, is_by_key in uses if is_by_key and (name, False) not in uses}
     return {
         id(child)
         for _, value, _ in found
         for step, child, _ in (() if is_plain(value) else edges(value))
-        if isinstance(child, dict) and (None in names or step.strip(".[]'") in names)
+        for name in [step.strip(".[]'")]
+        if isinstance(child, dict) and (name in names or (None in names and name not in by_key))
     }
+
+
+def _uses(code: types.CodeType) -> Iterator[tuple[str, bool]]:
+    """Each name that it loads, and whether that is only for an entry whose key it spells."""
+    steps = list(dis.get_instructions(code))
+    for at, step in enumerate(steps):
+        if isinstance(step.argval, types.CodeType):
+            yield from _uses(step.argval)
+        elif step.opname.startswith((*_VARIABLES, "LOAD_ATTR", "LOAD_CONST")):
+            following = [each.opname for each in steps[at + 1 : at + 4]]
+            following = following[1:] if following[:1] == ["BINARY_SUBSCR"] else following
+            is_by_key = following[:2] == ["LOAD_CONST", "BINARY_SUBSCR"]
+            names = step.argval if isinstance(step.argval, tuple) else [step.argval]
+            yield from ((each, is_by_key) for each in names if isinstance(each, str))
 
 
 def _indexed_names(code: types.CodeType) -> Iterator[str | None]:

@@ -42,4 +42,5 @@ def _trains(value: object) -> bool:
         return any(fp.Witness.is_at_a_site(x) for group in groups for x in group["params"])
     if not isinstance(value, Tensor):
         return False
-    return value.requires_grad and value.is_leaf and fp.Witness.is_at_a_site(value)
+    # A teacher under `no_grad` requires gradients too, and gets none.
+    return value.is_leaf and value.grad is not None and fp.Witness.is_at_a_site(value)

@@ -31,6 +31,8 @@ class Recipe:
     settings: Settings
     marks_fields: bool = False
     """Whether a step's digest shows which of several like fields the loss has used."""
+    ignores_global_hooks: bool = False
+    """As the digests of a run do that release 0.3.0 or an earlier one began."""
 
     @functools.cached_property
     def names_with_nan(self) -> set[str]:
@@ -127,13 +129,16 @@ def held_by(optimizer: Optimizer, model: nn.Module) -> list[nn.Parameter]:
     return [each for each in model.parameters() if id(each) in held]
 
 
-def is_stock(optimizer: Optimizer) -> bool:
+def is_stock(optimizer: Optimizer, *, ignores_global_hooks: bool) -> bool:
     """Whether it is one of PyTorch's own, and its `step` runs none of the researcher's code."""
     step = vars(optimizer).get("step")
     return (
         type(optimizer).__module__.startswith("torch.optim.")
         and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
-        and not (_global_optimizer_pre_hooks or _global_optimizer_post_hooks)
+        and (
+            ignores_global_hooks
+            or not (_global_optimizer_pre_hooks or _global_optimizer_post_hooks)
+        )
         and (step is None or hasattr(step, "_wrapped_by_lr_sched"))
     )
 

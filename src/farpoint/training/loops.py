@@ -89,11 +89,16 @@ def _left_out(frame: types.FrameType, made_at: Places) -> Used:
     jumps = [x for x in code if x.opcode in dis.hasjrel and (before or -1) < x.offset < x.argval]
     # The present call is the first, so no earlier one in these was made.
     passed = [range(x.offset, x.argval) for x in jumps if x.argval <= frame.f_lasti]
-    stages = [span for span in passed if _may_fit(frame, [x for x in code if x.offset in span])]
+    stages = [span for span in passed if _is_a_stage(frame, [x for x in code if x.offset in span])]
     return _used_in(frame, [x for x in code if any(x.offset in span for span in spans + stages)])
 
 
-def _may_fit(frame: types.FrameType, code: list[dis.Instruction]) -> bool:
+def _is_a_stage(frame: types.FrameType, code: list[dis.Instruction]) -> bool:
+    """Whether the branch may fit. A lone `fit` whose `else` has the present call is none."""
+    last, fits = code[-1], sum(each.argval == "fit" for each in code)
+    jumps_over = last.opname == "JUMP_FORWARD" and last.argval > frame.f_lasti
+    if (jumps_over or last.opname.startswith("RETURN")) and fits == 1:
+        return False
     names, scope = _names_of(code), frame.f_globals | dict(frame.f_locals)
     return "fit" in mentioned_by(reachable({x: scope[x] for x in names if x in scope}), names)
 

@@ -8,6 +8,7 @@ from typing import Any
 
 from torch import Tensor
 
+from farpoint.training.fingerprint import of_tensor
 from farpoint.training.reachable import (
     PLAIN,
     Edge,
@@ -30,7 +31,7 @@ class MetricState:
         """The path of a value that is no longer what it was."""
         now = self._values()
         pairs = ((path, old, now.get(path, old)) for path, old in self._before.items())
-        return next((path for path, old, new in pairs if old[0] != new[0]), None)
+        return next((path for path, old, new in pairs if _differ(old, new)), None)
 
     def _values(self) -> dict[str, tuple[Any, Any]]:
         """Each one's form, and itself, which keeps its id from being used again."""
@@ -49,6 +50,17 @@ class MetricState:
         mentioned = mentioned_by(found)
         forms = ((path, _form_of(value), value) for path, value, keys in found if keys <= mentioned)
         return {path: (form, value) for path, form, value in forms if form is not None}
+
+
+def _differ(old: tuple[Any, Any], new: tuple[Any, Any]) -> bool:
+    """A tensor that has only moved, as a criterion's weights do, is the same."""
+    (form, before), (new_form, now) = old, new
+    if form == new_form:
+        return False
+    if not (isinstance(before, Tensor) and isinstance(now, Tensor)) or form != _form_of(before):
+        return True
+    is_alike = before.shape == now.shape and (digest := of_tensor(before)).startswith("#")
+    return not (is_alike and digest == of_tensor(now))
 
 
 def _form_of(value: Any) -> Any:

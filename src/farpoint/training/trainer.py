@@ -195,8 +195,11 @@ class Trainer(Generic[M]):
             part_as_in(start.parts, template)
         spent = start.notes.get("spending") if start else None
         saved = start.notes["terms"] if start else {}
-        marks_fields = keeper is not None and terms.marks_fields(saved)
-        self._recipe = Recipe(template, loss, optimizer, scheduler, settings, marks_fields)
+        is_earlier = not terms.marks_fields(saved)
+        marks_fields = keeper is not None and not is_earlier
+        self._recipe = Recipe(
+            template, loss, optimizer, scheduler, settings, marks_fields, is_earlier
+        )
         pins = terms.pins_in(saved, selections)
         datasets = self._open(selections, pins)
         outlives_sites = on_site_loss == "continue"
