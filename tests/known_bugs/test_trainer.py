@@ -245,9 +245,11 @@ def test_an_unseeded_script_may_replace_a_layer_s_weights(make_trainer, tmp_path
 
 @silent("a library's metric may total its calls unasked, so that is not refused")
 def test_the_total_of_a_library_s_metric_goes_on(make_trainer, tmp_path):
-    def script(epochs, name):
+    def script(steps, name):
         total = MeanMetric()
-        curve(make_trainer, tmp_path / name, lambda *x: total(one_machine.loss(*x).cpu()), epochs)
+        (trainer := make_trainer(sites=["site-00"], checkpoint=tmp_path / name)).fit(1)
+        trainer.evaluate(lambda *x: total((value := one_machine.loss(*x)).cpu()).to(value.device))
+        trainer.fit(steps)
         return total.weight.item()
 
     script(3, "run")
