@@ -21,3 +21,6 @@ A newcomer now keeps only a tensor that its source holds too. Loading writes onl
 Tests: `test_a_newcomer_leaves_the_script_s_base_rate_alone` and `test_going_back_writes_only_to_a_rate_that_is_edited_in_place`.
 
 The same tester confirmed the cost above for an optimizer that adds noise (`grad_noise`), which 0.3.0 ran. It stays an error, with an expected failure.
+
+Two more of its finds are as in 0.3.0, and no fix was tried. If a run ended with a site out, a rerun's last `evaluate` includes that site, which has an expected failure.
+A checkpoint of 2cdebb6 or 9045a69 whose scheduled rate is a tensor resumes once, and the next time raises `SetupError` (`c_tensor_lr`). It has no test.

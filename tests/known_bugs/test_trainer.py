@@ -333,3 +333,43 @@ def test_an_optimizer_that_adds_noise_outlasts_a_return_to_one_site(make_cluster
             trainer.fit(trainer.step + 2)
         trainer.fit(trainer.step + 2)
     assert [type(each) for each in trainer.events] == [fp.SiteLost, fp.SiteReturned]
+
+
+@silent("at the checkpoint's end the sites are asked, and the lost one is among them")
+def test_a_finished_run_s_last_answer_leaves_out_a_site_that_was_lost(make_cluster, tmp_path):
+    def script(lost=None):
+        with contextlib.closing(cluster.connect()) as session:
+            trainer = trainer_on(session, on_site_loss="continue", checkpoint=tmp_path / "run")
+            trainer.fit(2)
+            if lost:
+                cluster.kill(lost)
+            trainer.fit(4)
+            return trainer.evaluate()
+
+    one_machine.add_wards(cluster := make_cluster(sites=2, rtt_ms=0))
+    first = script("site-01")
+    cluster.restart("site-01")
+    assert script() == first
+
+
+@pytest.mark.xfail(raises=fp.SetupError, strict=True, reason="its checkpoint has half of that turn")
+def test_a_private_script_may_read_after_an_edit_and_an_evaluation(make_cluster, tmp_path):
+    def script():
+        torch.manual_seed(0)
+        optimizers = []
+        trainer = fp.Trainer(
+            *(session, torch.nn.Linear(12, 2), "private"),
+            loss=one_machine.loss,
+            optimizer=keeping(optimizers),
+            privacy=fp.Privacy(epsilon=4, passes=2, clip=1),
+            checkpoint=tmp_path / "run",
+        )
+        trainer.fit(2)
+        weight_of(optimizers[-1]).clamp_(-0.2, 0.2)
+        return trainer.evaluate(bound=99), weight_of(optimizers[-1]).norm().item()
+
+    cluster = make_cluster(sites=1, rtt_ms=0)
+    cluster.add_dataset("site-00", "private", one_machine.scans_of("site-00"))
+    cluster.grant("site-00", "private")
+    with contextlib.closing(cluster.connect()) as session:
+        assert script() == script()
