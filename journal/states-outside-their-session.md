@@ -19,3 +19,6 @@ so the sites drew from the file in silence. Now a state keeps the parts that wai
 
 **Left.** A restore before `connect` dials the file's sites, as one after it does, so `synchronize` raises for one that is down and unused. A state that is
 taken outside a session has no part for the sites. Both are in `tests/known_bugs/test_pointers.py`. The `clone` of a loaded state is a plain tensor's, and so only bytes. That is the known difference of bare bytes.
+
+**Open.** A tester found that Dynamo fails on the wrapper of `get_state` once a state with sites has been restored before `connect` (`comp.py`). Setting the attributes one by one, and a
+graph break, both failed in the same way. It has an expected failure.

@@ -37,6 +37,7 @@ now drops the earlier reads, and that checker misses it again.
 `test_stewards_acts_and_faults_break_no_promise_and_no_forgery_passes` failed on a busy machine with no promise broken: no `fit` had finished between the faults,
 so there was none to forge. Another busy run had one. Nothing promises progress under those faults, so the test itself was wrong. After its last fault the run now
 goes on until one call of each kind has succeeded. The faults, their times, the seed and the checker are unchanged, and the added calls are judged too. The crowd's run, which had as few as two fits, does the same.
+A second reader judged this slightly weaker: those successes may now come up to 120 s after the faults, where the old tests needed them during the faults by accident.
 
 Both cases of `test_fast_paths_side_by_side_are_right_or_lost` missed their 5 s in one whole run, at a load average of about 90 on 32 cores. Its programs leave
 pointers in cycles. At a load of about 60 one collection of a worker's heap took 0.8 to 2.7 s, and the frees 2.3 to 3.6 s. So the likely cause is

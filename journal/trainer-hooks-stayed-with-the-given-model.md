@@ -25,3 +25,10 @@ A tester compared it with 0.3.0. These had run rightly there.
 
 Undoing the fix would bring back the silent cases above, so the first three rows stay errors. Not seen: an edit that a report takes back within one `fit`,
 an edit of a setting that the hook also assigns, a report that reads the given model, and the second and third rows with `fp.replicate` alone.
+
+**Edits that were still missed.** A later tester trained as if there were no hook after editing a mask under a variable key, a parameter's attribute, a setting behind a
+method, and one that was first set between fits (`j.py`). A script's logs in `model.norms` also stayed empty. 0.3.0 had all six right. The check of the given model followed
+only names that the hook's own code spells, and passed new ones. It now follows the model's methods, whole dicts and parameters' attributes, and counts what is new. A hook
+from outside the model's classes that would fill the model is refused at the start. So all six raise, which is the cost. Running the given model on the CPU between fits can
+now be refused too, if its hook collects values. Tests: `test_an_edit_is_refused_however_the_hook_reaches_the_setting` and `test_a_script_s_hook_that_logs_into_the_model_is_refused`.
+What a model's own hook logs to `self`, and edits of a hook's object, are still missed in silence, and have expected failures.

@@ -79,7 +79,9 @@ def test_phases_of_one_beat_go_by_their_trigger_times(imported, scans, step_ms, 
     assert imported(scans)["scans"][0, :, 0, 0].tolist() == [[at, at] for at in range(4)]
 
 
-@pytest.mark.parametrize(("steps_ms", "image_s"), [((5, 5), 0.4), ((4.8, 4.95), 0.2)])
+@pytest.mark.parametrize(
+    ("steps_ms", "image_s"), [((5, 5), 0.4), ((4.8, 4.95), 0.2), ((4, 4.9), 0.2)]
+)
 def test_fine_phases_are_never_shuffled_by_the_clock(imported, scans, steps_ms, image_s):
     def tags_of(at, index):
         time = f"1200{10 * index + (at + index) % 4 * image_s:04.1f}"
@@ -97,6 +99,28 @@ def test_without_a_running_clock_the_images_numbers_show_jitter(imported, scans,
 
     write_phases(scans, step_ms, tags_of)
     with pytest.raises(SetupError, match=r"trigger times.*numbers"):
+        imported(scans)
+
+
+def write_gradients(folder, jitter_ms):
+    def tags_of(at, index):
+        return {
+            "TriggerTime": 300 + jitter_ms * ((at + index) % 2),
+            "AcquisitionTime": f"1200{at}{index}",
+            "DiffusionGradientOrientation": [at / 10, 0.0, 1.0],
+        }
+
+    write_phases(folder, 0, tags_of)
+
+
+def test_slight_jitter_does_not_order_gradients(imported, scans):
+    write_gradients(scans, 2.5)
+    assert imported(scans)["scans"][0, :, 0, 0].tolist() == [[at, at] for at in range(4)]
+
+
+def test_wide_jitter_never_mixes_gradients_in_a_volume(imported, scans):
+    write_gradients(scans, 22)
+    with pytest.raises(SetupError, match="gradients"):
         imported(scans)
 
 

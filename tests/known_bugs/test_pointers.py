@@ -1,5 +1,7 @@
 """Where a program on pointers still differs from the CPU in silence."""
 
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -206,3 +208,40 @@ def test_a_state_that_is_taken_between_sessions_repeats_the_next_one_s_draws(clu
         with cluster.connect() as session:
             draws.append(draw(session.sites["site-00"]))
     assert draws[0] == draws[1]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Dynamo traces Farpoint's wrapper")
+def test_compiled_code_reads_a_state_that_was_restored_before_connecting(session, tmp_path):
+    draw(session.sites["site-00"])
+    torch.save(torch.get_rng_state(), tmp_path / "state")
+    program = """
+import sys, torch, farpoint
+torch.set_rng_state(torch.load(sys.argv[1]))
+torch.compile(lambda x: x + torch.get_rng_state()[0], backend="eager")(torch.ones(1))
+"""
+    assert subprocess.run([sys.executable, "-c", program, tmp_path / "state"]).returncode == 0
+
+
+@differs("the view is rebuilt on a gradient that has no offset")
+def test_a_write_through_as_strided_with_an_offset_into_a_base_that_has_one(session):
+    def program(device):
+        weight = torch.arange(8.0, device=device).requires_grad_()
+        base = (weight * 2)[1:].detach()
+        base.copy_(weight[1:])
+        base[1:4].as_strided([1], [1], 3).mul_(3)
+        return torch.autograd.grad(base.square().sum(), weight)
+
+    assert_matches(program, session)
+
+
+@differs("the view is rebuilt on the new data, whatever its offset")
+def test_a_kept_view_s_gradient_after_its_base_took_data_at_another_offset(session):
+    def program(device):
+        weight = torch.ones(4, device=device, requires_grad=True)
+        view = weight[:2]
+        weight.data = torch.ones(8, device=device)[4:]
+        with torch.no_grad():
+            weight.add_(1)
+        return torch.autograd.grad(view.sum(), weight)
+
+    assert_matches(program, session)

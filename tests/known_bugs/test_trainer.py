@@ -14,6 +14,7 @@ from farpoint.training import terms
 from tests.training import one_machine
 from tests.training.conftest import as_a_new_process, make_trainer
 from tests.training.test_going_back import keeping
+from tests.training.test_hooks import Penalised, Task
 from tests.training.test_recalled_metrics import curve
 from tests.training.test_resuming import Crash, outcome
 from tests.training.test_same_run import on_a_field
@@ -373,3 +374,23 @@ def test_a_private_script_may_read_after_an_edit_and_an_evaluation(make_cluster,
     cluster.grant("site-00", "private")
     with contextlib.closing(cluster.connect()) as session:
         assert script() == script()
+
+
+@silent("the hook writes to each site's copy, and nothing sees the script read the given model")
+def test_the_given_model_shows_what_its_own_hook_has_logged(make_trainer):
+    with contextlib.suppress(ValueError):
+        make_trainer(model := Penalised()).fit(1)
+        assert isinstance(model.penalty, torch.Tensor)
+
+
+@silent("each site's hook has its own copy of the object")
+def test_an_edit_of_a_hook_s_object_holds_from_the_next_step(make_trainer):
+    def losses(limit):
+        (model := one_machine.network())[0].weight.register_hook((task := Task()).clip)
+        (trainer := make_trainer(model)).fit(1)
+        task.limit = limit
+        trainer.fit(4)
+        return trainer.losses
+
+    with contextlib.suppress(ValueError):
+        assert losses(0.0) != losses(0.01)

@@ -220,6 +220,66 @@ def test_an_edit_of_the_given_model_that_a_hook_would_miss_is_refused(make_train
     assert trainer.step == 2
 
 
+class ByAMethod(Scaled):
+    def __init__(self):
+        super().__init__()
+        self.alpha = 1.0
+        self.body.register_forward_hook(lambda *given: self.scaled(given[2]))
+
+    def scaled(self, values):
+        return values * self.alpha
+
+
+def behind_a_method():
+    return (model := ByAMethod()), lambda: setattr(model, "alpha", 0.5)
+
+
+def under_a_variable_key():
+    model, key = Scaled(), "first"
+    model.masks = {key: torch.ones(())}
+    model.scale.register_hook(lambda gradient: gradient * model.masks[key].to(gradient.device))
+    return model, lambda: model.masks.update(first=torch.zeros(()))
+
+
+def on_a_parameter():
+    (own := (model := Scaled()).scale).mask = torch.ones(())
+    own.register_hook(lambda gradient: gradient * own.mask.to(gradient.device))
+    return model, lambda: own.mask.zero_()
+
+
+def first_set_later():
+    model = Scaled()
+    model.body.register_forward_hook(lambda *given: given[2] * getattr(model, "alpha", 1.0))
+    return model, lambda: setattr(model, "alpha", 0.5)
+
+
+@pytest.mark.parametrize(
+    "make", [behind_a_method, under_a_variable_key, on_a_parameter, first_set_later]
+)
+def test_an_edit_is_refused_however_the_hook_reaches_the_setting(make_trainer, make):
+    model, edit = make()
+    (trainer := make_trainer(model)).fit(1)
+    trainer.fit(2)
+    edit()
+    with pytest.raises(ValueError, match="has changed"):
+        trainer.fit(3)
+
+
+@pytest.mark.parametrize("way", ["appended", "assigned"])
+def test_a_script_s_hook_that_logs_into_the_model_is_refused(make_trainer, way):
+    def assigned(gradient):
+        model.last = gradient.norm()
+
+    def appended(gradient):
+        model.norms.append(gradient.norm())
+
+    model = Scaled()
+    model.norms, model.last = [], 0.0
+    model.scale.register_hook(assigned if way == "assigned" else appended)
+    with pytest.raises(ValueError, match="would fill"):
+        make_trainer(model)
+
+
 class Task:
     def __init__(self):
         self.limit = 0.01

@@ -120,9 +120,11 @@ class Originals:
             bound = list(_bound_by([function]))
             if named := {id(each): each for each in bound if id(each) in parts}:
                 self._parts |= named
-                for code in (each.__code__ for each in bound if is_own_function(each)):
+                for code in _codes_called(bound, given):
                     self._names.update(_names_in(code, "LOAD_ATTR", "LOAD_CONST"))
                     stored.update(_names_in(code, "STORE_ATTR"))
+                if not _is_made_by_a_layer(function, given):
+                    _check_fills_none(function, named.values())
         self._names -= stored
         self._at_start = self._settings()
 
@@ -136,7 +138,7 @@ class Originals:
 
     def check_not_edited(self) -> None:
         for path, value in self._settings().items():
-            if self._at_start.get(path, value) != value:
+            if self._at_start.get(path) != value:
                 raise ValueError(
                     f"the given {path} has changed, but the hook that reads it uses each site's "
                     "copy. Keep that setting outside the model"
@@ -144,7 +146,11 @@ class Originals:
 
     def _settings(self) -> dict[str, str]:
         def read_of(value: Any) -> list[Edge]:
-            steps = ((each, each[0].strip(".[]'")) for each in edges(value))
+            if isinstance(value, dict):
+                return list(edges(value))
+            own = vars(value).items() if isinstance(value, Tensor) else ()
+            found = [*edges(value), *((f".{name}", each, None) for name, each in own)]
+            steps = ((each, each[0].strip(".[]'")) for each in found)
             return [each for each, name in steps if name in self._names or name.isdigit()]
 
         roots = {f"{type(x).__name__} {at}": x for at, x in enumerate(self._parts.values(), 1)}
@@ -153,6 +159,39 @@ class Originals:
             for path, value, _ in reachable(roots, read_of)
             if isinstance(value, PLAIN) or (type(value) is Tensor and value.is_cpu)
         }
+
+
+def _codes_called(bound: Iterable[Any], given: nn.Module) -> list[types.CodeType]:
+    """Of the researcher's functions among these, and of the model's methods that they name."""
+    codes = [each.__code__ for each in bound if is_own_function(each)]
+    for code in codes:
+        for name in _names_in(code, "LOAD_ATTR", "LOAD_METHOD"):
+            members = (vars(kind).get(name) for kind in _classes_in(given))
+            methods = (each.fget if isinstance(each, property) else each for each in members)
+            codes += {x.__code__ for x in methods if x and is_own_function(x)} - {*codes}
+    return codes
+
+
+def _classes_in(given: nn.Module) -> set[type]:
+    return {base for kind in set(map(type, given.modules())) for base in kind.__mro__}
+
+
+def _is_made_by_a_layer(function: types.FunctionType, given: nn.Module) -> bool:
+    makers = tuple(f"{kind.__qualname__}." for kind in _classes_in(given))
+    return function.__code__.co_qualname.startswith(makers)
+
+
+def _check_fills_none(function: types.FunctionType, parts: Iterable[Any]) -> None:
+    """A script that has its hook write to the model may look for that in the given one."""
+    stored = set(_names_in(function.__code__, "STORE_ATTR"))
+    read = set(_names_in(function.__code__, "LOAD_ATTR"))
+    for part in parts:
+        for name, value in vars(part).items():
+            if name in stored or (name in read and _is_collector(value)):
+                raise ValueError(
+                    f"{function.__qualname__} would fill {name!r} in each site's copy, and not in "
+                    "the given model. Keep it outside the model"
+                )
 
 
 def hooks_of_tensors(module: nn.Module) -> list[Any]:

@@ -177,6 +177,8 @@ def _stacks(slices: Sequence[Slice], normal: Array) -> list[Sequence[Slice]]:
     ordered = [[each[key] for key in sorted(each)] for each in keyed]
     if heartbeat_tags := [tag for tag in usable if tag in HEARTBEAT_TAGS]:
         others = [tag for tag in usable if tag not in (*HEARTBEAT_TAGS, TIME_TAG)]
+        for stack in zip(*ordered, strict=True):
+            _require_alike(stack, others)
         is_one_beat = any(_is_one_beat(groups, tag) for tag in heartbeat_tags)
         for group in ordered:
             repeats = collections.defaultdict(list)
@@ -186,6 +188,16 @@ def _stacks(slices: Sequence[Slice], normal: Array) -> list[Sequence[Slice]]:
                 is_timed = TIME_TAG in usable and _span(images, TIME_TAG) > 0
                 _require_one_order(images, is_timed, is_one_beat and is_timed)
     return list(zip(*ordered, strict=True))
+
+
+def _require_alike(stack: Sequence[Slice], tags: Sequence[int]) -> None:
+    """Jitter in the trigger times can sort another gradient's slice into a volume."""
+    for each in stack:
+        if any(each.repeat[tag] != stack[0].repeat[tag] for tag in tags):
+            raise SetupError(
+                f"{stack[0].path} and {each.path} are one volume by their trigger times, but not "
+                "by their gradients or other tags: convert the series to NIfTI"
+            )
 
 
 def _require_one_order(images: Sequence[Slice], is_timed: bool, is_one_beat: bool) -> None:
@@ -226,7 +238,7 @@ def _ordering_tags(groups: Sequence[Sequence[Slice]]) -> list[int]:
         tag
         for tag in HEARTBEAT_TAGS
         if _is_one_beat(groups, tag)
-        or _are_steps(groups, tag)
+        or all(_goes_round(each, tag) for each in groups)
         or any(_span(each, tag) > _JITTER_MS_MAX for each in groups)
     }
     return sorted(usable - {*HEARTBEAT_TAGS} | phases)
@@ -240,12 +252,11 @@ def _is_one_beat(groups: Sequence[Sequence[Slice]], tag: int) -> bool:
     return len(delays) == 1 and is_brief and _span(groups[0], tag) > 0
 
 
-def _are_steps(groups: Sequence[Sequence[Slice]], tag: int) -> bool:
-    """The trigger times differ far more within a position than between positions."""
-    delays = [sorted({value for each in group for value in each.repeat[tag]}) for group in groups]
-    if len(delays) < 2 or len({*map(len, delays)}) > 1 or len(delays[0]) < 2:
-        return False
-    return bool(np.diff(delays).min() > 2 * np.ptp(delays, axis=0).max())
+def _goes_round(group: Sequence[Slice], tag: int) -> bool:
+    """By the clock its trigger times rise from some phase on, and begin again at most once."""
+    by_clock = [each.repeat[tag] for each in sorted(group, key=lambda each: each.repeat[TIME_TAG])]
+    rises = sum(one < other for one, other in itertools.pairwise([*by_clock, by_clock[0]]))
+    return _span(group, TIME_TAG) > 0 and len(group) > 2 and rises == len(group) - 1
 
 
 def _span(group: Sequence[Slice], tag: int) -> float:
