@@ -32,3 +32,6 @@ only names that the hook's own code spells, and passed new ones. It now follows 
 from outside the model's classes that would fill the model is refused at the start. So all six raise, which is the cost. Running the given model on the CPU between fits can
 now be refused too, if its hook collects values. Tests: `test_an_edit_is_refused_however_the_hook_reaches_the_setting` and `test_a_script_s_hook_that_logs_into_the_model_is_refused`.
 What a model's own hook logs to `self`, and edits of a hook's object, are still missed in silence, and have expected failures.
+
+A later tester lost every `fill_` of a rate after resuming with `check_code=False` from `trainer.step` (`l.py`, `c_cure_nocheck`), as in 0.3.0. Always loading into the
+script's tensor had overwritten rates that scripts assign, so it stays an expected failure.

@@ -394,3 +394,24 @@ def test_an_edit_of_a_hook_s_object_holds_from_the_next_step(make_trainer):
 
     with contextlib.suppress(ValueError):
         assert losses(0.0) != losses(0.01)
+
+
+@silent("a rate that nothing has written to yet is taken for one that is set by assignment")
+def test_a_loop_that_begins_at_its_step_still_fills_its_rate(make_trainer, tmp_path):
+    def script(name, epochs):
+        given = torch.tensor(0.1)
+        trainer = make_trainer(
+            optimizer=lambda model: torch.optim.SGD(model.parameters(), given),
+            scheduler=None,
+            checkpoint=tmp_path / name,
+            check_code=False,
+        )
+        trainer.fit(trainer.step)
+        for epoch in range(trainer.step // 2, epochs):
+            given.fill_(0.1 / 2**epoch)
+            trainer.fit(2 * epoch + 2)
+        return trainer.losses[trainer.step]
+
+    script("run", 2)
+    with contextlib.suppress(fp.SetupError):
+        assert script("run", 4) == script("whole", 4)
