@@ -36,3 +36,12 @@ to tell its appended ids from the site's, so counting them could erase another p
 **Tests.** `tests/steward/test_other_histories.py`, which follows each cure that an error names.
 
 **Cost.** The catalogue gains the keys `steps/`, one for each withdrawal and append, and an optional field in entries. The format keeps its number.
+
+**Another patient's record.** A last tester rolled an upgrade back, so that 9045a69 gave the same ids to two appends, and copied back a withdrawal of the first
+(`rollback_ids.py`). It erased the second's record, which 0.3.0 had kept. Appends without a batch were taken for the same records. Where the generations show an
+append on one side, such ids now count only up to the last one in a segment that both manifests name. The cost is that a withdrawal past that point is passed over,
+as in 0.3.0. Test: `test_a_withdrawal_takes_no_other_record_that_got_its_id_without_a_batch`.
+
+**Open.** The same tester repeated a withdrawal and copied back 19 saves of 9045a69, of which 16 were erased although none held the record (`kinds.py`). 0.3.0 kept them.
+Their labels count rows after one withdrawal, and do not say which. Sparing them would serve a withdrawn record whenever the two withdrawals differ, so they are still
+erased. No fix was built. The expected failure for a save on two datasets shows the same rule, and this form has none of its own.

@@ -307,18 +307,34 @@ def fail_after_the_first_mark(monkeypatch, write):
         write()
 
 
+def append_without_batches(monkeypatch):
+    monkeypatch.setattr(
+        _copies.Records,
+        "with_batch",
+        lambda old, token, count, is_named, with_batch=_copies.Records.with_batch: (
+            replace(old, added=old.added + count)
+            if old.added
+            else with_batch(old, token, count, is_named)
+        ),
+    )
+
+
+@pytest.mark.parametrize("into", [slice(1), slice(2)], ids=["one", "both"])
+def test_a_withdrawal_takes_no_other_record_that_got_its_id_without_a_batch(
+    tmp_path, monkeypatch, into
+):
+    append_without_batches(monkeypatch)
+    config = site_in(tmp_path, values=LONG)
+    left = go_back(config, lambda site: change(site, ["append", 3, 2005], MORE - 0.5))
+    append(start(config), MORE)
+    copy_back(left, config.stores[into])
+    check(config, torch.cat([LONG, MORE]), [3])
+
+
 @pytest.mark.parametrize("has_batches", [True, False])
 def test_a_failed_append_never_stands_in_for_a_later_one(tmp_path, monkeypatch, has_batches):
     if not has_batches:
-        monkeypatch.setattr(
-            _copies.Records,
-            "with_batch",
-            lambda old, token, count, is_named, with_batch=_copies.Records.with_batch: (
-                replace(old, added=old.added + count)
-                if old.added
-                else with_batch(old, token, count, is_named)
-            ),
-        )
+        append_without_batches(monkeypatch)
     site = start(config := site_in(tmp_path, values=LONG))
     fail_after_the_first_mark(monkeypatch, lambda: append(site, MORE - 0.5))
     change(start(replace(config, stores=config.stores[1:])), ["append", 7], MORE)

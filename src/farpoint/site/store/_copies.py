@@ -79,15 +79,13 @@ from farpoint.site.store._folder import (
     pending_name,
     segment_name,
 )
-from farpoint.site.store._manifest import BESIDE, Description, Manifest, encode
+from farpoint.site.store._manifest import BESIDE, GENERATION_GAP, Description, Manifest, encode
 from farpoint.site.store._records import Records
 from farpoint.site.store._rivals import Rivals
 from farpoint.site.store._unsigned import LoggedWrite, is_attested
 from farpoint.site.store._writer import SegmentWriter
 
 _LOCK_DIGITS = 15
-_GENERATION_GAP = 1 << 20
-"""Erasures count up by one in between, so that repeating one cannot make up for an append."""
 _ARRIVAL_S_MAX = 3600
 """How long a copied file waits for the one that says what it is."""
 _NEW_NAMES = b"new names"
@@ -348,8 +346,9 @@ class Copies(Files):
             others.append(manifest)
         records = ours.without(
             each
-            for theirs in (other.description.records for other in others)
-            for shared in [ours.ids_shared_with(theirs)]
+            for other in others
+            for theirs in [other.description.records]
+            for shared in [min(ours.ids_shared_with(theirs), manifest.ids_beyond_doubt(other))]
             for each in theirs.withdrawn
             if each < shared
         )
@@ -605,7 +604,7 @@ class Copies(Files):
         ]
         newest = max([generation_of(self._newest_mark()), *(each.generation for each in known)])
         # The clock only breaks ties with a disk that was away and holds a mark unseen here.
-        return max(newest + _GENERATION_GAP, time.time_ns())
+        return max(newest + GENERATION_GAP, time.time_ns())
 
     def _mark_deleted(self, generation: int, sweeps: bool) -> None:
         self._touch_all(mark := deletion_name(generation, self._catalogue.signature))
@@ -709,7 +708,7 @@ def _lacks_an_append(entry: Entry, manifest: Manifest) -> bool:
     """An earlier release's appends have no batch, and only their generations tell them apart."""
     shared = entry.records.ids_shared_with(manifest.description.records)
     return shared < entry.records.added or (
-        entry.generation - manifest.generation > _GENERATION_GAP // 2
+        entry.generation - manifest.generation > GENERATION_GAP // 2
     )
 
 

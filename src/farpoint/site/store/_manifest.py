@@ -1,7 +1,7 @@
 """The manifest: the small, checksummed file that says which bytes make up a dataset."""
 
 import functools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 
 import msgspec
 import xxhash
@@ -15,6 +15,8 @@ from farpoint.wire.layout import Layout
 from farpoint.wire.limits import FIELDS_MAX, NAME_CHARACTERS_MAX
 
 FIELD_CHARACTERS_MAX = 1024
+GENERATION_GAP = 1 << 20
+"""Erasures count up by one in between, so that repeating one cannot make up for an append."""
 BESIDE = " (saved beside the import)"
 """Ends the name of a save whose owner chose an import's name, and must not learn so."""
 
@@ -104,6 +106,26 @@ class Manifest(msgspec.Struct, frozen=True):
     def all_extents(self) -> Iterator[Extent]:
         for extents in self.extents.values():
             yield from extents
+
+    def ids_beyond_doubt(self, other: "Manifest") -> int:
+        """Appends with no batch may give one id to two records, but not in a common segment."""
+        records = other.description.records
+        has_batches = sum(each.stop - each.start for each in records.batches) >= records.added
+        if has_batches or abs(self.generation - other.generation) <= GENERATION_GAP // 2:
+            return records.added
+        common = {self.description.version, *(self.segments.keys() & other.segments.keys())}
+        return max(self._ids_up_to(common), other._ids_up_to(common))
+
+    def _ids_up_to(self, segments: Container[str]) -> int:
+        """One more than the last id that has bytes in these segments."""
+        records, rows = self.description.records, []
+        for field, extents in self.extents.items():
+            position, span_bytes = 0, self.description.fields[field].span_bytes
+            for each in extents:
+                position += each.end - each.start
+                if position and each.run.segment in segments:
+                    rows.append((position - 1) * records.count // span_bytes)
+        return max(records.ids_of(rows), default=-1) + 1
 
     def uses(self, run: Run, block: int) -> bool:
         return any(each.run == run and block in each.blocks for each in self.all_extents())

@@ -80,7 +80,7 @@ class Rivals:
     def _in_line(self, loser: Manifest, field: str) -> list[Extent]:
         """Its bytes of the records that are left, unless it lacks some before its end."""
         theirs, gone = loser.description.records, set(self.records.withdrawn)
-        shared = self.records.ids_shared_with(theirs)
+        shared = min(self.records.ids_shared_with(theirs), self.winner.ids_beyond_doubt(loser))
         if not gone.issuperset(each for each in theirs.withdrawn if each < shared):
             return []
         gone.update(range(shared, theirs.added))
