@@ -160,3 +160,20 @@ No run gave a wrong value, lost a save or freed early. `stops` 71 and `disks` 72
 behaviours: a stopped lock holder is resumed, reports repeat, and a checkpoint goes if every store is emptied. It then still caught all 101 forgeries.
 Fuzzers and probes broke P1 and P10 (views' gradients, saved generator states, a deep copy), P5 and P33 (a call that keeps the interpreter lock), and P32 and P35
 (a cut at 16 kbit/s). Each has its own entry or expected failure. P27, P42, P45, P51, P56 to P58, P62, P67 and P71 were not exercised, nor was a loss of power.
+
+## On 0.4.0
+
+Another tester ran each of these once on 80ebd6f, with that checker unchanged or the project's own. The project's runs lasted 90 to 120 s.
+
+| Scene, seed | Calls | Faults | Verdict |
+|---|---|---|---|
+| `disks`, 9101 | 6,062 | 121 | Holds |
+| `rot`, 9102 | 3,834 | 259 | Holds |
+| `stops`, 9103 | 4,268 | 61 | Holds |
+| `losses`, 9104 | 692 | 282 | Holds |
+| Stewards, 9105 and 9110 | 13,343 | 879 | Holds |
+| Crowd: `crashes`, `lost-sites` and `harmless`, 9106, 9108 and 9109 | 28,103 | 920 | Holds |
+
+Probes broke P32, P44 and P47 in their known ways, and P62: with `"continue"`, a site's peak was 9, 30 and 96 times the model at delays of 0, 2 and 6, against 5, 9 and 18
+with `"raise"` (`find_copies.py`). 0.3.0 does the same. By reading, each round's copy holds the means that are under way. No fix was tried, and it has an expected failure.
+P35, P45 and P46 were not exercised, nor were power loss and interrupted upgrades. No rule judges all of P12, P39, P54 or P75.

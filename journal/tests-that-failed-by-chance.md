@@ -42,3 +42,7 @@ A second reader judged this slightly weaker: those successes may now come up to 
 Both cases of `test_fast_paths_side_by_side_are_right_or_lost` missed their 5 s in one whole run, at a load average of about 90 on 32 cores. Its programs leave
 pointers in cycles. At a load of about 60 one collection of a worker's heap took 0.8 to 2.7 s, and the frees 2.3 to 3.6 s. So the likely cause is
 [the time of a collection](large-heaps.md), which is open. The test is unchanged.
+
+Two tests each failed once under Python 3.13 on a busy machine, and their causes are not known. In `test_it_equals_one_machine_with_its_python_skipped[overlap-outer_optimizer]`
+the values were right, but a plan had under four skips. 455 repeats of its loop, and runs with pauses and collections, all had seven.
+`test_a_plan_changes_its_route_while_a_link_is_crowded` failed in one of three runs side by side, and its output was not kept. Both are unchanged.

@@ -415,3 +415,26 @@ def test_a_loop_that_begins_at_its_step_still_fills_its_rate(make_trainer, tmp_p
     script("run", 2)
     with contextlib.suppress(fp.SetupError):
         assert script("run", 4) == script("whole", 4)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="each copy has all the means that are under way")
+def test_a_delayed_run_keeps_no_more_copies_than_are_promised(make_cluster):
+    def peak_bytes(on_site_loss):
+        seen = []
+        with cluster.connect() as session:
+            fp.Trainer(
+                session,
+                model,
+                "d",
+                loss=lambda model, batch: model(batch["x"]).square().mean(),
+                optimizer=lambda model: torch.optim.SGD(model.parameters(), 1e-5),
+                on_site_loss=on_site_loss,
+                delay=delay,
+            ).fit(60, lambda _: seen.append(cluster.stats("site-00").bytes), progress=False)
+        return max(seen)
+
+    cluster, model, delay = make_cluster(sites=2, rtt_ms=40), torch.nn.Linear(400, 400), 6
+    for site in cluster.site_names:
+        cluster.add_dataset(site, "d", {"x": torch.randn(256, 400)})
+        cluster.grant(site, "d", release="aggregates")
+    assert peak_bytes("raise") + (6 + delay) * model.weight.nbytes >= peak_bytes("continue")
