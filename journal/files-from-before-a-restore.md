@@ -41,6 +41,8 @@ to tell its appended ids from the site's, so counting them could erase another p
 (`rollback_ids.py`). It erased the second's record, which 0.3.0 had kept. Appends without a batch were taken for the same records. Where the generations show an
 append on one side, such ids now count only up to the last one in a segment that both manifests name. The cost is that a withdrawal past that point is passed over,
 as in 0.3.0. Test: `test_a_withdrawal_takes_no_other_record_that_got_its_id_without_a_batch`.
+That rule first doubted every import of 9045a69, and so served a withdrawn record with no rollback at all (`served.py`). It now applies only while neither side has an append with
+a batch (`test_a_withdrawal_counts_although_the_import_has_no_batch`). A rollback that is followed by such an append can therefore still erase the other record, and has an expected failure.
 
 **Open.** The same tester repeated a withdrawal and copied back 19 saves of 9045a69, of which 16 were erased although none held the record (`kinds.py`). 0.3.0 kept them.
 Their labels count rows after one withdrawal, and do not say which. Sparing them would serve a withdrawn record whenever the two withdrawals differ, so they are still

@@ -23,4 +23,5 @@ The headers are the same for both, so it stays an expected failure.
 
 **Failed try.** The first rule took gaps of over twice their spread between positions for phases. Another tester showed that it missed uneven steps (`d_rr20`, `d_offset`,
 `d_ticks`), and sorted a gated diffusion series by 2.5 ms of jitter (`e_dti_clock_ticks`). Wider jitter had always mixed gradients in a volume (`e_dti_clock_wide`), so a
-volume whose slices differ in another ordering tag is now refused. Tests: `test_slight_jitter_does_not_order_gradients` and `test_wide_jitter_never_mixes_gradients_in_a_volume`.
+volume whose slices differ in another ordering tag is now refused. Test: `test_jitter_never_mixes_gradients_in_a_volume`.
+The second rule alone shuffled two phases, and refused fine phases without a clock (`d2.py`), so both rules now apply. Diffusion with an even jitter is therefore refused.

@@ -35,3 +35,6 @@ What a model's own hook logs to `self`, and edits of a hook's object, are still 
 
 A later tester lost every `fill_` of a rate after resuming with `check_code=False` from `trainer.step` (`l.py`, `c_cure_nocheck`), as in 0.3.0. Always loading into the
 script's tensor had overwritten rates that scripts assign, so it stays an expected failure.
+
+That change had three faults of its own (`x.py`): it spared a setting that a method also assigns, crashed on a class's tensor, and refused a change to a key that the hook does
+not read. All three are fixed, with the case `that_a_method_assigns` and `test_a_setting_that_no_hook_reads_may_change`.

@@ -102,6 +102,11 @@ def test_without_a_running_clock_the_images_numbers_show_jitter(imported, scans,
         imported(scans)
 
 
+def test_fine_phases_need_no_clock(imported, scans):
+    write_phases(scans, 1, lambda at, index: {"InstanceNumber": 1 + 2 * at + index})
+    assert imported(scans)["scans"][0, :, 0, 0].tolist() == [[at, at] for at in range(4)]
+
+
 def write_gradients(folder, jitter_ms):
     def tags_of(at, index):
         return {
@@ -113,13 +118,9 @@ def write_gradients(folder, jitter_ms):
     write_phases(folder, 0, tags_of)
 
 
-def test_slight_jitter_does_not_order_gradients(imported, scans):
-    write_gradients(scans, 2.5)
-    assert imported(scans)["scans"][0, :, 0, 0].tolist() == [[at, at] for at in range(4)]
-
-
-def test_wide_jitter_never_mixes_gradients_in_a_volume(imported, scans):
-    write_gradients(scans, 22)
+@pytest.mark.parametrize("jitter_ms", [2.5, 22])
+def test_jitter_never_mixes_gradients_in_a_volume(imported, scans, jitter_ms):
+    write_gradients(scans, jitter_ms)
     with pytest.raises(SetupError, match="gradients"):
         imported(scans)
 

@@ -16,7 +16,15 @@ from farpoint.site.store import _entries, _store
 from farpoint.site.store._copies import Copies
 from tests.steward.helpers import back_up, restore, steward_in
 from tests.steward.test_folders import OURS, released_site, site_in, start
-from tests.steward.test_other_histories import change, chest, copy_back, go_back, open_cohort
+from tests.steward.test_other_histories import (
+    append_without_batches,
+    change,
+    chest,
+    copy_back,
+    go_back,
+    open_cohort,
+)
+from tests.steward.test_parted_stores import MORE
 from tests.steward.test_returning_disks import LONG, bring_data_without_its_manifest
 from tests.steward.test_stopped_holders import frozen_in, in_a_process
 
@@ -116,3 +124,16 @@ def test_a_save_on_two_datasets_outlasts_a_restore_and_a_repeated_withdrawal(tmp
     start(config).withdraw("chest", [3])
     copy_back(left, config.stores)
     assert torch.equal(open_cohort(config), -OURS)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like the import's own ids")
+def test_a_withdrawal_takes_no_record_that_got_its_id_before_a_later_append(tmp_path, monkeypatch):
+    config = site_in(tmp_path, values=LONG)
+    with monkeypatch.context() as patch:
+        append_without_batches(patch)
+        left = go_back(config, lambda site: change(site, ["append", 2005], MORE - 0.5))
+        change(start(config), ["append"], MORE)
+    change(start(config), ["append"], MORE + 0.25)
+    copy_back(left, config.stores[:1])
+    assert start(config).store.describe("chest").records.withdrawn == []

@@ -14,7 +14,7 @@ from farpoint.training import terms
 from tests.training import one_machine
 from tests.training.conftest import as_a_new_process, make_trainer
 from tests.training.test_going_back import keeping
-from tests.training.test_hooks import Penalised, Task
+from tests.training.test_hooks import Penalised, Scaled, Task
 from tests.training.test_recalled_metrics import curve
 from tests.training.test_resuming import Crash, outcome
 from tests.training.test_same_run import on_a_field
@@ -438,3 +438,17 @@ def test_a_delayed_run_keeps_no_more_copies_than_are_promised(make_cluster):
         cluster.add_dataset(site, "d", {"x": torch.randn(256, 400)})
         cluster.grant(site, "d", release="aggregates")
     assert peak_bytes("raise") + (6 + delay) * model.weight.nbytes >= peak_bytes("continue")
+
+
+@pytest.mark.xfail(raises=ValueError, strict=True, reason="what it collects passes for an edit")
+def test_the_given_model_may_run_between_fits_although_its_hook_collects(make_trainer):
+    class Logging(Scaled):
+        def __init__(self):
+            super().__init__()
+            self.means = []
+            self.body.register_forward_hook(lambda *x: self.means.append(x[2].detach().mean()))
+
+    (trainer := make_trainer(model := Logging())).fit(1)
+    one_machine.loss(model, one_machine.scans_of("site-01"))
+    trainer.fit(2)
+    assert trainer.step == 2

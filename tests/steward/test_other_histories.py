@@ -331,6 +331,20 @@ def test_a_withdrawal_takes_no_other_record_that_got_its_id_without_a_batch(
     check(config, torch.cat([LONG, MORE]), [3])
 
 
+@pytest.mark.parametrize("shared", [[], ["append"]], ids=str)
+def test_a_withdrawal_counts_although_the_import_has_no_batch(tmp_path, monkeypatch, shared):
+    with monkeypatch.context() as patch:
+        patch.setattr(_copies.Records, "with_batch", lambda old, _, count, __: type(old)(count))
+        Folders(config := config_in(tmp_path)).create()
+        start(config).store.save("chest", {"x": LONG}, owner=None)
+    change(start(config), shared, MORE - 0.5)
+    last = start(config).store.describe("chest").records.added - 1
+    left = go_back(config, lambda site: change(site, [last], None))
+    change(start(config), [last - 1, "append"], MORE)
+    copy_back(left, config.stores[:1])
+    check(config, torch.cat([LONG, *(MORE - 0.5 for _ in shared), MORE]), [last - 1, last])
+
+
 @pytest.mark.parametrize("has_batches", [True, False])
 def test_a_failed_append_never_stands_in_for_a_later_one(tmp_path, monkeypatch, has_batches):
     if not has_batches:

@@ -234,6 +234,18 @@ def behind_a_method():
     return (model := ByAMethod()), lambda: setattr(model, "alpha", 0.5)
 
 
+class AlsoAssigned(ByAMethod):
+    LIMITS = torch.ones(2)
+
+    def scaled(self, values):
+        self.alpha = min(self.alpha, float(self.LIMITS[0]))
+        return values * self.alpha
+
+
+def that_a_method_assigns():
+    return (model := AlsoAssigned()), lambda: setattr(model, "alpha", 0.5)
+
+
 def under_a_variable_key():
     model, key = Scaled(), "first"
     model.masks = {key: torch.ones(())}
@@ -254,7 +266,8 @@ def first_set_later():
 
 
 @pytest.mark.parametrize(
-    "make", [behind_a_method, under_a_variable_key, on_a_parameter, first_set_later]
+    "make",
+    [behind_a_method, that_a_method_assigns, under_a_variable_key, on_a_parameter, first_set_later],
 )
 def test_an_edit_is_refused_however_the_hook_reaches_the_setting(make_trainer, make):
     model, edit = make()
@@ -263,6 +276,13 @@ def test_an_edit_is_refused_however_the_hook_reaches_the_setting(make_trainer, m
     edit()
     with pytest.raises(ValueError, match="has changed"):
         trainer.fit(3)
+
+
+def test_a_setting_that_no_hook_reads_may_change(make_trainer):
+    (trainer := make_trainer(model := Penalised())).fit(1)
+    model.config["epoch"] = 2
+    trainer.fit(2)
+    assert trainer.step == 2
 
 
 @pytest.mark.parametrize("way", ["appended", "assigned"])

@@ -116,12 +116,15 @@ class Originals:
     def __init__(self, given: nn.Module, held: Iterable[Any]) -> None:
         parts, self._names, stored = _parts_of(given), set[str](), {"training"}
         self._parts: dict[int, Any] = {}
+        self._keys: set[str] = set()
         for function in filter(is_own_function, held):
             bound = list(_bound_by([function]))
             if named := {id(each): each for each in bound if id(each) in parts}:
                 self._parts |= named
                 for code in _codes_called(bound, given):
                     self._names.update(_names_in(code, "LOAD_ATTR", "LOAD_CONST"))
+                    self._keys.update(_names_in(code, "LOAD_CONST"))
+                for code in (each.__code__ for each in bound if is_own_function(each)):
                     stored.update(_names_in(code, "STORE_ATTR"))
                 if not _is_made_by_a_layer(function, given):
                     _check_fills_none(function, named.values())
@@ -147,7 +150,7 @@ class Originals:
     def _settings(self) -> dict[str, str]:
         def read_of(value: Any) -> list[Edge]:
             if isinstance(value, dict):
-                return list(edges(value))
+                return [each for each in edges(value) if each[2] in self._keys] or [*edges(value)]
             own = vars(value).items() if isinstance(value, Tensor) else ()
             found = [*edges(value), *((f".{name}", each, None) for name, each in own)]
             steps = ((each, each[0].strip(".[]'")) for each in found)
@@ -168,7 +171,7 @@ def _codes_called(bound: Iterable[Any], given: nn.Module) -> list[types.CodeType
         for name in _names_in(code, "LOAD_ATTR", "LOAD_METHOD"):
             members = (vars(kind).get(name) for kind in _classes_in(given))
             methods = (each.fget if isinstance(each, property) else each for each in members)
-            codes += {x.__code__ for x in methods if x and is_own_function(x)} - {*codes}
+            codes += {x.__code__ for x in methods if is_own_function(x)} - {*codes}
     return codes
 
 

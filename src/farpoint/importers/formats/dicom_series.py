@@ -238,6 +238,7 @@ def _ordering_tags(groups: Sequence[Sequence[Slice]]) -> list[int]:
         tag
         for tag in HEARTBEAT_TAGS
         if _is_one_beat(groups, tag)
+        or _are_steps(groups, tag)
         or all(_goes_round(each, tag) for each in groups)
         or any(_span(each, tag) > _JITTER_MS_MAX for each in groups)
     }
@@ -250,6 +251,14 @@ def _is_one_beat(groups: Sequence[Sequence[Slice]], tag: int) -> bool:
     is_timed = all(each.repeat[TIME_TAG] for group in groups for each in group)
     is_brief = is_timed and all(_span(each, TIME_TAG) <= _HEARTBEAT_S for each in groups)
     return len(delays) == 1 and is_brief and _span(groups[0], tag) > 0
+
+
+def _are_steps(groups: Sequence[Sequence[Slice]], tag: int) -> bool:
+    """The trigger times differ far more within a position than between positions."""
+    delays = [sorted({value for each in group for value in each.repeat[tag]}) for group in groups]
+    if len(delays) < 2 or len({*map(len, delays)}) > 1 or len(delays[0]) < 2:
+        return False
+    return bool(np.diff(delays).min() > 2 * np.ptp(delays, axis=0).max())
 
 
 def _goes_round(group: Sequence[Slice], tag: int) -> bool:

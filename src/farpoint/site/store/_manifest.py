@@ -110,7 +110,7 @@ class Manifest(msgspec.Struct, frozen=True):
     def ids_beyond_doubt(self, other: "Manifest") -> int:
         """Appends with no batch may give one id to two records, but not in a common segment."""
         records = other.description.records
-        has_batches = sum(each.stop - each.start for each in records.batches) >= records.added
+        has_batches = bool(self.description.appends or other.description.appends)
         if has_batches or abs(self.generation - other.generation) <= GENERATION_GAP // 2:
             return records.added
         common = {self.description.version, *(self.segments.keys() & other.segments.keys())}
