@@ -25,3 +25,4 @@ The headers are the same for both, so it stays an expected failure.
 `d_ticks`), and sorted a gated diffusion series by 2.5 ms of jitter (`e_dti_clock_ticks`). Wider jitter had always mixed gradients in a volume (`e_dti_clock_wide`), so a
 volume whose slices differ in another ordering tag is now refused. Test: `test_jitter_never_mixes_gradients_in_a_volume`.
 The second rule alone shuffled two phases, and refused fine phases without a clock (`d2.py`), so both rules now apply. Diffusion with an even jitter is therefore refused.
+Acquisition numbers that begin at another phase in each slice still sort before the trigger times, as in 0.3.0 (`a_cine_acqrot`). No fix was tried, and it has an expected failure.

@@ -7,7 +7,7 @@ from farpoint.importers.dataset import gather
 from farpoint.importers.labels import read_labels
 from farpoint.importers.options import Labels, Sources
 from tests.importers.test_contrasts import write_diffusion
-from tests.importers.test_order_and_pose import write_gated
+from tests.importers.test_order_and_pose import write_gated, write_phases
 from tests.importers.test_record_doubts import scans_options, write_all
 
 pytestmark = pytest.mark.timeout(60)
@@ -86,4 +86,11 @@ def test_another_record_s_name_that_looks_like_a_count_or_a_series_number(tmp_pa
 def test_quick_time_points_whose_jitter_looks_like_phases_that_began_in_mid_beat(tmp_path):
     write_gated(tmp_path, [(302.5, 302.5), (305, 305), (300, 300)], (10, 10.45, 10.9))
     with pytest.raises(SetupError, match="trigger times"):
+        gather(Sources([(None, tmp_path)]))
+
+
+@accepted
+def test_phases_whose_acquisition_numbers_begin_at_another_in_each_slice(tmp_path):
+    write_phases(tmp_path, 200, lambda at, index: {"AcquisitionNumber": 1 + (at + index) % 4})
+    with pytest.raises(SetupError):
         gather(Sources([(None, tmp_path)]))

@@ -170,7 +170,7 @@ def _codes_called(bound: Iterable[Any], given: nn.Module) -> list[types.CodeType
     for code in codes:
         for name in _names_in(code, "LOAD_ATTR", "LOAD_METHOD"):
             members = (vars(kind).get(name) for kind in _classes_in(given))
-            methods = (each.fget if isinstance(each, property) else each for each in members)
+            methods: list[Any] = [x.fget if isinstance(x, property) else x for x in members]
             codes += {x.__code__ for x in methods if is_own_function(x)} - {*codes}
     return codes
 
