@@ -47,3 +47,5 @@ a batch (`test_a_withdrawal_counts_although_the_import_has_no_batch`). A rollbac
 **Open.** The same tester repeated a withdrawal and copied back 19 saves of 9045a69, of which 16 were erased although none held the record (`kinds.py`). 0.3.0 kept them.
 Their labels count rows after one withdrawal, and do not say which. Sparing them would serve a withdrawn record whenever the two withdrawals differ, so they are still
 erased. No fix was built. The expected failure for a save on two datasets shows the same rule, and this form has none of its own.
+
+A tester showed that cost: with two backups of 9045a69's appends, a withdrawal that 0.3.0 signed was passed over, as 0.3.0 does too (`moved.py`). It has an expected failure.

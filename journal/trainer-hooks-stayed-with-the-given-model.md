@@ -38,3 +38,4 @@ script's tensor had overwritten rates that scripts assign, so it stays an expect
 
 That change had three faults of its own (`x.py`): it spared a setting that a method also assigns, crashed on a class's tensor, and refused a change to a key that the hook does
 not read. All three are fixed, with the case `that_a_method_assigns` and `test_a_setting_that_no_hook_reads_may_change`.
+The last of those then missed an entry that is read as an attribute beside a named key (`hooks.py`). Such entries are watched again: `beside_a_named_key`.

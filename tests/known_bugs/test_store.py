@@ -137,3 +137,15 @@ def test_a_withdrawal_takes_no_record_that_got_its_id_before_a_later_append(tmp_
     change(start(config), ["append"], MORE + 0.25)
     copy_back(left, config.stores[:1])
     assert start(config).store.describe("chest").records.withdrawn == []
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no common segment shows its id")
+def test_a_withdrawal_counts_that_moved_all_of_an_append_without_a_batch(tmp_path, monkeypatch):
+    config = site_in(tmp_path, values=LONG)
+    append_without_batches(monkeypatch)
+    change(start(config), ["append"], MORE[:4])
+    left = go_back(config, lambda site: change(site, [2001], None))
+    change(start(config), ["append"], MORE[4:])
+    copy_back(left, config.stores[:1])
+    assert start(config).store.describe("chest").records.withdrawn == [2001]

@@ -259,6 +259,20 @@ def on_a_parameter():
     return model, lambda: own.mask.zero_()
 
 
+class Settings(dict):
+    gain = property(lambda self: self["gain"])
+
+
+def beside_a_named_key():
+    def hook(layer, inputs, output):
+        return output * model.config.gain + model.config["shift"]
+
+    model = Scaled()
+    model.config = Settings(gain=1.0, shift=0.0)
+    model.body.register_forward_hook(hook)
+    return model, lambda: model.config.update(gain=3.0)
+
+
 def first_set_later():
     model = Scaled()
     model.body.register_forward_hook(lambda *given: given[2] * getattr(model, "alpha", 1.0))
@@ -267,7 +281,14 @@ def first_set_later():
 
 @pytest.mark.parametrize(
     "make",
-    [behind_a_method, that_a_method_assigns, under_a_variable_key, on_a_parameter, first_set_later],
+    [
+        behind_a_method,
+        that_a_method_assigns,
+        under_a_variable_key,
+        on_a_parameter,
+        first_set_later,
+        beside_a_named_key,
+    ],
 )
 def test_an_edit_is_refused_however_the_hook_reaches_the_setting(make_trainer, make):
     model, edit = make()

@@ -149,8 +149,8 @@ class Originals:
 
     def _settings(self) -> dict[str, str]:
         def read_of(value: Any) -> list[Edge]:
-            if isinstance(value, dict):
-                return [each for each in edges(value) if each[2] in self._keys] or [*edges(value)]
+            if isinstance(value, dict) and self._keys.isdisjoint(value):
+                return list(edges(value))
             own = vars(value).items() if isinstance(value, Tensor) else ()
             found = [*edges(value), *((f".{name}", each, None) for name, each in own)]
             steps = ((each, each[0].strip(".[]'")) for each in found)
